@@ -1,0 +1,9 @@
+package dev.braid.base.runtime;
+
+import java.util.concurrent.Callable;
+
+/** Runs long computations and blocking local I/O off the event loop. */
+public interface BackgroundExecutor {
+  /** Runs {@code work} on another thread. It must not touch state that the event loop mutates. */
+  <T> void submit(Callable<T> work, Callback<T> callback);
+}

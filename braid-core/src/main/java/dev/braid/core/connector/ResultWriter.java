@@ -1,0 +1,41 @@
+package dev.braid.core.connector;
+
+import dev.braid.base.runtime.Callback;
+
+/**
+ * The transactional producer of one sink task (R10). Every offset array has one element for each of
+ * the task's partitions, in the order of {@link dev.braid.core.job.ResultTopic#listPartitions}.
+ *
+ * <p>Every request completes. A {@link dev.braid.base.runtime.PermanentFailureException} means that
+ * the topic was recreated or has gained partitions. After any other failure the caller initializes
+ * again; the writer never does so by itself. One scan may overlap with one other request.
+ */
+public interface ResultWriter {
+  /**
+   * Receives the records of a scan, on any one thread. The arrays are valid during the call only.
+   */
+  interface RecordVisitor {
+    void visitRecord(byte[] key, byte[] value);
+  }
+
+  /**
+   * Fences all earlier writers of this task and completes or aborts their transaction. The result
+   * is the partitions' end offsets, which lie after every record that those writers committed.
+   */
+  void initialize(Callback<long[]> callback);
+
+  /**
+   * Writes {@code batch} in one transaction. The result is the partitions' end offsets: after every
+   * record of the batch, and not after any later one. After a failure the outcome is unknown.
+   */
+  void commitBatch(ResultBatch batch, Callback<long[]> callback);
+
+  /**
+   * Visits the committed records in {@code [fromOffsets, toOffsets)} that retention has not
+   * deleted. The result is their number.
+   */
+  void scanRecords(
+      long[] fromOffsets, long[] toOffsets, RecordVisitor visitor, Callback<Long> callback);
+
+  void close();
+}

@@ -1,0 +1,12 @@
+package dev.braid.core.host;
+
+/** Receives an event loop's notifications, on that loop's thread. */
+public interface HostListener {
+  /** Called once for each state transition of a task. */
+  void handleTaskReport(TaskReport report);
+
+  /**
+   * Called repeatedly while the input topic has more partitions than the job's metadata lists (R1).
+   */
+  void handlePartitionCount(int jobId, int partitionCount);
+}

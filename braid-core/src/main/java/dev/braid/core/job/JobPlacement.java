@@ -1,0 +1,14 @@
+package dev.braid.core.job;
+
+import org.jspecify.annotations.Nullable;
+
+/** An immutable snapshot of where a job's tasks run. Lookups take constant time. */
+public interface JobPlacement {
+  JobTopology getTopology();
+
+  /** Returns the task's current epoch. The first is 1, and 0 means that it was never placed. */
+  int getEpoch(TaskId task);
+
+  /** Returns where the task's current epoch runs, or null while it has no worker. */
+  @Nullable Endpoint getEndpoint(TaskId task);
+}

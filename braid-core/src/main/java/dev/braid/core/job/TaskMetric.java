@@ -1,0 +1,42 @@
+package dev.braid.core.job;
+
+/**
+ * The measurements of a task. A counter starts at zero in each epoch unless its description says
+ * otherwise.
+ */
+public enum TaskMetric {
+  POSITION(false, "Next input offset that the source reads."),
+  LAG_OFFSETS(false, "Input offsets between the source's position and the partition's end."),
+  RETENTION_MARGIN_OFFSETS(
+      false, "Offsets between the partition's start and the first that a replay may need."),
+  RECORDS_READ(true, "Input records that the source has read, without backfill."),
+  REJECTED_RECORDS(true, "Rejected records of the partition since the job's start, across epochs."),
+  BUFFER_BYTES(false, "Size of the source's output buffer."),
+  REPLAYED_BUFFER_BYTES(true, "Delta bytes replayed from the output buffer."),
+  BACKFILLED_RECORDS(true, "Input records read from Kafka again for a waiting receiver."),
+  DELTAS_APPLIED(true, "Combined deltas applied to the task's state."),
+  UNCONFIRMED_ROWS(false, "Changed rows that a sink has not confirmed."),
+  COMPLETE_THROUGH_MILLIS(false, "Time before which every acknowledged event is included."),
+  ROWS_WRITTEN(true, "Rows committed to the result topic."),
+  TRANSACTIONS(true, "Transactions committed to the result topic."),
+  CHECKPOINTS(true, "Confirmed checkpoints."),
+  CHECKPOINT_AGE_MILLIS(
+      false, "Time since the last confirmed checkpoint, or since the epoch's start."),
+  RESTORED_BYTES(true, "Bytes read from the object store to restore this epoch.");
+
+  private final boolean isCounter;
+  private final String description;
+
+  TaskMetric(boolean isCounter, String description) {
+    this.isCounter = isCounter;
+    this.description = description;
+  }
+
+  public boolean isCounter() {
+    return isCounter;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}

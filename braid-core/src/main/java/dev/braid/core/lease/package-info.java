@@ -1,0 +1,2 @@
+/** Majority leases (R12). */
+package dev.braid.core.lease;

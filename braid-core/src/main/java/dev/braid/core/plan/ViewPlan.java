@@ -1,0 +1,4 @@
+package dev.braid.core.plan;
+
+/** A keyed aggregation of the source. */
+public record ViewPlan(String name, RowLayout layout) {}

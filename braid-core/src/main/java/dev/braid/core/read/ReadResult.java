@@ -1,0 +1,24 @@
+package dev.braid.core.read;
+
+/**
+ * The outcome of reading one key.
+ *
+ * @param row the row's words; empty unless the status is {@code OK}
+ * @param completeThroughMillis every event acknowledged before this time is included; zero while
+ *     unknown
+ * @param candidateMask bit {@code i} is set if the owner's candidate partial task {@code i} holds a
+ *     part of the key
+ */
+public record ReadResult(Status status, long[] row, long completeThroughMillis, int candidateMask) {
+  public static final ReadResult UNAVAILABLE =
+      new ReadResult(Status.UNAVAILABLE, new long[0], 0, 0);
+
+  /** Whether the key has a row. */
+  public enum Status {
+    OK,
+    /** The key has no events. */
+    ABSENT,
+    /** The key is recovering, or its row is below the minimum version. */
+    UNAVAILABLE
+  }
+}

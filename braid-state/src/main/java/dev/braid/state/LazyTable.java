@@ -1,0 +1,35 @@
+package dev.braid.state;
+
+import dev.braid.base.bytes.ByteWriter;
+
+/**
+ * A table that may exceed memory and that accepts deltas before its saved rows are downloaded. A
+ * key that was never changed has a row of zeros.
+ *
+ * <p>A row number is a small integer that denotes its key while the row is pinned, and otherwise
+ * until the next {@link TaskStore#step}.
+ */
+public interface LazyTable {
+  /** Merges {@code delta} into the key's row, and returns the row number. */
+  int mergeRow(byte[] key, int offset, int length, long[] delta);
+
+  /** Returns the key's row number without changing its value. */
+  int acquireRow(byte[] key, int offset, int length);
+
+  /** Keeps the row number valid until a matching {@link #unpinRow}. A row has at most 255 pins. */
+  void pinRow(int row);
+
+  void unpinRow(int row);
+
+  /**
+   * Copies the row's whole value to {@code target} and returns true, or returns false and starts to
+   * load the value.
+   */
+  boolean readRow(int row, long[] target);
+
+  /** Like {@link #readRow}, for a waiting reader, whose loads go first. */
+  boolean readKey(byte[] key, int offset, int length, long[] target);
+
+  /** Appends the row's key to {@code target}, without a length prefix. */
+  void copyKey(int row, ByteWriter target);
+}

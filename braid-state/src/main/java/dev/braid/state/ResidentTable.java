@@ -1,0 +1,24 @@
+package dev.braid.state;
+
+import dev.braid.base.bytes.ByteWriter;
+
+/**
+ * A table that is restored whole and stays in memory. It holds the rows of split keys. Rows are
+ * numbered from zero without gaps, and keep their numbers while the store is open.
+ */
+public interface ResidentTable {
+  int getRowCount();
+
+  /** Returns the key's row number, or a negative number if it has none. */
+  int findRow(byte[] key, int offset, int length);
+
+  /** Returns the key's row number. A new row is all zeros. */
+  int findOrInsertRow(byte[] key, int offset, int length);
+
+  void readRow(int row, long[] target);
+
+  void writeRow(int row, long[] value);
+
+  /** Appends the row's key to {@code target}, without a length prefix. */
+  void copyKey(int row, ByteWriter target);
+}

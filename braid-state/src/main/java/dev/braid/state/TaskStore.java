@@ -1,0 +1,59 @@
+package dev.braid.state;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The saved state of one epoch of a task. No method blocks, and transient storage failures are
+ * retried without limit. Until {@link #isRestored}, only {@link #step}, {@link #getRestoredBytes}
+ * and {@link #close} may be called. The store writes and deletes no object before the first {@link
+ * #writeCheckpoint}, so a successor may open it before its predecessor is fenced (R6).
+ */
+public interface TaskStore {
+  /**
+   * Does a bounded amount of background work and returns the time of the next call.
+   *
+   * @throws dev.braid.base.runtime.PermanentFailureException if the saved state is lost
+   */
+  long step(long nowNanos);
+
+  /** Returns whether the checkpoint's metadata and resident table are loaded. */
+  boolean isRestored();
+
+  /** Returns the restored checkpoint, or empty if the task has never completed one. */
+  Optional<RestoredCheckpoint> getRestoredCheckpoint();
+
+  /** Lists the checkpoints again. The result is true if the newest is the one that opening saw. */
+  void checkNoNewerCheckpoint(Consumer<Boolean> onResult);
+
+  LazyTable getLazyTable();
+
+  ResidentTable getResidentTable();
+
+  /**
+   * Saves {@code metadata} and both tables as they are during this call, and runs {@code onStored}
+   * once the checkpoint is durable. The previous checkpoint must have been confirmed.
+   */
+  void writeCheckpoint(byte[] metadata, Runnable onStored);
+
+  /**
+   * Declares that the task still owned its state after the last checkpoint was stored (R11). The
+   * store keeps that checkpoint and the confirmed or restored one before it, and may delete older
+   * ones.
+   */
+  void confirmCheckpoint();
+
+  /** Returns whether changed rows take so much memory that the task should checkpoint early. */
+  boolean isCheckpointNeeded();
+
+  /**
+   * Returns whether the memory budget is exhausted, so that the task should request no more input.
+   */
+  boolean isFull();
+
+  /** Returns the number of bytes read from the object store to restore this epoch. */
+  long getRestoredBytes();
+
+  /** Abandons all work and frees the memory. No callback runs afterwards. */
+  void close();
+}

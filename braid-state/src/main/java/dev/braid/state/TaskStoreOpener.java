@@ -1,0 +1,10 @@
+package dev.braid.state;
+
+/** Opens the stores of the tasks on one event loop. */
+public interface TaskStoreOpener {
+  /**
+   * Returns a store that starts to restore the newest readable checkpoint. {@code requestStep} is
+   * run, on the event loop, whenever the store wants {@link TaskStore#step} to be called early.
+   */
+  TaskStore openStore(StoreSpecification specification, Runnable requestStep);
+}

@@ -1,0 +1,2 @@
+/** The object store, as the state machines see it. */
+package dev.braid.state.object;
