@@ -287,5 +287,18 @@
         </plugins>
       </build>
     </profile>
+    <!-- The build of bin/braid. Its unchecked classes must not make a checked build look up to date. -->
+    <profile>
+      <id>launcher</id>
+      <activation>
+        <property>
+          <name>launcher</name>
+        </property>
+      </activation>
+      <build>
+        <directory>${project.basedir}/target/launcher</directory>
+        <finalName>${project.artifactId}</finalName>
+      </build>
+    </profile>
   </profiles>
 </project>

@@ -1,0 +1,104 @@
+package dev.braid.cli;
+
+import dev.braid.cli.output.TerminalText;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The main class of {@code bin/braid}. */
+@Command(
+    name = "braid",
+    description = "A stream processor that recovers one failed task while the others keep running.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = Braid.VersionProvider.class,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Braid {
+  private Braid() {}
+
+  public static void main(String[] arguments) {
+    System.exit(executeCommand(new Braid(), arguments));
+  }
+
+  /**
+   * Runs a picocli command on the standard streams, with Braid's converters and error handling.
+   *
+   * @return the exit code
+   */
+  public static int executeCommand(Object command, String... arguments) {
+    return executeCommand(
+        command, openWriter(FileDescriptor.out), openWriter(FileDescriptor.err), arguments);
+  }
+
+  static int executeCommand(
+      Object command, PrintWriter output, PrintWriter errors, String... arguments) {
+    try {
+      return new CommandLine(command)
+          .registerConverter(Duration.class, new DurationConverter())
+          // A key may start with '@'.
+          .setExpandAtFiles(false)
+          .setOut(output)
+          .setErr(errors)
+          .setParameterExceptionHandler((failure, unused) -> reportUsageError(failure, errors))
+          .setExecutionExceptionHandler((failure, line, parsed) -> reportFailure(failure, errors))
+          .execute(arguments);
+    } finally {
+      output.flush();
+      errors.flush();
+    }
+  }
+
+  /** Runs one of the commands of Braid on the given writers, and returns the exit code. */
+  public static int executeBraid(PrintWriter output, PrintWriter errors, String... arguments) {
+    return executeCommand(new Braid(), output, errors, arguments);
+  }
+
+  private static int reportUsageError(ParameterException failure, PrintWriter errors) {
+    CommandLine command = failure.getCommandLine();
+    printError(failure, errors);
+    if (!UnmatchedArgumentException.printSuggestions(failure, errors)) {
+      command.usage(errors);
+    }
+    return ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception failure, PrintWriter errors) {
+    printError(failure, errors);
+    if (System.getenv("BRAID_DEBUG") != null) {
+      failure.printStackTrace(errors);
+    }
+    return ExitCode.SOFTWARE;
+  }
+
+  private static void printError(Exception failure, PrintWriter errors) {
+    boolean isForUser =
+        failure instanceof CommandException || failure instanceof ParameterException;
+    String message = isForUser ? String.valueOf(failure.getMessage()) : failure.toString();
+    ("braid: " + message).lines().map(TerminalText::escapeControls).forEach(errors::println);
+  }
+
+  private static PrintWriter openWriter(FileDescriptor descriptor) {
+    return new PrintWriter(new FileOutputStream(descriptor), true, StandardCharsets.UTF_8);
+  }
+
+  /** Reads the version from the jar's manifest. */
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Braid.class.getPackage().getImplementationVersion();
+      return new String[] {"braid " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.braid.cli;
+
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/** A point in time on the monotonic clock, until which a command polls. */
+public final class Deadline {
+  private static final long POLL_INTERVAL_MILLIS = 25;
+
+  private final long expiryNanos;
+
+  public Deadline(Duration timeout) {
+    expiryNanos = System.nanoTime() + timeout.toNanos();
+  }
+
+  /** Polls {@code condition} at least once, and returns whether it held before the deadline. */
+  public boolean waitUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      if (!waitForRetry()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Sleeps for one poll interval and returns true, or returns false if the deadline has passed. */
+  public boolean waitForRetry() {
+    if (System.nanoTime() - expiryNanos >= 0) {
+      return false;
+    }
+    try {
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CommandException("interrupted while waiting", e);
+    }
+  }
+}

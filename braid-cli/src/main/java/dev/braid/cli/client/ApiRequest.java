@@ -1,0 +1,54 @@
+package dev.braid.cli.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP request. It uses {@link HttpURLConnection}, which needs no threads and no TLS set-up and
+ * so keeps short commands fast.
+ *
+ * @param target the percent-encoded path and query
+ * @param isIdempotent whether the request may be sent again when its response is lost
+ */
+record ApiRequest(
+    String method, String target, @Nullable String body, boolean isIdempotent, Duration timeout) {
+
+  record Response(int statusCode, String body) {}
+
+  static ApiRequest ofGet(String target, Duration timeout) {
+    return new ApiRequest("GET", target, null, true, timeout);
+  }
+
+  Response sendTo(URI node) throws IOException {
+    URI uri = URI.create(node.toString().replaceFirst("/$", "") + target);
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    int timeoutMillis = (int) Math.min(timeout.toMillis(), Integer.MAX_VALUE);
+    connection.setRequestMethod(method);
+    connection.setConnectTimeout(timeoutMillis);
+    connection.setReadTimeout(timeoutMillis);
+    connection.setInstanceFollowRedirects(false);
+    if (body != null) {
+      byte[] bodyBytes = body.getBytes(StandardCharsets.UTF_8);
+      connection.setRequestProperty("Content-Type", "application/json");
+      // Streaming also keeps HttpURLConnection from repeating a POST by itself.
+      connection.setFixedLengthStreamingMode(bodyBytes.length);
+      connection.setDoOutput(true);
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(bodyBytes);
+      }
+    }
+    int statusCode = connection.getResponseCode();
+    boolean isError = statusCode >= HttpURLConnection.HTTP_BAD_REQUEST;
+    try (InputStream input = isError ? connection.getErrorStream() : connection.getInputStream()) {
+      byte[] responseBytes = input == null ? new byte[0] : input.readAllBytes();
+      return new Response(statusCode, new String(responseBytes, StandardCharsets.UTF_8));
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.braid.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.cli.CommandException;
+import dev.braid.cli.Deadline;
+import dev.braid.cli.Json;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking, thread-safe client of the HTTP API. Failed requests throw {@link ApiException}. */
+public final class BraidClient {
+  private static final int MAX_BATCH_KEY_COUNT = 10_000;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Covers a node's own timeouts for Kafka and the object store. */
+  private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
+
+  private final FailoverTransport transport;
+
+  /** Creates a client that tries {@code urls} in order. Only workers answer row reads. */
+  public BraidClient(List<URI> urls) {
+    transport = new FailoverTransport(urls);
+  }
+
+  /** Returns whether {@code node} answers its readiness probe with success. */
+  public static boolean isNodeReady(URI node) {
+    try {
+      ApiRequest probe = ApiRequest.ofGet("/readyz", Duration.ofSeconds(1));
+      return probe.sendTo(node).statusCode() == HttpURLConnection.HTTP_OK;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Stores a job and returns its status, without waiting for its tasks. */
+  public JsonNode submitJob(
+      String name, String sql, Map<String, String> parameters, @Nullable Integer parallelism) {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("name", name).put("sql", sql);
+    body.put("parallelism", parallelism).set("parameters", Json.MAPPER.valueToTree(parameters));
+    return transport.sendRequest(
+        new ApiRequest("POST", "/v1/jobs", body.toString(), false, CHANGE_TIMEOUT));
+  }
+
+  /** Returns the job's status once every task runs. Throws as soon as the job cannot run. */
+  public JsonNode waitUntilRunning(String job, Duration timeout) {
+    Deadline deadline = new Deadline(timeout);
+    String progress;
+    do {
+      try {
+        JsonNode status = getJob(job);
+        String state = status.path("state").asText();
+        if (state.equals("running")) {
+          return status;
+        }
+        if (state.equals("failed")) {
+          throw new CommandException("job " + job + " has failed:" + formatFailures(status));
+        }
+        progress =
+            "its state is %s, and %s of %s tasks run"
+                .formatted(state, status.path("running_task_count"), status.path("task_count"));
+      } catch (ApiException e) {
+        // A node learns of a new job shortly after it is stored.
+        if (e.getStatusCode() == ApiException.UNREACHABLE) {
+          throw e;
+        }
+        progress = e.getMessage();
+      }
+    } while (deadline.waitForRetry());
+    throw new CommandException(
+        "job " + job + " is not running after " + timeout.toSeconds() + " s: " + progress);
+  }
+
+  public JsonNode getJob(String job) {
+    return getJson(formatJobPath(job));
+  }
+
+  public JsonNode listJobs() {
+    return getJson("/v1/jobs");
+  }
+
+  public JsonNode getCluster() {
+    return getJson("/v1/cluster");
+  }
+
+  /** Stops a job. Unless its state is deleted, submitting it again resumes it. */
+  public JsonNode cancelJob(String job, boolean deleteState) {
+    String target = formatJobPath(job) + (deleteState ? "?delete_state=true" : "");
+    return transport.sendRequest(new ApiRequest("DELETE", target, null, false, CHANGE_TIMEOUT));
+  }
+
+  /** Returns the response that {@link #listTasks} parses, with all of its fields. */
+  public JsonNode getTasks(String job) {
+    return getJson(formatJobPath(job) + "/tasks");
+  }
+
+  public List<TaskInfo> listTasks(String job) {
+    return List.of(Json.MAPPER.convertValue(getTasks(job).path("tasks"), TaskInfo[].class));
+  }
+
+  /** Discards a task's memory, and returns the epoch that was stopped. */
+  public int restartTask(String job, String task, Duration hold) {
+    String target =
+        formatJobPath(job)
+            + "/tasks/"
+            + encodeSegment(task)
+            + "/restart?hold_ms="
+            + hold.toMillis();
+    ApiRequest request = new ApiRequest("POST", target, "", false, REQUEST_TIMEOUT);
+    return transport.sendRequest(request).path("epoch").asInt();
+  }
+
+  public KeyPath getPath(String job, String view, String key) {
+    JsonNode path = getJson(formatViewPath(job, view) + "/paths/" + encodeSegment(key));
+    return Json.MAPPER.convertValue(path, KeyPath.class);
+  }
+
+  /**
+   * Reads any number of keys, in request order.
+   *
+   * @param keys strings, or lists of strings for a view with several grouping columns
+   * @param timeout how long each batch waits for keys that are recovering
+   */
+  public List<KeyResult> getRows(String job, String view, List<?> keys, Duration timeout) {
+    String target = formatViewPath(job, view) + "/batch-get";
+    List<KeyResult> results = new ArrayList<>(keys.size());
+    for (int start = 0; start < keys.size(); start += MAX_BATCH_KEY_COUNT) {
+      List<?> batch = keys.subList(start, Math.min(keys.size(), start + MAX_BATCH_KEY_COUNT));
+      ObjectNode body = Json.MAPPER.createObjectNode().put("timeout_ms", timeout.toMillis());
+      body.set("keys", Json.MAPPER.valueToTree(batch));
+      JsonNode response =
+          transport.sendRequest(
+              new ApiRequest("POST", target, body.toString(), true, REQUEST_TIMEOUT.plus(timeout)));
+      for (JsonNode result : response.path("results")) {
+        results.add(
+            new KeyResult(result.path("key"), result.path("status").asText(), result.get("row")));
+      }
+    }
+    return results;
+  }
+
+  /** Returns the Prometheus text of one node. */
+  public String getMetrics(URI node) {
+    try {
+      return ApiRequest.ofGet("/metrics", REQUEST_TIMEOUT).sendTo(node).body();
+    } catch (IOException e) {
+      throw new ApiException(ApiException.UNREACHABLE, "cannot reach " + node + ": " + e);
+    }
+  }
+
+  private JsonNode getJson(String target) {
+    return transport.sendRequest(ApiRequest.ofGet(target, REQUEST_TIMEOUT));
+  }
+
+  private static String formatFailures(JsonNode status) {
+    StringBuilder text = new StringBuilder();
+    for (JsonNode failure : status.path("failures")) {
+      text.append("\n  ").append(failure.path("task").asText());
+      text.append(": ").append(failure.path("cause").asText());
+    }
+    return text.toString();
+  }
+
+  private static String formatJobPath(String job) {
+    return "/v1/jobs/" + encodeSegment(job);
+  }
+
+  private static String formatViewPath(String job, String view) {
+    return formatJobPath(job) + "/views/" + encodeSegment(view);
+  }
+
+  private static String encodeSegment(String segment) {
+    return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+}

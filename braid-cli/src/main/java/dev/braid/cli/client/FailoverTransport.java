@@ -1,0 +1,109 @@
+package dev.braid.cli.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.Deadline;
+import dev.braid.cli.Json;
+import dev.braid.cli.client.ApiRequest.Response;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+
+/** Sends each request to the node that answered last, and to the next node if that one fails. */
+final class FailoverTransport {
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
+
+  /**
+   * Precedes each request. A paused node accepts connections, so without a probe it would cost the
+   * request's whole timeout, and a request that is not idempotent could not fail over at all.
+   */
+  private static final ApiRequest PROBE = ApiRequest.ofGet("/healthz", Duration.ofSeconds(1));
+
+  private final List<URI> nodes;
+  private volatile int preferredIndex;
+
+  FailoverTransport(List<URI> nodes) {
+    if (nodes.isEmpty()) {
+      throw new IllegalArgumentException("nodes is empty");
+    }
+    this.nodes = List.copyOf(nodes);
+  }
+
+  /**
+   * Returns the body of a successful response. Retries while some node is unavailable or slow, and
+   * fails at once if all refuse the connection.
+   */
+  JsonNode sendRequest(ApiRequest request) {
+    Deadline deadline = new Deadline(RETRY_TIMEOUT);
+    while (true) {
+      ApiException transientFailure = null;
+      String connectionFailure = "";
+      int firstIndex = preferredIndex;
+      for (int attempt = 0; attempt < nodes.size(); attempt++) {
+        int index = (firstIndex + attempt) % nodes.size();
+        URI node = nodes.get(index);
+        try {
+          Response response = probeAndSend(node, request);
+          if (response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE) {
+            preferredIndex = index;
+            return parseResponse(node, response);
+          }
+          transientFailure = toException(node, response);
+        } catch (SocketTimeoutException e) {
+          transientFailure =
+              new ApiException(ApiException.UNREACHABLE, node + " did not answer: " + e);
+        } catch (IOException e) {
+          connectionFailure = e.toString();
+        }
+      }
+      if (transientFailure == null) {
+        throw new ApiException(
+            ApiException.UNREACHABLE, "cannot reach a node at " + nodes + ": " + connectionFailure);
+      }
+      if (!deadline.waitForRetry()) {
+        throw transientFailure;
+      }
+    }
+  }
+
+  private static Response probeAndSend(URI node, ApiRequest request) throws IOException {
+    PROBE.sendTo(node);
+    try {
+      return request.sendTo(node);
+    } catch (IOException e) {
+      if (request.isIdempotent()) {
+        throw e;
+      }
+      throw new ApiException(
+          ApiException.UNREACHABLE,
+          "%s %s%s got no response and may have taken effect: %s"
+              .formatted(request.method(), node, request.target(), e));
+    }
+  }
+
+  private static JsonNode parseResponse(URI node, Response response) {
+    JsonNode body = parseBody(response);
+    if (response.statusCode() >= HttpURLConnection.HTTP_MULT_CHOICE || !body.isObject()) {
+      throw toException(node, response);
+    }
+    return body;
+  }
+
+  private static ApiException toException(URI node, Response response) {
+    String fallback =
+        node + " answered with status " + response.statusCode() + " and no JSON object of Braid";
+    return new ApiException(
+        response.statusCode(), parseBody(response).path("error").asText(fallback));
+  }
+
+  private static JsonNode parseBody(Response response) {
+    try {
+      return Json.MAPPER.readTree(response.body());
+    } catch (JsonProcessingException e) {
+      return Json.MAPPER.missingNode();
+    }
+  }
+}

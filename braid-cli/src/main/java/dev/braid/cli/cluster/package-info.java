@@ -1,0 +1,2 @@
+/** The local cluster: nodes and a Kafka broker as processes on this machine. */
+package dev.braid.cli.cluster;

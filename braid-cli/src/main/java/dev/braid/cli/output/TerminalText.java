@@ -1,0 +1,37 @@
+package dev.braid.cli.output;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HexFormat;
+
+/** Keeps users' text from moving the cursor, recolouring the terminal or reordering a line. */
+public final class TerminalText {
+  private TerminalText() {}
+
+  /**
+   * Replaces control characters, line separators and bidirectional overrides with JSON's Unicode
+   * escapes. Compact JSON therefore keeps its meaning.
+   */
+  public static String escapeControls(String text) {
+    StringBuilder escaped = new StringBuilder(text.length());
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (isControl(character)) {
+        escaped.append("\\u").append(HexFormat.of().toHexDigits(character));
+      } else {
+        escaped.append(character);
+      }
+    }
+    return escaped.toString();
+  }
+
+  /** Returns {@code value} as one line of JSON. */
+  public static String formatJson(JsonNode value) {
+    return escapeControls(value.toString());
+  }
+
+  private static boolean isControl(char character) {
+    return Character.isISOControl(character)
+        || (character >= 0x2028 && character <= 0x202E)
+        || (character >= 0x2066 && character <= 0x2069);
+  }
+}

@@ -1,0 +1,2 @@
+/** Tables and JSON for the terminal. */
+package dev.braid.cli.output;
