@@ -1,0 +1,12 @@
+package dev.braid.core.plan;
+
+/** The type of a source column or an expression. */
+public enum ColumnType {
+  /** Unicode text, ordered by code point. */
+  VARCHAR,
+  /** A signed 64-bit integer. */
+  BIGINT,
+  /** An instant, in milliseconds since 1970-01-01T00:00:00Z. */
+  TIMESTAMP,
+  BOOLEAN
+}

@@ -1,0 +1,14 @@
+package dev.braid.core.record;
+
+/** Receives what one record adds to one row. */
+@FunctionalInterface
+public interface DeltaConsumer {
+  /**
+   * Accepts a delta. Both arrays are read-only, and valid only during the call.
+   *
+   * @param view the view's index in the plan
+   * @param length the length of the encoded key, which is zero for an empty string
+   * @param delta a row of the view's layout whose version is 1
+   */
+  void acceptDelta(int view, byte[] key, int offset, int length, long[] delta);
+}

@@ -1,0 +1,103 @@
+package dev.braid.core.record;
+
+import dev.braid.base.bytes.ByteWriter;
+import java.nio.charset.StandardCharsets;
+
+/** Converts between JSON scalars and bytes without allocation. */
+final class JsonText {
+  static final byte[] NULL = encodeUtf8("null");
+  static final byte[] TRUE = encodeUtf8("true");
+  static final byte[] FALSE = encodeUtf8("false");
+  private static final byte[] CONTROL_ESCAPE = encodeUtf8("\\u00");
+
+  private JsonText() {}
+
+  static byte[] encodeUtf8(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
+  }
+
+  /**
+   * Sets the number of {@code value} from its text. Returns false unless the text is an optional
+   * minus sign and ASCII digits, within 64 bits.
+   */
+  static boolean parseInteger(Value value) {
+    byte[] text = value.bytes;
+    int end = value.offset + value.length;
+    boolean isNegative = value.length > 0 && text[value.offset] == '-';
+    int start = value.offset + (isNegative ? 1 : 0);
+    // Accumulates the negation, because Long.MIN_VALUE has no positive counterpart.
+    long negation = 0;
+    for (int index = start; index < end; index++) {
+      if (!isDigit(text[index]) || negation < Long.MIN_VALUE / 10) {
+        return false;
+      }
+      negation = 10 * negation - (text[index] - '0');
+      if (negation > 0) {
+        return false;
+      }
+    }
+    value.number = isNegative ? negation : -negation;
+    return start < end && (isNegative || negation != Long.MIN_VALUE);
+  }
+
+  static void writeRaw(byte[] text, ByteWriter target) {
+    target.writeBytes(text, 0, text.length);
+  }
+
+  static void writeInteger(long number, ByteWriter target) {
+    if (number < 0) {
+      target.writeByte('-');
+    }
+    int first = target.size();
+    long remainder = number;
+    do {
+      target.writeByte('0' + Math.abs((int) (remainder % 10)));
+      remainder /= 10;
+    } while (remainder != 0);
+    byte[] digits = target.getArray();
+    for (int last = target.size() - 1; first < last; first++, last--) {
+      byte digit = digits[first];
+      digits[first] = digits[last];
+      digits[last] = digit;
+    }
+  }
+
+  /** Writes UTF-8 text as a JSON string, in which only what JSON requires is escaped. */
+  static void writeString(byte[] text, int offset, int length, ByteWriter target) {
+    target.writeByte('"');
+    int unwritten = offset;
+    for (int index = offset; index < offset + length; index++) {
+      int character = text[index] & 0xFF;
+      if (character == '"' || character == '\\') {
+        target.writeBytes(text, unwritten, index - unwritten);
+        target.writeByte('\\');
+        unwritten = index;
+      } else if (character < ' ') {
+        target.writeBytes(text, unwritten, index - unwritten);
+        writeRaw(CONTROL_ESCAPE, target);
+        target.writeByte(Character.forDigit(character >> 4, 16));
+        target.writeByte(Character.forDigit(character & 15, 16));
+        unwritten = index + 1;
+      }
+    }
+    target.writeBytes(text, unwritten, offset + length - unwritten);
+    target.writeByte('"');
+  }
+
+  /** Writes the UTF-8 encoding of {@code codePoint}. */
+  static void writeCodePoint(int codePoint, ByteWriter target) {
+    if (codePoint < 0x80) {
+      target.writeByte(codePoint);
+      return;
+    }
+    int continuationCount = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+    target.writeByte((0xFF80 >> continuationCount) | (codePoint >> (6 * continuationCount)));
+    for (int shift = 6 * (continuationCount - 1); shift >= 0; shift -= 6) {
+      target.writeByte(0x80 | ((codePoint >> shift) & 0x3F));
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package dev.braid.core.record;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.KeyColumn;
+import dev.braid.core.plan.ViewPlan;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoding of a view's grouping columns, which is the key in state, in routing and in result
+ * topics. An instance is immutable.
+ *
+ * <ul>
+ *   <li>One VARCHAR column is its UTF-8, and NULL is the byte 0xFF, which UTF-8 never contains.
+ *   <li>One column of another type is its JSON: {@code 42}, {@code true} or {@code null}.
+ *   <li>Several columns are a JSON array without spaces: {@code ["s-42",7,null]}.
+ * </ul>
+ */
+public final class KeyCodec {
+  private static final byte NULL_TEXT = (byte) 0xFF;
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private final String viewName;
+  private final KeyColumn[] columns;
+  private final boolean isPlainText;
+
+  public KeyCodec(ViewPlan view) {
+    viewName = view.name();
+    columns = view.keyColumns().toArray(KeyColumn[]::new);
+    isPlainText = columns.length == 1 && columns[0].type() == ColumnType.VARCHAR;
+  }
+
+  public int getColumnCount() {
+    return columns.length;
+  }
+
+  /**
+   * Encodes a key from the text of each column, or null for NULL.
+   *
+   * @throws IllegalArgumentException if no record can have this key
+   */
+  public byte[] encodeKey(List<@Nullable String> columnTexts) {
+    if (columnTexts.size() != columns.length) {
+      throw new IllegalArgumentException(
+          "view %s is grouped by (%s), but the key's column count is %s"
+              .formatted(viewName, joinColumnNames(), columnTexts.size()));
+    }
+    Value[] values = new Value[columns.length];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = parseColumn(columns[index], columnTexts.get(index));
+    }
+    ByteWriter key = new ByteWriter();
+    if (!writeKey(values, key)) {
+      throw new IllegalArgumentException(describeOversizedKey());
+    }
+    return key.toByteArray();
+  }
+
+  /** Returns the inverse of {@link #encodeKey}. A TIMESTAMP is given in epoch milliseconds. */
+  public List<@Nullable String> decodeKey(byte[] key) {
+    List<@Nullable String> columnTexts = new ArrayList<>();
+    if (isPlainText) {
+      columnTexts.add(isNullText(key, 0, key.length) ? null : decodeUtf8(key));
+      return columnTexts;
+    }
+    try (JsonParser parser = JSON.createParser(key)) {
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        if (token.isScalarValue()) {
+          columnTexts.add(parser.getValueAsString());
+        }
+      }
+    } catch (IOException exception) {
+      throw new IllegalArgumentException("not an encoded key of view " + viewName, exception);
+    }
+    return columnTexts;
+  }
+
+  /** Writes the key to the empty {@code target}. Returns false if it exceeds the limit. */
+  boolean writeKey(Value[] values, ByteWriter target) {
+    for (int index = 0; index < columns.length; index++) {
+      if (columns.length > 1) {
+        target.writeByte(index == 0 ? '[' : ',');
+      }
+      Value value = values[index];
+      if (value.isNull) {
+        writeNull(target);
+      } else if (columns[index].type() != ColumnType.VARCHAR) {
+        writeNumber(columns[index].type(), value.number, target);
+      } else if (value.length > RecordLimits.MAX_KEY_BYTES) {
+        return false;
+      } else if (isPlainText) {
+        target.writeBytes(value.bytes, value.offset, value.length);
+      } else {
+        JsonText.writeString(value.bytes, value.offset, value.length, target);
+      }
+    }
+    if (columns.length > 1) {
+      target.writeByte(']');
+    }
+    return target.size() <= RecordLimits.MAX_KEY_BYTES;
+  }
+
+  String describeOversizedKey() {
+    return "the key (%s) of view %s exceeds the limit of %s bytes"
+        .formatted(joinColumnNames(), viewName, RecordLimits.MAX_KEY_BYTES);
+  }
+
+  /** Writes the JSON value of the grouping column at {@code column} in an encoded key. */
+  void writeColumnJson(byte[] key, int offset, int length, int column, ByteWriter json) {
+    if (columns.length > 1) {
+      int end = offset;
+      int start = offset;
+      for (int index = 0; index <= column; index++) {
+        start = end + 1;
+        end = findElementEnd(key, start);
+      }
+      json.writeBytes(key, start, end - start);
+    } else if (!isPlainText) {
+      json.writeBytes(key, offset, length);
+    } else if (isNullText(key, offset, length)) {
+      JsonText.writeRaw(JsonText.NULL, json);
+    } else {
+      JsonText.writeString(key, offset, length, json);
+    }
+  }
+
+  private void writeNull(ByteWriter target) {
+    if (isPlainText) {
+      target.writeByte(NULL_TEXT);
+    } else {
+      JsonText.writeRaw(JsonText.NULL, target);
+    }
+  }
+
+  private static void writeNumber(ColumnType type, long number, ByteWriter target) {
+    if (type == ColumnType.BOOLEAN) {
+      JsonText.writeRaw(number != 0 ? JsonText.TRUE : JsonText.FALSE, target);
+    } else {
+      JsonText.writeInteger(number, target);
+    }
+  }
+
+  private static int findElementEnd(byte[] key, int start) {
+    boolean isInString = false;
+    int position = start;
+    while (isInString || (key[position] != ',' && key[position] != ']')) {
+      isInString ^= key[position] == '"';
+      position += key[position] == '\\' ? 2 : 1;
+    }
+    return position;
+  }
+
+  private static Value parseColumn(KeyColumn column, @Nullable String text) {
+    Value value = new Value();
+    if (text == null) {
+      return value;
+    }
+    value.setText(text);
+    boolean isValid =
+        switch (column.type()) {
+          // Encoding replaces an unpaired surrogate, which would select another key.
+          case VARCHAR -> decodeUtf8(value.bytes).equals(text);
+          case BIGINT -> JsonText.parseInteger(value);
+          case TIMESTAMP -> JsonText.parseInteger(value) || TimestampParser.parseTimestamp(value);
+          case BOOLEAN -> {
+            value.setBoolean(text.equals("true"));
+            yield value.isTrue() || text.equals("false");
+          }
+        };
+    if (!isValid) {
+      throw new IllegalArgumentException(
+          "key column %s is %s, but got '%.64s'".formatted(column.name(), column.type(), text));
+    }
+    return value;
+  }
+
+  private static boolean isNullText(byte[] key, int offset, int length) {
+    return length == 1 && key[offset] == NULL_TEXT;
+  }
+
+  private static String decodeUtf8(byte[] bytes) {
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  private String joinColumnNames() {
+    return List.of(columns).stream().map(KeyColumn::name).collect(Collectors.joining(", "));
+  }
+}

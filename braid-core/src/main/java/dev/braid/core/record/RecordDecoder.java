@@ -1,0 +1,82 @@
+package dev.braid.core.record;
+
+import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.SourcePlan;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes JSON records into one reusable {@link Value} for each source column. */
+final class RecordDecoder {
+  private final Field[] fields;
+  private final JsonScanner scanner;
+  private final boolean strictTypes;
+
+  RecordDecoder(SourcePlan source) {
+    fields = source.columns().stream().map(Field::new).toArray(Field[]::new);
+    scanner = new JsonScanner(fields);
+    strictTypes = source.strictTypes();
+  }
+
+  /** Returns the holder that each accepted record's value of {@code column} is stored in. */
+  Value getColumnValue(int column) {
+    return fields[column].value;
+  }
+
+  /** Returns null, or the reason for the rejection. The values may refer to {@code bytes}. */
+  @Nullable String decodeRecord(byte[] bytes, int offset, int length) {
+    if (length <= 0) {
+      return "the record is empty";
+    }
+    if (length > RecordLimits.MAX_RECORD_BYTES) {
+      return "the record exceeds the limit of " + RecordLimits.MAX_RECORD_BYTES + " bytes";
+    }
+    for (Field field : fields) {
+      field.jsonType = JsonType.MISSING;
+    }
+    String reason = scanner.scanRecord(bytes, offset, length);
+    for (int index = 0; reason == null && index < fields.length; index++) {
+      reason = convertField(fields[index]);
+    }
+    return reason;
+  }
+
+  private @Nullable String convertField(Field field) {
+    JsonType actual = field.jsonType;
+    ColumnType expected = field.column.type();
+    Value value = field.value;
+    if (actual == JsonType.MISSING || actual == JsonType.NULL) {
+      value.isNull = true;
+      return field.column.nullable()
+          ? null
+          : describeRejection(field, "is NOT NULL, but its field is " + actual.getDescription());
+    }
+    if (!isConvertible(actual, expected)) {
+      return describeRejection(field, "is " + expected + ", but got " + actual.getDescription());
+    }
+    if (expected == ColumnType.VARCHAR || expected == ColumnType.BOOLEAN) {
+      return null;
+    }
+    if (expected == ColumnType.TIMESTAMP && actual == JsonType.STRING) {
+      return TimestampParser.parseTimestamp(value)
+          ? null
+          : describeRejection(field, "is TIMESTAMP, but got a string that is not ISO 8601");
+    }
+    return JsonText.parseInteger(value)
+        ? null
+        : describeRejection(field, "is " + expected + ", but its value is not a 64-bit integer");
+  }
+
+  private boolean isConvertible(JsonType actual, ColumnType expected) {
+    if (actual == JsonType.STRING) {
+      return expected == ColumnType.BIGINT ? !strictTypes : expected != ColumnType.BOOLEAN;
+    }
+    if (actual == JsonType.INTEGER) {
+      return expected == ColumnType.VARCHAR ? !strictTypes : expected != ColumnType.BOOLEAN;
+    }
+    return actual == JsonType.BOOLEAN && expected == ColumnType.BOOLEAN;
+  }
+
+  /** The reason never quotes the record, so its length is bounded and it reveals no data. */
+  private static String describeRejection(Field field, String cause) {
+    return "column " + field.column.name() + " " + cause;
+  }
+}

@@ -1,0 +1,14 @@
+package dev.braid.core.record;
+
+/** A record that exceeds one of these limits is rejected. They are part of the stored format. */
+public final class RecordLimits {
+  public static final int MAX_RECORD_BYTES = 16 << 20;
+
+  /** The record's own object is the first level. */
+  public static final int MAX_NESTING_DEPTH = 1000;
+
+  /** The limit on a key as {@link KeyCodec} encodes it. */
+  public static final int MAX_KEY_BYTES = 16 << 10;
+
+  private RecordLimits() {}
+}
