@@ -1,0 +1,28 @@
+package dev.braid.connectors.storage;
+
+import dev.braid.state.object.ObjectStore;
+import dev.braid.state.object.ObjectStore.ObjectSummary;
+import dev.braid.state.object.ObjectStore.StoredObject;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations of {@link ObjectStore}, with the same contract, as blocking and thread-safe calls.
+ * A store that cannot be reached throws {@link IOException}, and never reports an object as absent.
+ */
+public interface BlockingObjectStore {
+  Optional<StoredObject> get(String name) throws IOException;
+
+  Optional<byte[]> getRange(String name, long offset, int length) throws IOException;
+
+  String put(String name, byte[] content) throws IOException;
+
+  Optional<String> compareAndSwap(String name, @Nullable String expectedTag, byte[] content)
+      throws IOException;
+
+  List<ObjectSummary> list(String prefix) throws IOException;
+
+  void delete(String name) throws IOException;
+}

@@ -1,0 +1,185 @@
+package dev.braid.connectors.storage;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.state.object.ObjectStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the requests of a node's event loops on a bounded pool of threads, each with a timeout. */
+public final class ObjectStorePool implements AutoCloseable {
+  /** Is told of every completed request, on any thread. */
+  public interface RequestListener {
+    void handleCompletion(String operation, boolean isSuccess);
+  }
+
+  private static final int MAX_QUEUED_REQUESTS = 16_384;
+
+  private final BlockingObjectStore store;
+  private final Duration timeout;
+  private final RequestListener listener;
+  private final ThreadPoolExecutor threads;
+  private final ScheduledThreadPoolExecutor timer;
+
+  /** {@code timeout} includes the time that a request waits for one of the threads. */
+  public ObjectStorePool(
+      BlockingObjectStore store,
+      int threadCount,
+      Duration timeout,
+      ThreadFactory threadFactory,
+      RequestListener listener) {
+    this.store = store;
+    this.timeout = timeout;
+    this.listener = listener;
+    threads =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS),
+            threadFactory);
+    timer = new ScheduledThreadPoolExecutor(1, threadFactory);
+    timer.setRemoveOnCancelPolicy(true);
+  }
+
+  /** Returns a view of the store whose callbacks run on {@code loop}. */
+  public ObjectStore bindToLoop(Executor loop) {
+    return new LoopView(loop);
+  }
+
+  /** Abandons the requests in progress. Their callbacks may never run. */
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    timer.shutdownNow();
+  }
+
+  /** One request. Its result, its timeout or its rejection completes it, whichever is first. */
+  private final class Request<T> implements Runnable {
+    private final String operation;
+    private final String name;
+    private final Callable<T> call;
+    private final Callback<T> callback;
+    private final Executor loop;
+    private final AtomicBoolean isComplete = new AtomicBoolean();
+    private volatile @Nullable Future<?> timeoutTask;
+
+    Request(String operation, String name, Callable<T> call, Callback<T> callback, Executor loop) {
+      this.operation = operation;
+      this.name = name;
+      this.call = call;
+      this.callback = callback;
+      this.loop = loop;
+    }
+
+    void submitToPool() {
+      try {
+        timeoutTask = timer.schedule(this::handleTimeout, timeout.toNanos(), TimeUnit.NANOSECONDS);
+        threads.execute(this);
+      } catch (RejectedExecutionException rejected) {
+        reportFailure("was refused: the queue of " + MAX_QUEUED_REQUESTS + " is full or closed");
+      }
+    }
+
+    @Override
+    public void run() {
+      try {
+        T result = call.call();
+        completeOnce(true, () -> callback.handleSuccess(result));
+      } catch (Exception failure) {
+        completeOnce(false, () -> callback.handleFailure(failure));
+      }
+    }
+
+    private void handleTimeout() {
+      threads.remove(this);
+      reportFailure("timed out after " + timeout.toMillis() + " ms");
+    }
+
+    private void reportFailure(String cause) {
+      IOException failure = new IOException(operation + " of '" + name + "' " + cause);
+      completeOnce(false, () -> callback.handleFailure(failure));
+    }
+
+    private void completeOnce(boolean isSuccess, Runnable notification) {
+      if (isComplete.compareAndSet(false, true)) {
+        Future<?> pendingTimeout = timeoutTask;
+        if (pendingTimeout != null) {
+          pendingTimeout.cancel(false);
+        }
+        listener.handleCompletion(operation, isSuccess);
+        loop.execute(notification);
+      }
+    }
+  }
+
+  private final class LoopView implements ObjectStore {
+    private final Executor loop;
+
+    LoopView(Executor loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public void get(String name, Callback<Optional<StoredObject>> callback) {
+      submitRequest("get", name, () -> store.get(name), callback);
+    }
+
+    @Override
+    public void getRange(
+        String name, long offset, int length, Callback<Optional<byte[]>> callback) {
+      submitRequest("get_range", name, () -> store.getRange(name, offset, length), callback);
+    }
+
+    @Override
+    public void put(String name, byte[] content, Callback<String> callback) {
+      submitRequest("put", name, () -> store.put(name, content), callback);
+    }
+
+    @Override
+    public void compareAndSwap(
+        String name,
+        @Nullable String expectedTag,
+        byte[] content,
+        Callback<Optional<String>> callback) {
+      submitRequest(
+          "compare_and_swap",
+          name,
+          () -> store.compareAndSwap(name, expectedTag, content),
+          callback);
+    }
+
+    @Override
+    public void list(String prefix, Callback<List<ObjectSummary>> callback) {
+      submitRequest("list", prefix, () -> store.list(prefix), callback);
+    }
+
+    @Override
+    public void delete(String name, Callback<String> callback) {
+      Callable<String> deletion =
+          () -> {
+            store.delete(name);
+            return name;
+          };
+      submitRequest("delete", name, deletion, callback);
+    }
+
+    private <T> void submitRequest(
+        String operation, String name, Callable<T> call, Callback<T> callback) {
+      new Request<>(operation, name, call, callback, loop).submitToPool();
+    }
+  }
+}

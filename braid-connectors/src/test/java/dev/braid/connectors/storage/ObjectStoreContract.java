@@ -1,0 +1,131 @@
+package dev.braid.connectors.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.state.object.ObjectStore.ObjectSummary;
+import dev.braid.state.object.ObjectStore.StoredObject;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What every {@link BlockingObjectStore} must do. */
+abstract class ObjectStoreContract {
+  BlockingObjectStore store;
+
+  /** Returns a new client of the store, which is empty at the start of each test. */
+  abstract BlockingObjectStore openClient();
+
+  @BeforeEach
+  void openStore() {
+    store = openClient();
+  }
+
+  @Test
+  void absentObjectIsEmpty() throws IOException {
+    assertThat(store.get("a/b")).isEmpty();
+    assertThat(store.getRange("a/b", 0, 1)).isEmpty();
+    assertThat(store.list("a/")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3_000_001})
+  void anotherClientReadsContentAndTag(int sizeBytes) throws IOException {
+    byte[] content = new byte[sizeBytes];
+    new Random(1).nextBytes(content);
+    String tag = store.put("a/b/c", content);
+
+    StoredObject object = openClient().get("a/b/c").orElseThrow();
+    assertThat(object.content()).isEqualTo(content);
+    assertThat(object.tag()).isEqualTo(tag);
+  }
+
+  @Test
+  void rangeIsClampedToTheObject() throws IOException {
+    store.put("a", encodeText("0123456789"));
+    assertThat(store.getRange("a", 2, 3)).contains(encodeText("234"));
+    assertThat(store.getRange("a", 8, 5)).contains(encodeText("89"));
+    assertThat(store.getRange("a", 12, 5)).contains(new byte[0]);
+  }
+
+  @Test
+  void listingIsRecursiveSortedAndLimitedToThePrefix() throws IOException {
+    for (String name : new String[] {"a/z", "a/b/c", "a/b.1", "ab/c"}) {
+      store.put(name, encodeText(name));
+    }
+    assertThat(store.list("a/"))
+        .containsExactly(
+            new ObjectSummary("a/b.1", 5),
+            new ObjectSummary("a/b/c", 5),
+            new ObjectSummary("a/z", 3));
+  }
+
+  @Test
+  void deletionIsIdempotent() throws IOException {
+    store.put("a/b", encodeText("1"));
+    store.delete("a/b");
+    store.delete("a/b");
+    assertThat(store.get("a/b")).isEmpty();
+    assertThat(store.list("a/")).isEmpty();
+  }
+
+  @Test
+  void compareAndSwapWritesOnlyOverTheExpectedTag() throws IOException {
+    assertThat(store.compareAndSwap("a", "unknown", encodeText("0"))).isEmpty();
+    String firstTag = store.compareAndSwap("a", null, encodeText("1")).orElseThrow();
+    assertThat(store.compareAndSwap("a", null, encodeText("2"))).isEmpty();
+    assertThat(store.compareAndSwap("a", firstTag, encodeText("3"))).isPresent();
+    assertThat(store.compareAndSwap("a", firstTag, encodeText("4"))).isEmpty();
+    assertThat(store.get("a").orElseThrow().content()).isEqualTo(encodeText("3"));
+  }
+
+  @Test
+  void concurrentCompareAndSwapLosesNoIncrement() throws Exception {
+    store.put("counter", encodeText("0"));
+    Callable<Void> writer =
+        () -> {
+          incrementCounter(openClient(), 50);
+          return null;
+        };
+    ExecutorService threads = Executors.newFixedThreadPool(4);
+    try {
+      for (Future<Void> result : threads.invokeAll(Collections.nCopies(4, writer))) {
+        result.get();
+      }
+    } finally {
+      threads.shutdownNow();
+    }
+    assertThat(store.get("counter").orElseThrow().content()).isEqualTo(encodeText("200"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/a", "a/", "a//b", "../a", "a/./b", "a b", "~staging/a"})
+  void invalidNameIsRefused(String name) {
+    assertThatThrownBy(() -> store.put(name, new byte[0]))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("invalid segment");
+  }
+
+  static void incrementCounter(BlockingObjectStore client, int incrementCount) throws IOException {
+    for (int successCount = 0; successCount < incrementCount; ) {
+      StoredObject current = client.get("counter").orElseThrow();
+      int next = Integer.parseInt(new String(current.content(), UTF_8)) + 1;
+      if (client.compareAndSwap("counter", current.tag(), encodeText("" + next)).isPresent()) {
+        successCount++;
+      }
+    }
+  }
+
+  static byte[] encodeText(String text) {
+    return text.getBytes(UTF_8);
+  }
+}
