@@ -1,0 +1,62 @@
+package dev.braid.server.node;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a node listens, and where others reach that listener.
+ *
+ * @param port zero selects a free port
+ * @param advertised the {@code host:port} that others dial, or null for the bound address
+ */
+public record ListenAddress(String host, int port, @Nullable String advertised) {
+  private static final int MAX_PORT = 65_535;
+
+  public ListenAddress {
+    if (port < 0 || port > MAX_PORT) {
+      throw new IllegalArgumentException("port " + port + " is not between 0 and " + MAX_PORT);
+    }
+    if (advertised != null) {
+      parse(advertised, null);
+    }
+  }
+
+  public static ListenAddress ofLoopback(int port) {
+    return new ListenAddress("127.0.0.1", port, null);
+  }
+
+  /** Parses {@code host:port}, with an IPv6 host in brackets. */
+  public static ListenAddress parse(String hostAndPort, @Nullable String advertised) {
+    String message = "address '" + hostAndPort + "' must have the form HOST:PORT";
+    URI uri;
+    try {
+      uri = URI.create("tcp://" + hostAndPort);
+    } catch (IllegalArgumentException malformed) {
+      throw new IllegalArgumentException(message, malformed);
+    }
+    if (!hostAndPort.equals(uri.getHost() + ":" + uri.getPort())) {
+      throw new IllegalArgumentException(message);
+    }
+    return new ListenAddress(uri.getHost(), uri.getPort(), advertised);
+  }
+
+  /** Returns the socket address to bind. A wildcard needs an advertised address. */
+  InetSocketAddress resolveBindAddress() throws UnknownHostException {
+    InetSocketAddress address = new InetSocketAddress(host, port);
+    if (address.isUnresolved()) {
+      throw new UnknownHostException("listen host '" + host + "' cannot be resolved");
+    }
+    if (advertised == null && address.getAddress().isAnyLocalAddress()) {
+      throw new IllegalArgumentException(
+          "listen host '" + host + "' is a wildcard, so an advertised address is required");
+    }
+    return address;
+  }
+
+  /** Returns the {@code host:port} that others dial once {@code boundPort} is bound. */
+  String formatAdvertised(int boundPort) {
+    return advertised != null ? advertised : host + ":" + boundPort;
+  }
+}
