@@ -27,6 +27,10 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
@@ -44,6 +48,13 @@
           <include>node-jvm.options</include>
         </includes>
         <targetPath>dev/braid/cli/cluster</targetPath>
+      </resource>
+      <resource>
+        <directory>../examples</directory>
+        <includes>
+          <include>pollenfeed.sql</include>
+        </includes>
+        <targetPath>dev/braid/cli/demo</targetPath>
       </resource>
     </resources>
     <plugins>

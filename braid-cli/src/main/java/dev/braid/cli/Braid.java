@@ -1,5 +1,6 @@
 package dev.braid.cli;
 
+import dev.braid.cli.load.LoadCommand;
 import dev.braid.cli.output.TerminalText;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -23,6 +24,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     versionProvider = Braid.VersionProvider.class,
     subcommands = {
+      LoadCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Braid {

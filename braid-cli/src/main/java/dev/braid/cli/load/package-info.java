@@ -1,0 +1,2 @@
+/** The seeded generator of Pollenfeed events, and the {@code braid load} command. */
+package dev.braid.cli.load;
