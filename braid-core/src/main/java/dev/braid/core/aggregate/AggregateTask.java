@@ -1,0 +1,210 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
+import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.RowFrame;
+import dev.braid.core.edge.DeltaReceiver;
+import dev.braid.core.edge.RowReceiver;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.RowLayout;
+import dev.braid.core.read.ReadResult;
+import dev.braid.core.read.ReadServer;
+import dev.braid.core.task.Checkpointer;
+import dev.braid.core.task.Task;
+import dev.braid.core.task.TaskContext;
+import dev.braid.state.LazyTable;
+import dev.braid.state.TaskStore;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Owns a hash range of one view. It applies the sources' deltas and its partial tasks' rows, and,
+ * once it has passed its barrier (R7), answers reads and feeds the sinks.
+ */
+public final class AggregateTask implements Task, RowReceiver.Listener, Checkpointer.Subject {
+  private final TaskContext context;
+  private final int rowWidth;
+  private final LazyTable table;
+  private final Slots slots;
+  private final OwnedRows ownedRows;
+  private final DeltaReceiver deltas;
+  private final List<TaskId> candidates;
+  private final RowReceiver partials;
+  private final SinkOutput[] outputs;
+  private final Checkpointer checkpointer;
+  private final BitSet edgesAwaitingSnapshot = new BitSet();
+  private final long[] partialCompleteThroughMillis;
+  private long completeThroughMillis;
+  private long completeThroughExpiryNanos;
+
+  public AggregateTask(TaskContext context, TaskStore store) {
+    JobPlan plan = context.getTopology().plan();
+    int view = context.getId().stage();
+    RowLayout layout = plan.views().get(view).layout();
+    Optional<ByteReader> metadata = Checkpointer.openMetadata(store);
+    this.context = context;
+    this.rowWidth = layout.getWidth();
+    this.table = store.getLazyTable();
+    this.candidates = context.getRouter().listCandidates(context.getId());
+    this.slots = new Slots(store.getResidentTable(), layout, candidates.size());
+    this.ownedRows = new OwnedRows(table, slots, rowWidth);
+    this.deltas = new DeltaReceiver(context, store, metadata, rowWidth, this::applyDelta);
+    this.partials = new RowReceiver(context, candidates, this);
+    this.outputs =
+        IntStream.range(0, plan.sinks().size())
+            .filter(sink -> plan.sinks().get(sink).view() == view)
+            .mapToObj(sink -> new SinkOutput(context, sink, table, ownedRows, metadata))
+            .toArray(SinkOutput[]::new);
+    this.checkpointer = new Checkpointer(context, store, this);
+    this.partialCompleteThroughMillis = new long[candidates.size()];
+    edgesAwaitingSnapshot.set(0, candidates.size());
+  }
+
+  @Override
+  public void start() {
+    deltas.start();
+    partials.subscribeAll();
+  }
+
+  @Override
+  public void handleMessage(Message message) {
+    switch (message.header().type()) {
+      case DELTA_FRAME -> deltas.handleFrame(message);
+      case REPLAY_REFUSAL -> deltas.handleRefusal(message);
+      case ROW_FRAME -> partials.handleFrame(message);
+      case ROW_STATUS -> handleSinkStatus(message);
+      case READ_QUERY ->
+          ReadServer.answerQuery(context.getServices().outbox(), message, this::readKey);
+      default ->
+          throw new FormatException(
+              "an aggregate task got a message of type " + message.header().type());
+    }
+  }
+
+  @Override
+  public void handleFrame(int edge, RowFrame frame) {
+    int candidate = candidates.indexOf(partials.getSender(edge));
+    EntryCodec.readEntries(
+        frame.rows(),
+        rowWidth,
+        (key, offset, length, value) -> {
+          if (slots.replaceSlot(candidate, key, offset, length, value) && outputs.length > 0) {
+            queueRow(table.acquireRow(key, offset, length), key, offset, length);
+          }
+        });
+    if (frame.isSnapshotComplete()) {
+      edgesAwaitingSnapshot.clear(edge);
+    }
+    partialCompleteThroughMillis[edge] =
+        Math.max(partialCompleteThroughMillis[edge], frame.completeThroughMillis());
+    if (!frame.isNotice()) {
+      partials.confirmFrame(edge, frame);
+    }
+  }
+
+  @Override
+  public void handlePlacement() {
+    deltas.handlePlacement();
+    partials.handlePlacement();
+  }
+
+  @Override
+  public long step(long nowNanos) {
+    long deadline = Math.min(deltas.step(nowNanos), partials.step(nowNanos));
+    if (deltas.isStarted()) {
+      deadline = Math.min(deadline, checkpointer.step(nowNanos));
+    }
+    if (isPublishing()) {
+      for (SinkOutput output : outputs) {
+        deadline = Math.min(deadline, output.getSender().sendRows(nowNanos, 0));
+      }
+    }
+    return deadline;
+  }
+
+  @Override
+  public boolean isPublishing() {
+    return deltas.hasPassedBarrier() && edgesAwaitingSnapshot.isEmpty();
+  }
+
+  @Override
+  public void collectStatistics(TaskStatistics statistics) {
+    deltas.collectStatistics(statistics);
+    checkpointer.collectStatistics(statistics);
+    statistics
+        .values()
+        .put(
+            TaskMetric.UNCONFIRMED_ROWS,
+            Arrays.stream(outputs).mapToLong(SinkOutput::countUnconfirmedRows).sum());
+    if (getCompleteThroughMillis() > 0) {
+      statistics.values().put(TaskMetric.COMPLETE_THROUGH_MILLIS, getCompleteThroughMillis());
+    }
+  }
+
+  @Override
+  public Checkpointer.Urgency getUrgency() {
+    return deltas.getUrgency();
+  }
+
+  @Override
+  public void captureMetadata(ByteWriter metadata) {
+    deltas.captureMetadata(metadata);
+    for (SinkOutput output : outputs) {
+      output.captureMetadata(metadata);
+    }
+  }
+
+  @Override
+  public void handleConfirmation() {
+    deltas.handleConfirmation();
+  }
+
+  private void applyDelta(byte[] key, int offset, int length, long[] delta) {
+    queueRow(table.mergeRow(key, offset, length, delta), key, offset, length);
+  }
+
+  private void queueRow(int row, byte[] key, int offset, int length) {
+    for (SinkOutput output : outputs) {
+      output.addChangedRow(row, key, offset, length);
+    }
+  }
+
+  private void handleSinkStatus(Message message) {
+    for (SinkOutput output : outputs) {
+      if (output.getSink() == message.header().sender().stage()) {
+        output.getSender().handleStatus(message, isPublishing());
+      }
+    }
+  }
+
+  /** Reads the key before the barrier too, so that its value is loaded by then. */
+  private ReadResult readKey(byte[] key) {
+    ReadResult result = ownedRows.readKey(key, getCompleteThroughMillis());
+    return isPublishing() ? result : ReadResult.UNAVAILABLE;
+  }
+
+  /**
+   * The minimum over all inputs is cached, and an earlier minimum stays true when a partition is
+   * added.
+   */
+  private long getCompleteThroughMillis() {
+    long nowNanos = context.getNanos();
+    if (nowNanos >= completeThroughExpiryNanos) {
+      completeThroughExpiryNanos = nowNanos + context.getSettings().flushIntervalNanos();
+      long minimum =
+          Arrays.stream(partialCompleteThroughMillis)
+              .reduce(deltas.computeCompleteThroughMillis(), Math::min);
+      completeThroughMillis = Math.max(completeThroughMillis, minimum);
+    }
+    return completeThroughMillis;
+  }
+}

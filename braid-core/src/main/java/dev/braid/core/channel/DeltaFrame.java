@@ -1,0 +1,27 @@
+package dev.braid.core.channel;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+
+/**
+ * All of one receiver's deltas in the offsets {@code [fromOffset, toOffset)} of one partition (R2).
+ * A frame without deltas is a progress notice.
+ *
+ * @param deltas entries in the format of {@link EntryCodec}
+ */
+public record DeltaFrame(long subscription, long fromOffset, long toOffset, ByteReader deltas)
+    implements Payload {
+  public static DeltaFrame readFrom(ByteReader reader) {
+    long subscription = reader.readVarLong();
+    long fromOffset = reader.readVarLong();
+    return new DeltaFrame(subscription, fromOffset, fromOffset + reader.readVarLong(), reader);
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(subscription);
+    writer.writeVarLong(fromOffset);
+    writer.writeVarLong(toOffset - fromOffset);
+    EntryCodec.copyEntries(deltas, writer);
+  }
+}

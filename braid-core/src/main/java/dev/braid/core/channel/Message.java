@@ -1,0 +1,8 @@
+package dev.braid.core.channel;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.TaskId;
+
+/** A received message. Replies go to {@code origin}. */
+public record Message(MessageHeader header, Endpoint origin, TaskId target, ByteReader payload) {}

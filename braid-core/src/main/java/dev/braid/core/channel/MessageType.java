@@ -1,0 +1,42 @@
+package dev.braid.core.channel;
+
+import dev.braid.base.bytes.FormatException;
+
+/** The kinds of message between tasks, with their codes on the wire. */
+public enum MessageType {
+  /** Source to receiver: a {@link DeltaFrame}, under a header with {@link SourceProgress}. */
+  DELTA_FRAME(1),
+  /** Receiver to source: a {@link DeltaStatus}. */
+  DELTA_STATUS(2),
+  /** Source to receiver: a {@link ReplayRefusal}. */
+  REPLAY_REFUSAL(3),
+  /** Partial task to owner, or owner to sink: a {@link RowFrame}. */
+  ROW_FRAME(4),
+  /** The opposite direction: a {@link RowStatus}. */
+  ROW_STATUS(5),
+  /** Any event loop to an owner: keys to read. */
+  READ_QUERY(6),
+  /** An owner to the event loop that asked. */
+  READ_REPLY(7);
+
+  private static final MessageType[] TYPES = values();
+
+  private final int code;
+
+  MessageType(int code) {
+    this.code = code;
+  }
+
+  int getCode() {
+    return code;
+  }
+
+  static MessageType fromCode(int code) {
+    for (MessageType type : TYPES) {
+      if (type.code == code) {
+        return type;
+      }
+    }
+    throw new FormatException("unknown message type " + code);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.braid.core.channel;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+
+/**
+ * Whole values of keys. A subscription has at most one unconfirmed frame. Its first frames hold a
+ * snapshot, and the later ones changed rows.
+ *
+ * @param sequence the frame's number, from 1; for a notice, the number of the last frame
+ * @param isNotice the frame has no rows, needs no confirmation, and reveals a lost frame
+ * @param isSnapshotComplete the snapshot ends with this frame or has ended before
+ * @param isTruncated more rows were ready than a frame holds
+ * @param completeThroughMillis the rows sent so far include every event before this time; zero if
+ *     unknown
+ * @param scanOffsets in the first frame for a sink: the result offsets before which no row of the
+ *     snapshot can have been written (R10)
+ * @param rows entries in the format of {@link EntryCodec}
+ */
+public record RowFrame(
+    long subscription,
+    long sequence,
+    boolean isNotice,
+    boolean isSnapshotComplete,
+    boolean isTruncated,
+    long completeThroughMillis,
+    long[] scanOffsets,
+    ByteReader rows)
+    implements Payload {
+  public static RowFrame readFrom(ByteReader reader) {
+    return new RowFrame(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readSizedWords(),
+        reader);
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(subscription);
+    writer.writeVarLong(sequence);
+    writer.writeBoolean(isNotice);
+    writer.writeBoolean(isSnapshotComplete);
+    writer.writeBoolean(isTruncated);
+    writer.writeVarLong(completeThroughMillis);
+    writer.writeSizedWords(scanOffsets);
+    EntryCodec.copyEntries(rows, writer);
+  }
+}

@@ -1,0 +1,26 @@
+package dev.braid.core.channel;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+
+/**
+ * A receiver's state on a row edge. It is idempotent, so it is repeated in place of a retry.
+ *
+ * @param confirmedSequence the last frame that the receiver has applied or committed
+ * @param resultOffsets from a sink: every row that it writes from now on lies at or after these
+ *     offsets
+ */
+public record RowStatus(Subscription subscription, long confirmedSequence, long[] resultOffsets)
+    implements Payload {
+  public static RowStatus readFrom(ByteReader reader) {
+    return new RowStatus(
+        Subscription.readFrom(reader), reader.readVarLong(), reader.readSizedWords());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    subscription.writeTo(writer);
+    writer.writeVarLong(confirmedSequence);
+    writer.writeSizedWords(resultOffsets);
+  }
+}

@@ -1,0 +1,206 @@
+package dev.braid.core.edge;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.channel.DeltaFrame;
+import dev.braid.core.channel.DeltaStatus;
+import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.EntryCodec.EntryConsumer;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.Payload;
+import dev.braid.core.channel.ReplayRefusal;
+import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.channel.Subscription;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.task.Checkpointer;
+import dev.braid.core.task.Checkpointer.Urgency;
+import dev.braid.core.task.TaskContext;
+import dev.braid.state.TaskStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving end of a task's delta edges, one for each source. It applies each offset once (R2),
+ * grants credit (R4), and holds the sources' part of the barrier (R7).
+ */
+public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer.Subject {
+  private final TaskContext context;
+  private final TaskStore store;
+  private final int rowWidth;
+  private final EntryConsumer deltaConsumer;
+  private final Subscriptions subscriptions;
+  private final Cursors cursors;
+  private long[] consumedBytes = new long[0];
+  private long[] creditBytes = new long[0];
+  private long[] completeThroughMillis = new long[0];
+  private @Nullable Barrier barrier;
+  private long deltaCount;
+  private long capturedDeltaCount;
+
+  /**
+   * Subscribes from the cursors at the start of {@code metadata}, or from the job's start offsets.
+   */
+  public DeltaReceiver(
+      TaskContext context,
+      TaskStore store,
+      Optional<ByteReader> metadata,
+      int rowWidth,
+      EntryConsumer deltaConsumer) {
+    this.context = context;
+    this.store = store;
+    this.rowWidth = rowWidth;
+    this.deltaConsumer = deltaConsumer;
+    this.cursors = new Cursors(metadata.map(ByteReader::readSizedWords).orElse(new long[0]));
+    this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
+    handlePlacement();
+  }
+
+  /** Takes the barrier. Heads count only on the subscriptions that are opened from here on. */
+  public void start() {
+    barrier = new Barrier(cursors.size());
+    subscriptions.subscribeAll(cursors.size());
+  }
+
+  public boolean isStarted() {
+    return barrier != null;
+  }
+
+  public boolean hasPassedBarrier() {
+    return barrier != null && barrier.isPassed();
+  }
+
+  public void handlePlacement() {
+    List<Long> startOffsets = context.getTopology().input().startOffsets();
+    if (startOffsets.size() > consumedBytes.length) {
+      cursors.addPartitions(startOffsets);
+      consumedBytes = Arrays.copyOf(consumedBytes, cursors.size());
+      creditBytes = Arrays.copyOf(creditBytes, cursors.size());
+      completeThroughMillis = Arrays.copyOf(completeThroughMillis, cursors.size());
+      if (barrier != null && !barrier.isPassed()) {
+        barrier.addPartitions(cursors.size());
+      }
+    }
+    subscriptions.followPlacement(startOffsets.size());
+  }
+
+  public void handleFrame(Message message) {
+    int partition = message.header().sender().index();
+    DeltaFrame frame = DeltaFrame.readFrom(message.payload());
+    if (!subscriptions.acceptMessage(partition, frame.subscription())) {
+      return;
+    }
+    boolean isNotice = !frame.deltas().hasRemaining();
+    long cursor = cursors.get(partition);
+    if (frame.toOffset() > cursor) {
+      if (frame.fromOffset() != cursor) {
+        subscriptions.subscribe(partition);
+        return;
+      }
+      consumedBytes[partition] += frame.deltas().getRemaining();
+      deltaCount += EntryCodec.readEntries(frame.deltas(), rowWidth, deltaConsumer);
+      cursors.advance(partition, frame.toOffset());
+    }
+    SourceProgress progress = SourceProgress.decode(message.header().fields());
+    recordProgress(partition, progress);
+    boolean isSourceWaiting = isNotice && cursors.get(partition) < progress.head();
+    if (isSourceWaiting
+        || creditBytes[partition] - consumedBytes[partition] < getWindowBytes() / 2) {
+      subscriptions.sendStatus(partition);
+    }
+  }
+
+  /**
+   * Stops the task, unless it replays ahead of its fence, from a checkpoint that may be outdated.
+   */
+  public void handleRefusal(Message message) {
+    ReplayRefusal refusal = ReplayRefusal.readFrom(message.payload());
+    if (subscriptions.acceptMessage(message.header().sender().index(), refusal.subscription())
+        && isStarted()) {
+      throw new PermanentFailureException(refusal.cause());
+    }
+  }
+
+  public long step(long nowNanos) {
+    return subscriptions.step(nowNanos);
+  }
+
+  /**
+   * Returns the time before which all acknowledged events are applied, or zero while that is
+   * unknown.
+   */
+  public long computeCompleteThroughMillis() {
+    return Arrays.stream(completeThroughMillis).min().orElse(0);
+  }
+
+  public void collectStatistics(TaskStatistics statistics) {
+    statistics.values().put(TaskMetric.DELTAS_APPLIED, deltaCount);
+  }
+
+  @Override
+  public Urgency getUrgency() {
+    long replayVolume = Math.max(cursors.getLargestAdvance(), deltaCount - capturedDeltaCount);
+    if (replayVolume > context.getSettings().replayBudget()) {
+      return Urgency.BY_VOLUME;
+    }
+    return cursors.isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;
+  }
+
+  @Override
+  public void captureMetadata(ByteWriter metadata) {
+    capturedDeltaCount = deltaCount;
+    cursors.capture(metadata);
+  }
+
+  @Override
+  public void handleConfirmation() {
+    cursors.confirmCapture();
+    subscriptions.sendAllStatuses();
+  }
+
+  @Override
+  public TaskId getSender(int partition) {
+    return TaskId.ofSource(partition);
+  }
+
+  @Override
+  public void resetEdge(int partition) {
+    consumedBytes[partition] = 0;
+    creditBytes[partition] = 0;
+  }
+
+  @Override
+  public Payload createStatus(int partition, Subscription subscription) {
+    if (!store.isFull()) {
+      creditBytes[partition] = consumedBytes[partition] + getWindowBytes();
+    }
+    return new DeltaStatus(
+        subscription,
+        cursors.get(partition),
+        creditBytes[partition],
+        cursors.getRetained(partition));
+  }
+
+  private void recordProgress(int partition, SourceProgress progress) {
+    if (progress.sourceCount() > cursors.size()) {
+      return;
+    }
+    long cursor = cursors.get(partition);
+    if (barrier != null) {
+      barrier.recordProgress(partition, progress.head(), cursor);
+    }
+    if (cursor >= progress.completeThroughOffset()) {
+      completeThroughMillis[partition] =
+          Math.max(completeThroughMillis[partition], progress.completeThroughMillis());
+    }
+  }
+
+  private long getWindowBytes() {
+    return Math.max(2, context.getSettings().creditBytes() / cursors.size());
+  }
+}

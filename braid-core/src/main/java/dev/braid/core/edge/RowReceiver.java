@@ -1,0 +1,112 @@
+package dev.braid.core.edge;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.Payload;
+import dev.braid.core.channel.RowFrame;
+import dev.braid.core.channel.RowStatus;
+import dev.braid.core.channel.Subscription;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.task.TaskContext;
+import java.util.List;
+
+/**
+ * The receiving end of a task's row edges. It passes on the frames of each current subscription in
+ * order and once, and subscribes again after a gap.
+ */
+public final class RowReceiver implements Subscriptions.Receiver {
+  /** The task that takes the rows. */
+  public interface Listener {
+    /** Takes the next frame, or a notice that follows the last one. A frame must be confirmed. */
+    void handleFrame(int edge, RowFrame frame);
+
+    /** Returns {@link RowStatus#resultOffsets}. */
+    default long[] getResultOffsets() {
+      return new long[0];
+    }
+  }
+
+  private final TaskIndex senders;
+  private final Listener listener;
+  private final Subscriptions subscriptions;
+  private final long[] receivedSequences;
+  private final long[] confirmedSequences;
+  private boolean isOpen;
+
+  public RowReceiver(TaskContext context, List<TaskId> senders, Listener listener) {
+    this.senders = new TaskIndex(senders);
+    this.listener = listener;
+    this.subscriptions = new Subscriptions(context, MessageType.ROW_STATUS, this);
+    this.receivedSequences = new long[senders.size()];
+    this.confirmedSequences = new long[senders.size()];
+  }
+
+  /** Opens a new subscription on every edge. */
+  public void subscribeAll() {
+    isOpen = true;
+    subscriptions.subscribeAll(senders.size());
+  }
+
+  /** Sends and accepts nothing until the next {@link #subscribeAll}. */
+  public void suspend() {
+    isOpen = false;
+  }
+
+  public void handlePlacement() {
+    if (isOpen) {
+      subscriptions.followPlacement(senders.size());
+    }
+  }
+
+  public void handleFrame(Message message) {
+    int edge = senders.findEdge(message.header().sender());
+    RowFrame frame = RowFrame.readFrom(message.payload());
+    if (!isOpen || !subscriptions.acceptMessage(edge, frame.subscription())) {
+      return;
+    }
+    long expectedSequence = receivedSequences[edge] + (frame.isNotice() ? 0 : 1);
+    if (frame.sequence() > expectedSequence) {
+      subscriptions.subscribe(edge);
+    } else if (frame.sequence() == expectedSequence) {
+      receivedSequences[edge] = frame.sequence();
+      listener.handleFrame(edge, frame);
+    }
+  }
+
+  public boolean isCurrent(int edge, RowFrame frame) {
+    return isOpen && subscriptions.isCurrent(edge, frame.subscription());
+  }
+
+  /** Lets the sender forget the frame's rows and send the next frame. */
+  public void confirmFrame(int edge, RowFrame frame) {
+    if (isCurrent(edge, frame)) {
+      confirmedSequences[edge] = frame.sequence();
+      subscriptions.sendStatus(edge);
+    }
+  }
+
+  public long step(long nowNanos) {
+    return isOpen ? subscriptions.step(nowNanos) : Clock.NEVER;
+  }
+
+  public int getEdgeCount() {
+    return senders.size();
+  }
+
+  @Override
+  public TaskId getSender(int edge) {
+    return senders.getTask(edge);
+  }
+
+  @Override
+  public void resetEdge(int edge) {
+    receivedSequences[edge] = 0;
+    confirmedSequences[edge] = 0;
+  }
+
+  @Override
+  public Payload createStatus(int edge, Subscription subscription) {
+    return new RowStatus(subscription, confirmedSequences[edge], listener.getResultOffsets());
+  }
+}

@@ -1,0 +1,164 @@
+package dev.braid.core.edge;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageHeader;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.RowFrame;
+import dev.braid.core.channel.RowStatus;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.task.TaskContext;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The sending end of a task's row edges. Each edge has at most one unconfirmed frame, so a slow
+ * receiver gets fewer, newer rows and needs no other flow control.
+ */
+public final class RowSender {
+  private static final long[] NO_OFFSETS = new long[0];
+
+  private final TaskContext context;
+  private final TaskIndex receivers;
+  private final Subscribers subscribers;
+  private final UnconfirmedRows rows;
+  private final MessageHeader header;
+  private final long[] sentSequences;
+
+  /** For each edge, how many rows at the front of its queue belong to the snapshot. */
+  private final int[] snapshotRowCounts;
+
+  private final BitSet edgesAwaitingConfirmation = new BitSet();
+  private long nextNoticeNanos;
+  private long nextLoadPollNanos;
+
+  public RowSender(TaskContext context, List<TaskId> receivers, UnconfirmedRows.Table table) {
+    this.context = context;
+    this.receivers = new TaskIndex(receivers);
+    this.subscribers = new Subscribers(context, receivers.size());
+    this.rows = new UnconfirmedRows(table, receivers.size());
+    this.header = context.createHeader(MessageType.ROW_FRAME);
+    this.sentSequences = new long[receivers.size()];
+    this.snapshotRowCounts = new int[receivers.size()];
+  }
+
+  public UnconfirmedRows getRows() {
+    return rows;
+  }
+
+  public int getEdgeCount() {
+    return receivers.size();
+  }
+
+  public TaskId getReceiver(int edge) {
+    return receivers.getTask(edge);
+  }
+
+  public int findEdge(TaskId receiver) {
+    return receivers.findEdge(receiver);
+  }
+
+  /**
+   * Takes a receiver's status, and returns whether it opens a new subscription. Confirmations count
+   * only after the barrier and under the lease: otherwise this task could record an offset that
+   * lies after rows of another epoch (R10).
+   */
+  public boolean handleStatus(Message message, boolean isPublishing) {
+    int edge = findEdge(message.header().sender());
+    RowStatus status = RowStatus.readFrom(message.payload());
+    Subscribers.Match match =
+        subscribers.matchStatus(edge, status.subscription(), message.origin());
+    if (match == Subscribers.Match.NEW) {
+      rows.requeueInFlightRows(edge);
+      sentSequences[edge] = 0;
+      edgesAwaitingConfirmation.clear(edge);
+    }
+    if (match != Subscribers.Match.STALE && isPublishing && context.getLease().isValid()) {
+      rows.raiseConfirmedOffsets(edge, status.resultOffsets());
+      if (edgesAwaitingConfirmation.get(edge)
+          && status.confirmedSequence() == sentSequences[edge]) {
+        edgesAwaitingConfirmation.clear(edge);
+        rows.confirmInFlightRows(edge);
+      }
+    }
+    return match == Subscribers.Match.NEW;
+  }
+
+  /**
+   * Sends what each edge can take, and returns the time of the next call. It may be called only
+   * after the barrier.
+   *
+   * @param completeThroughMillis what the task's own state includes, or zero if receivers need not
+   *     know
+   */
+  public long sendRows(long nowNanos, long completeThroughMillis) {
+    boolean isNoticeDue = nowNanos >= nextNoticeNanos;
+    if (isNoticeDue) {
+      nextNoticeNanos = nowNanos + context.getSettings().progressIntervalNanos();
+    }
+    boolean isLoadPollDue = nowNanos >= nextLoadPollNanos;
+    boolean isWaitingForLoad = false;
+    for (int edge = 0; edge < receivers.size(); edge++) {
+      if (!subscribers.isSubscribed(edge)) {
+        continue;
+      }
+      boolean isAwaiting = edgesAwaitingConfirmation.get(edge);
+      if (!isAwaiting && (sentSequences[edge] == 0 || rows.countQueuedRows(edge) > 0)) {
+        isWaitingForLoad |= !isLoadPollDue || !sendFrame(edge, completeThroughMillis);
+      } else if (isNoticeDue && (isAwaiting || completeThroughMillis > 0)) {
+        sendNotice(edge, completeThroughMillis);
+      }
+    }
+    if (isWaitingForLoad && isLoadPollDue) {
+      nextLoadPollNanos = nowNanos + context.getSettings().retryIntervalNanos();
+    }
+    return isWaitingForLoad ? Math.min(nextNoticeNanos, nextLoadPollNanos) : nextNoticeNanos;
+  }
+
+  /** Returns false if there was nothing to send because no queued row is loaded. */
+  private boolean sendFrame(int edge, long completeThroughMillis) {
+    boolean isFirstFrame = sentSequences[edge] == 0;
+    long[] scanOffsets = NO_OFFSETS;
+    if (isFirstFrame) {
+      snapshotRowCounts[edge] = rows.countQueuedRows(edge);
+      scanOffsets = rows.computeScanOffsets(edge);
+    }
+    ByteWriter entries = new ByteWriter();
+    UnconfirmedRows.Taken taken =
+        rows.takeRows(
+            edge, snapshotRowCounts[edge], context.getSettings().maxFrameBytes(), entries);
+    if (entries.size() == 0 && !isFirstFrame) {
+      return false;
+    }
+    snapshotRowCounts[edge] -= taken.leadingTakenCount();
+    sentSequences[edge]++;
+    edgesAwaitingConfirmation.set(edge);
+    send(edge, false, taken.isTruncated(), completeThroughMillis, scanOffsets, entries);
+    return true;
+  }
+
+  private void sendNotice(int edge, long completeThroughMillis) {
+    send(edge, true, false, completeThroughMillis, NO_OFFSETS, new ByteWriter(0));
+  }
+
+  private void send(
+      int edge,
+      boolean isNotice,
+      boolean isTruncated,
+      long completeThroughMillis,
+      long[] scanOffsets,
+      ByteWriter entries) {
+    RowFrame frame =
+        new RowFrame(
+            subscribers.getSubscriptionId(edge),
+            sentSequences[edge],
+            isNotice,
+            snapshotRowCounts[edge] == 0,
+            isTruncated,
+            rows.countQueuedRows(edge) == 0 ? completeThroughMillis : 0,
+            scanOffsets,
+            new ByteReader(entries.getArray(), 0, entries.size()));
+    subscribers.sendMessage(edge, header, receivers.getTask(edge), frame);
+  }
+}

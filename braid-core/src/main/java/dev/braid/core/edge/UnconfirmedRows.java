@@ -1,0 +1,157 @@
+package dev.braid.core.edge;
+
+import dev.braid.base.bytes.ByteWriter;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * The output buffer of a task's row edges: the rows whose current version the receiver has not
+ * confirmed (R10). A row is queued from its change until it is sent, and in flight until it is
+ * confirmed. An idle edge holds no queue.
+ */
+public final class UnconfirmedRows {
+  /** The table that the row numbers refer to. */
+  public interface Table {
+    /** Appends the row's key and current value, or returns false if the value is not loaded yet. */
+    boolean writeRow(int row, ByteWriter entries);
+
+    /** Called for each reference that this buffer takes to a row. */
+    default void retainRow(int row) {}
+
+    default void releaseRow(int row) {}
+  }
+
+  /**
+   * The outcome of {@link #takeRows}.
+   *
+   * @param leadingTakenCount how many of the queue's first {@code leadingCount} rows were taken
+   * @param isTruncated whether the size limit left rows in the queue
+   */
+  record Taken(int leadingTakenCount, boolean isTruncated) {}
+
+  private static final RowQueue EMPTY = new RowQueue();
+
+  private final Table table;
+  private final BitSet queuedRows = new BitSet();
+  private final RowQueue[] queued;
+  private final RowQueue[] inFlight;
+  private final long[][] confirmedOffsets;
+
+  UnconfirmedRows(Table table, int edgeCount) {
+    this.table = table;
+    this.queued = new RowQueue[edgeCount];
+    this.inFlight = new RowQueue[edgeCount];
+    this.confirmedOffsets = new long[edgeCount][];
+    Arrays.fill(queued, EMPTY);
+    Arrays.fill(inFlight, EMPTY);
+    Arrays.fill(confirmedOffsets, new long[0]);
+  }
+
+  public boolean isQueued(int row) {
+    return queuedRows.get(row);
+  }
+
+  /** Queues a changed row, unless it is queued already. */
+  public void addRow(int edge, int row) {
+    if (!isQueued(row)) {
+      if (queued[edge].size() == 0) {
+        queued[edge] = new RowQueue();
+      }
+      queuedRows.set(row);
+      queued[edge].add(row, confirmedOffsets[edge]);
+      table.retainRow(row);
+    }
+  }
+
+  /** Raises the result offsets that rows carry if they change from now on. */
+  public void raiseConfirmedOffsets(int edge, long[] offsets) {
+    long[] raised = offsets.clone();
+    for (int index = 0; index < confirmedOffsets[edge].length; index++) {
+      raised[index] = Math.max(raised[index], confirmedOffsets[edge][index]);
+    }
+    confirmedOffsets[edge] = raised;
+  }
+
+  /**
+   * Returns the result offsets before which no unconfirmed or future row of the edge was written.
+   */
+  public long[] computeScanOffsets(int edge) {
+    long[] minimum = confirmedOffsets[edge].clone();
+    queued[edge].lowerToScanOffsets(minimum);
+    inFlight[edge].lowerToScanOffsets(minimum);
+    return minimum;
+  }
+
+  public int countRows(int edge) {
+    return countQueuedRows(edge) + inFlight[edge].size();
+  }
+
+  /**
+   * Visits {@link #countRows} rows. A row that changed again after it was sent is visited twice.
+   */
+  public void visitRows(int edge, IntConsumer visitor) {
+    for (RowQueue queue : List.of(inFlight[edge], queued[edge])) {
+      for (int index = 0; index < queue.size(); index++) {
+        visitor.accept(queue.getRow(index));
+      }
+    }
+  }
+
+  int countQueuedRows(int edge) {
+    return queued[edge].size();
+  }
+
+  /**
+   * Writes queued rows to {@code entries}, up to about {@code maxBytes}, and puts them in flight.
+   * Rows that are not loaded keep their order at the front of the queue.
+   */
+  Taken takeRows(int edge, int leadingCount, int maxBytes, ByteWriter entries) {
+    RowQueue queue = queued[edge];
+    RowQueue taken = new RowQueue();
+    RowQueue remaining = new RowQueue();
+    int leadingTakenCount = 0;
+    int index = 0;
+    for (; index < queue.size() && entries.size() < maxBytes; index++) {
+      int row = queue.getRow(index);
+      if (table.writeRow(row, entries)) {
+        queuedRows.clear(row);
+        taken.addFrom(queue, index);
+        leadingTakenCount += index < leadingCount ? 1 : 0;
+      } else {
+        remaining.addFrom(queue, index);
+      }
+    }
+    remaining.addAllFrom(queue, index);
+    queued[edge] = remaining.size() == 0 ? EMPTY : remaining;
+    inFlight[edge] = taken;
+    return new Taken(leadingTakenCount, index < queue.size());
+  }
+
+  void confirmInFlightRows(int edge) {
+    for (int index = 0; index < inFlight[edge].size(); index++) {
+      table.releaseRow(inFlight[edge].getRow(index));
+    }
+    inFlight[edge] = EMPTY;
+  }
+
+  /**
+   * Queues the rows in flight again. One that has changed since has a version that was never sent.
+   */
+  void requeueInFlightRows(int edge) {
+    RowQueue merged = new RowQueue();
+    for (int index = 0; index < inFlight[edge].size(); index++) {
+      int row = inFlight[edge].getRow(index);
+      if (isQueued(row)) {
+        table.releaseRow(row);
+      } else {
+        queuedRows.set(row);
+        merged.addFrom(inFlight[edge], index);
+      }
+    }
+    merged.addAllFrom(queued[edge], 0);
+    queued[edge] = merged;
+    inFlight[edge] = EMPTY;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.braid.core.host;
+
+import dev.braid.base.runtime.BackgroundExecutor;
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.PacketSender;
+import dev.braid.core.connector.Connectors;
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.source.BufferBudget;
+import dev.braid.core.task.TaskSettings;
+import dev.braid.state.TaskStoreOpener;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything outside that one event loop's tasks use. The server and the simulation each supply it.
+ *
+ * @param endpoint the address at which other event loops reach this one
+ * @param bufferBudget shared by all event loops of the worker
+ */
+public record HostEnvironment(
+    Endpoint endpoint,
+    Clock clock,
+    RandomGenerator random,
+    PacketSender network,
+    TaskStoreOpener stores,
+    BackgroundExecutor background,
+    Connectors connectors,
+    HostListener listener,
+    BufferBudget bufferBudget,
+    TaskSettings settings) {}

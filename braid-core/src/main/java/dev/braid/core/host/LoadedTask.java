@@ -1,0 +1,127 @@
+package dev.braid.core.host;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.aggregate.AggregateTask;
+import dev.braid.core.aggregate.PartialTask;
+import dev.braid.core.channel.Message;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.plan.RowLayout;
+import dev.braid.core.sink.SinkTask;
+import dev.braid.core.source.SourceTask;
+import dev.braid.core.task.Task;
+import dev.braid.core.task.TaskContext;
+import dev.braid.state.StoreSpecification;
+import dev.braid.state.TaskStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One load of a task's checkpoint: the store while it restores, then also the task. Messages that
+ * arrive in between are kept, since they are mostly subscriptions that the task needs first.
+ */
+final class LoadedTask {
+  private static final int MAX_EARLY_MESSAGES = 100_000;
+
+  private final HostEnvironment environment;
+  private final TaskContext context;
+  private final @Nullable TaskStore store;
+  private final List<Message> earlyMessages = new ArrayList<>();
+  private @Nullable Task task;
+
+  LoadedTask(HostEnvironment environment, TaskContext context) {
+    this.environment = environment;
+    this.context = context;
+    this.store =
+        context.getId().kind() == TaskKind.SINK
+            ? null
+            : environment.stores().openStore(specifyStore(context), context::requestStep);
+  }
+
+  /** Returns the task, or null until its checkpoint is restored. */
+  @Nullable Task getTask() {
+    return task;
+  }
+
+  long getRestoredBytes() {
+    return store == null ? 0 : store.getRestoredBytes();
+  }
+
+  /** Steps the store, and creates the task once it can. Returns the time of the next call. */
+  long stepStore(long nowNanos) {
+    long deadline = store == null ? Clock.NEVER : store.step(nowNanos);
+    if (task == null && (store == null || store.isRestored())) {
+      task = store == null ? new SinkTask(context) : createStatefulTask(store);
+      earlyMessages.forEach(task::handleMessage);
+      earlyMessages.clear();
+    }
+    return deadline;
+  }
+
+  /** Finds out whether the checkpoint that was loaded before the fence is still the newest (R6). */
+  void checkStillNewest(Consumer<Boolean> onResult) {
+    if (store == null) {
+      onResult.accept(true);
+    } else {
+      store.checkNoNewerCheckpoint(
+          isNewest -> context.handleEvent(() -> onResult.accept(isNewest)));
+    }
+  }
+
+  void handleMessage(Message message) {
+    if (task != null) {
+      task.handleMessage(message);
+    } else if (earlyMessages.size() < MAX_EARLY_MESSAGES) {
+      earlyMessages.add(message);
+    }
+  }
+
+  void handlePlacement(JobPlacement placement) {
+    context.setPlacement(placement);
+    if (task != null) {
+      task.handlePlacement();
+    }
+  }
+
+  void close() {
+    context.close();
+    if (task != null) {
+      task.close();
+    }
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  private Task createStatefulTask(TaskStore restoredStore) {
+    return switch (context.getId().kind()) {
+      case PARTIAL -> new PartialTask(context, restoredStore);
+      case AGGREGATE -> new AggregateTask(context, restoredStore);
+      default ->
+          new SourceTask(
+              context,
+              restoredStore,
+              environment.bufferBudget(),
+              partitionCount ->
+                  environment
+                      .listener()
+                      .handlePartitionCount(context.getTopology().id(), partitionCount));
+    };
+  }
+
+  private static StoreSpecification specifyStore(TaskContext context) {
+    JobTopology topology = context.getTopology();
+    TaskId id = context.getId();
+    RowLayout layout = topology.plan().views().get(id.stage()).layout();
+    int residentRowCount = id.kind() == TaskKind.AGGREGATE ? topology.parallelism().fanOut() : 1;
+    return new StoreSpecification(
+        topology.getStoragePrefix(id),
+        context.getEpoch(),
+        layout,
+        residentRowCount * layout.getWidth());
+  }
+}

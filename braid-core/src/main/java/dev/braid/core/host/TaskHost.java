@@ -1,0 +1,188 @@
+package dev.braid.core.host;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.Outbox;
+import dev.braid.core.channel.PacketFormat;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.lease.Lease;
+import dev.braid.core.read.ReadRequest;
+import dev.braid.core.read.ReadResult;
+import dev.braid.core.read.ReadRouter;
+import dev.braid.core.read.ReadServer;
+import dev.braid.core.task.LoopServices;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the tasks of one event loop. All methods must be called on that loop, and {@link #step} must
+ * follow any other call or callback.
+ *
+ * <p>Everything that the tasks send waits in one {@link Outbox} until the end of the step, and
+ * leaves only if the lease holds then. That is R5 for every message: read the value, check the
+ * lease, send.
+ */
+public final class TaskHost {
+  /** The cause in the reports of a task that {@link #restartTask} ended. */
+  public static final String RESTART_CAUSE = "restart requested";
+
+  private final HostEnvironment environment;
+  private final Outbox outbox;
+  private final LoopServices services;
+  private final ReadRouter reads;
+  private final Int2ObjectOpenHashMap<JobPlacement> jobs = new Int2ObjectOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<TaskRunner> runners =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  /**
+   * The highest epoch of each task that has run here, so that no placement can start it again (R6).
+   */
+  private final Long2IntOpenHashMap startedEpochs = new Long2IntOpenHashMap();
+
+  private @Nullable Lease lease;
+
+  public TaskHost(HostEnvironment environment) {
+    this.environment = environment;
+    this.outbox = new Outbox(environment.endpoint());
+    this.services =
+        new LoopServices(
+            environment.clock(),
+            environment.random(),
+            outbox,
+            environment.background(),
+            environment.connectors(),
+            environment.settings());
+    this.reads = new ReadRouter(environment.clock(), environment.random(), outbox, jobs::get);
+  }
+
+  /** Stops the epochs that {@code assignment} does not list, then starts its new ones. */
+  @SuppressWarnings("ReferenceEquality")
+  public void applyAssignment(HostAssignment assignment) {
+    if (lease != assignment.lease()) {
+      stopAllTasks();
+      lease = assignment.lease();
+    }
+    jobs.clear();
+    assignment.jobs().forEach(job -> jobs.put(job.getTopology().id(), job));
+    Long2IntOpenHashMap assignedEpochs = new Long2IntOpenHashMap();
+    assignment
+        .tasks()
+        .forEach(task -> assignedEpochs.put(packKey(task.jobId(), task.task()), task.epoch()));
+    for (long key : runners.keySet().toLongArray()) {
+      if (runners.get(key).getEpoch() != assignedEpochs.get(key)) {
+        runners.remove(key).stop();
+      }
+    }
+    for (TaskAssignment task : assignment.tasks()) {
+      long key = packKey(task.jobId(), task.task());
+      if (runners.containsKey(key)) {
+        runners.get(key).handleAssignment(task, jobs.get(task.jobId()));
+      } else if (task.epoch() > startedEpochs.get(key)) {
+        startedEpochs.put(key, task.epoch());
+        runners.put(
+            key,
+            new TaskRunner(
+                environment, services, assignment.lease(), task, jobs.get(task.jobId())));
+      }
+    }
+  }
+
+  /**
+   * Delivers a packet's messages. One for a task that is not here is dropped, which is always safe.
+   *
+   * @throws dev.braid.base.bytes.FormatException if the packet is malformed
+   */
+  public void handlePacket(byte[] packet) {
+    PacketFormat.readMessages(packet, this::handleMessage);
+  }
+
+  /**
+   * Does a bounded amount of work, sends the resulting packets, and returns the time of the next
+   * call.
+   */
+  public long step() {
+    Clock clock = environment.clock();
+    boolean hasLease = hasLease();
+    long deadline =
+        hasLease || runners.isEmpty()
+            ? Clock.NEVER
+            : clock.getNanos() + environment.settings().retryIntervalNanos();
+    long nowNanos = clock.getNanos();
+    for (TaskRunner runner : runners.values()) {
+      deadline = Math.min(deadline, runner.step(nowNanos, hasLease));
+    }
+    deadline = Math.min(deadline, reads.step(nowNanos));
+    if (!outbox.isEmpty()) {
+      if (hasLease()) {
+        outbox.flush(environment.network());
+      } else {
+        outbox.discardMessages();
+      }
+    }
+    return deadline;
+  }
+
+  /**
+   * Reads keys of any job from their owners. {@code onResults} always runs, with one result for
+   * each key.
+   */
+  public void read(ReadRequest request, Consumer<List<ReadResult>> onResults) {
+    reads.startRead(request, onResults);
+  }
+
+  /**
+   * Discards a task's memory and recovers it after {@code holdNanos}. Returns false if it is not
+   * here.
+   */
+  public boolean restartTask(int jobId, TaskId task, long holdNanos) {
+    TaskRunner runner = runners.get(packKey(jobId, task));
+    if (runner != null) {
+      runner.restart(holdNanos, RESTART_CAUSE);
+    }
+    return runner != null;
+  }
+
+  public List<TaskStatistics> collectStatistics() {
+    return runners.values().stream().map(TaskRunner::collectStatistics).toList();
+  }
+
+  public void close() {
+    stopAllTasks();
+    reads.close();
+  }
+
+  private void handleMessage(Message message) {
+    MessageType type = message.header().type();
+    TaskRunner runner = runners.get(packKey(message.header().jobId(), message.target()));
+    if (type == MessageType.READ_REPLY) {
+      reads.handleReply(message);
+    } else if (type == MessageType.READ_QUERY && (runner == null || !runner.isRestored())) {
+      ReadServer.answerQuery(outbox, message, key -> ReadResult.UNAVAILABLE);
+    } else if (runner != null) {
+      runner.handleMessage(message);
+    }
+  }
+
+  /** Also drops their unsent messages, which a later session's lease must not cover. */
+  private void stopAllTasks() {
+    while (!runners.isEmpty()) {
+      runners.removeFirst().stop();
+    }
+    outbox.discardMessages();
+  }
+
+  private boolean hasLease() {
+    return lease != null && lease.isValid();
+  }
+
+  private static long packKey(int jobId, TaskId task) {
+    return (long) jobId << 32 | task.pack();
+  }
+}

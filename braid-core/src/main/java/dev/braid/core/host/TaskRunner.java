@@ -1,0 +1,267 @@
+package dev.braid.core.host;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.channel.Message;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.lease.Lease;
+import dev.braid.core.task.LoopServices;
+import dev.braid.core.task.Task;
+import dev.braid.core.task.TaskContext;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes one epoch of a task through its {@link TaskState states}. It loads the checkpoint at once,
+ * so that loading and replay overlap with the wait for the fence. If that checkpoint turns out not
+ * to be the newest, it loads again (R6).
+ */
+final class TaskRunner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
+
+  private final HostEnvironment environment;
+  private final LoopServices services;
+  private final Lease lease;
+  private TaskAssignment assignment;
+  private JobPlacement placement;
+  private TaskState state = TaskState.RESTORING;
+  private @Nullable LoadedTask loaded;
+  private boolean hasLoadedBeforeFence;
+  private boolean isLoadedAfterFence;
+  private boolean isCheckingNewest;
+  private long restoredBytes;
+  private @Nullable String endCause;
+  private long deadlineNanos;
+  private long holdEndNanos;
+
+  TaskRunner(
+      HostEnvironment environment,
+      LoopServices services,
+      Lease lease,
+      TaskAssignment assignment,
+      JobPlacement placement) {
+    this.environment = environment;
+    this.services = services;
+    this.lease = lease;
+    this.assignment = assignment;
+    this.placement = placement;
+    sendReport();
+  }
+
+  int getEpoch() {
+    return assignment.epoch();
+  }
+
+  boolean isRestored() {
+    return loaded != null && loaded.getTask() != null;
+  }
+
+  void handleAssignment(TaskAssignment newAssignment, JobPlacement newPlacement) {
+    assignment = newAssignment;
+    placement = newPlacement;
+    handleLoadedEvent(current -> current.handlePlacement(newPlacement));
+    deadlineNanos = 0;
+  }
+
+  void handleMessage(Message message) {
+    if (loaded == null && state == TaskState.RESTORING) {
+      handleEvent(this::maybeLoadCheckpoint);
+    }
+    handleLoadedEvent(current -> current.handleMessage(message));
+  }
+
+  /** Steps the task if it is due and {@code hasLease}, and returns the time of the next call. */
+  long step(long nowNanos, boolean hasLease) {
+    if (state == TaskState.HELD) {
+      if (nowNanos < holdEndNanos) {
+        return holdEndNanos;
+      }
+      setState(TaskState.STOPPED);
+    }
+    if (hasEnded() || !hasLease) {
+      return Clock.NEVER;
+    }
+    if (nowNanos >= deadlineNanos) {
+      deadlineNanos = Clock.NEVER;
+      runGuarded(() -> stepTask(nowNanos));
+    }
+    return state == TaskState.HELD ? holdEndNanos : deadlineNanos;
+  }
+
+  /**
+   * Discards the task's memory, as a crash would. It asks for a new epoch after {@code holdNanos}.
+   */
+  void restart(long holdNanos, String cause) {
+    if (state != TaskState.STOPPED) {
+      holdEndNanos = services.clock().getNanos() + holdNanos;
+      endEpoch(TaskState.HELD, cause);
+    }
+  }
+
+  void stop() {
+    endEpoch(TaskState.STOPPED, endCause);
+  }
+
+  TaskStatistics collectStatistics() {
+    TaskStatistics statistics =
+        new TaskStatistics(
+            assignment.jobId(),
+            assignment.task(),
+            getEpoch(),
+            new EnumMap<>(TaskMetric.class),
+            new ArrayList<>(),
+            new ArrayList<>());
+    statistics.values().put(TaskMetric.RESTORED_BYTES, getRestoredBytes());
+    Task task = loaded == null ? null : loaded.getTask();
+    if (task != null) {
+      task.collectStatistics(statistics);
+    }
+    return statistics;
+  }
+
+  private void stepTask(long nowNanos) {
+    maybeLoadCheckpoint();
+    LoadedTask current = loaded;
+    if (current == null) {
+      return;
+    }
+    long storeDeadline = current.stepStore(nowNanos);
+    deadlineNanos = Math.min(deadlineNanos, storeDeadline);
+    Task task = current.getTask();
+    if (task == null) {
+      return;
+    }
+    if (state == TaskState.RESTORING && assignment.isFenced()) {
+      maybeStartTask(current, task);
+    }
+    long taskDeadline = task.step(nowNanos);
+    deadlineNanos = Math.min(deadlineNanos, taskDeadline);
+    if (state != TaskState.RESTORING) {
+      setState(task.isPublishing() ? TaskState.RUNNING : TaskState.CATCHING_UP);
+    }
+  }
+
+  private void maybeLoadCheckpoint() {
+    if (loaded == null && (assignment.isFenced() || !hasLoadedBeforeFence)) {
+      isLoadedAfterFence = assignment.isFenced();
+      hasLoadedBeforeFence |= !isLoadedAfterFence;
+      loaded =
+          new LoadedTask(
+              environment,
+              new TaskContext(
+                  services,
+                  lease,
+                  placement,
+                  assignment.task(),
+                  getEpoch(),
+                  isLoadedAfterFence,
+                  this::handleEvent));
+    }
+  }
+
+  private void maybeStartTask(LoadedTask current, Task task) {
+    if (isLoadedAfterFence) {
+      startTask(task);
+    } else if (!isCheckingNewest) {
+      isCheckingNewest = true;
+      current.checkStillNewest(
+          isNewest -> {
+            if (isNewest) {
+              startTask(task);
+            } else {
+              discardLoadedTask();
+            }
+          });
+    }
+  }
+
+  private void startTask(Task task) {
+    task.start();
+    setState(TaskState.CATCHING_UP);
+  }
+
+  private void handleLoadedEvent(Consumer<LoadedTask> action) {
+    LoadedTask current = loaded;
+    if (current != null) {
+      handleEvent(() -> action.accept(current));
+    }
+  }
+
+  private void handleEvent(Runnable action) {
+    deadlineNanos = 0;
+    runGuarded(action);
+  }
+
+  private void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (PermanentFailureException failure) {
+      if (state == TaskState.RESTORING && !isLoadedAfterFence) {
+        // The predecessor may have replaced what this load was reading.
+        discardLoadedTask();
+        deadlineNanos = 0;
+      } else {
+        LOGGER.error(
+            "Task {} epoch {} has stopped: {}", getName(), getEpoch(), failure.getMessage());
+        endEpoch(TaskState.FAILED, failure.getMessage());
+      }
+    } catch (RuntimeException failure) {
+      LOGGER.error("Task {} epoch {} has crashed and will restart", getName(), getEpoch(), failure);
+      restart(environment.settings().crashHoldNanos(), failure.toString());
+    }
+  }
+
+  private boolean hasEnded() {
+    return state == TaskState.HELD || state == TaskState.STOPPED || state == TaskState.FAILED;
+  }
+
+  private void endEpoch(TaskState finalState, @Nullable String cause) {
+    discardLoadedTask();
+    endCause = cause;
+    setState(finalState);
+  }
+
+  private void discardLoadedTask() {
+    restoredBytes = getRestoredBytes();
+    if (loaded != null) {
+      loaded.close();
+      loaded = null;
+    }
+  }
+
+  private long getRestoredBytes() {
+    return restoredBytes + (loaded == null ? 0 : loaded.getRestoredBytes());
+  }
+
+  private void setState(TaskState newState) {
+    if (state != newState) {
+      state = newState;
+      sendReport();
+    }
+  }
+
+  private void sendReport() {
+    environment
+        .listener()
+        .handleTaskReport(
+            new TaskReport(
+                assignment.jobId(),
+                assignment.task(),
+                getEpoch(),
+                state,
+                getRestoredBytes(),
+                endCause));
+  }
+
+  private String getName() {
+    return placement.getTopology().name()
+        + "/"
+        + placement.getTopology().getTaskName(assignment.task());
+  }
+}

@@ -1,0 +1,44 @@
+package dev.braid.core.read;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.Payload;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An owner's results for the keys of a {@link ReadQuery}. An empty row denotes an absent key. */
+record ReadReply(long readId, IntList indexes, List<ReadResult> results) implements Payload {
+  static ReadReply readFrom(ByteReader reader) {
+    ReadReply reply = new ReadReply(reader.readLong(), new IntArrayList(), new ArrayList<>());
+    while (reader.hasRemaining()) {
+      reply.indexes.add(reader.readVarInt());
+      reply.results.add(
+          reader.readBoolean() ? readAvailableResult(reader) : ReadResult.UNAVAILABLE);
+    }
+    return reply;
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeLong(readId);
+    for (int position = 0; position < results.size(); position++) {
+      ReadResult result = results.get(position);
+      boolean isAvailable = result.status() != ReadResult.Status.UNAVAILABLE;
+      writer.writeVarLong(indexes.getInt(position));
+      writer.writeBoolean(isAvailable);
+      if (isAvailable) {
+        writer.writeSizedWords(result.row());
+        writer.writeVarLong(result.completeThroughMillis());
+        writer.writeVarLong(result.candidateMask());
+      }
+    }
+  }
+
+  private static ReadResult readAvailableResult(ByteReader reader) {
+    long[] row = reader.readSizedWords();
+    ReadResult.Status status = row.length == 0 ? ReadResult.Status.ABSENT : ReadResult.Status.OK;
+    return new ReadResult(status, row, reader.readVarLong(), reader.readVarInt());
+  }
+}

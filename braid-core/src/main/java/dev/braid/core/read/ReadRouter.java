@@ -1,0 +1,148 @@
+package dev.braid.core.read;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageHeader;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.Outbox;
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.routing.KeyRouter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The asking side of reads on one event loop. It sends each key to its owner, and asks again for
+ * the unavailable ones until the timeout. Any reply to a read was computed after the read began,
+ * under the owner's lease, so versions never decrease for a reader (P2).
+ */
+public final class ReadRouter {
+  private static final int MAX_QUERY_KEYS = 1024;
+  private static final long MIN_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final Clock clock;
+  private final Outbox outbox;
+  private final IntFunction<@Nullable JobPlacement> jobs;
+  private final Long2ObjectLinkedOpenHashMap<PendingRead> reads =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  /** Starts at a random value, so that a late reply to an earlier process matches no read. */
+  private long nextReadId;
+
+  private long nextSweepNanos = Clock.NEVER;
+
+  public ReadRouter(
+      Clock clock,
+      RandomGenerator random,
+      Outbox outbox,
+      IntFunction<@Nullable JobPlacement> jobs) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.jobs = jobs;
+    this.nextReadId = random.nextLong();
+  }
+
+  public void startRead(ReadRequest request, Consumer<List<ReadResult>> onResults) {
+    long readId = nextReadId++;
+    PendingRead read = new PendingRead(request, onResults, clock.getNanos());
+    reads.put(readId, read);
+    sendQueries(readId, read);
+    scheduleSweep(read);
+  }
+
+  public void handleReply(Message message) {
+    ReadReply reply = ReadReply.readFrom(message.payload());
+    PendingRead read = reads.get(reply.readId());
+    if (read != null) {
+      long nowNanos = clock.getNanos();
+      read.recordReply(reply, nowNanos);
+      if (nowNanos >= read.getEndNanos()) {
+        reads.remove(reply.readId());
+        read.complete();
+      } else {
+        scheduleSweep(read);
+      }
+    }
+  }
+
+  /** Ends or repeats the reads that are due, and returns the time of the next call. */
+  public long step(long nowNanos) {
+    if (nowNanos >= nextSweepNanos) {
+      nextSweepNanos = Clock.NEVER;
+      for (long readId : reads.keySet().toLongArray()) {
+        PendingRead read = reads.get(readId);
+        if (nowNanos >= read.getEndNanos()) {
+          reads.remove(readId);
+          read.complete();
+          continue;
+        }
+        if (nowNanos >= read.getRetryNanos()) {
+          sendQueries(readId, read);
+        }
+        scheduleSweep(read);
+      }
+      nextSweepNanos = Math.max(nextSweepNanos, nowNanos + MIN_SWEEP_INTERVAL_NANOS);
+    }
+    return nextSweepNanos;
+  }
+
+  /** Ends every read with the results that it has. */
+  public void close() {
+    while (!reads.isEmpty()) {
+      reads.removeFirst().complete();
+    }
+  }
+
+  private void scheduleSweep(PendingRead read) {
+    nextSweepNanos = Math.min(nextSweepNanos, Math.min(read.getEndNanos(), read.getRetryNanos()));
+  }
+
+  private void sendQueries(long readId, PendingRead read) {
+    ReadRequest request = read.getRequest();
+    JobPlacement job = jobs.apply(request.jobId());
+    int queryCount = 0;
+    if (job != null) {
+      KeyRouter router = new KeyRouter(job.getTopology());
+      Map<TaskId, ReadQuery> queries = new LinkedHashMap<>();
+      for (int index = 0; index < request.keys().size(); index++) {
+        if (read.isUnavailable(index)) {
+          TaskId owner = router.getOwner(request.view(), request.keys().get(index));
+          ReadQuery query =
+              queries.computeIfAbsent(
+                  owner, unused -> new ReadQuery(readId, new IntArrayList(), new ArrayList<>()));
+          query.indexes().add(index);
+          query.keys().add(request.keys().get(index));
+          if (query.keys().size() == MAX_QUERY_KEYS) {
+            sendQuery(job, owner, query);
+            queries.remove(owner);
+            queryCount++;
+          }
+        }
+      }
+      queries.forEach((owner, query) -> sendQuery(job, owner, query));
+      queryCount += queries.size();
+    }
+    read.recordQueries(queryCount, clock.getNanos());
+  }
+
+  private void sendQuery(JobPlacement job, TaskId owner, ReadQuery query) {
+    Endpoint endpoint = job.getEndpoint(owner);
+    if (endpoint != null) {
+      outbox.addMessage(
+          endpoint,
+          new MessageHeader(MessageType.READ_QUERY, job.getTopology().id(), owner),
+          owner,
+          query);
+    }
+  }
+}

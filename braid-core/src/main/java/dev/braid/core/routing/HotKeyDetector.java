@@ -1,0 +1,99 @@
+package dev.braid.core.routing;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.job.HotKeyPolicy;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * Derives the hot set of each block from a sample of the block before it (R8). The sample is chosen
+ * by a hash of the offset, so the result depends on the partition's records alone.
+ */
+public final class HotKeyDetector {
+  private final HotKeyPolicy policy;
+  private final long startOffset;
+  private final HotSetHistory history;
+
+  /** For each view, the hashes of the sampled keys of the incomplete block. */
+  private final LongArrayList[] samples;
+
+  /**
+   * Creates the detector of a partition whose first record for the job is at {@code startOffset}.
+   */
+  public HotKeyDetector(HotKeyPolicy policy, int viewCount, long startOffset) {
+    this(
+        policy,
+        viewCount,
+        startOffset,
+        HotSetHistory.startAt(startOffset / policy.blockSize(), viewCount));
+  }
+
+  private HotKeyDetector(
+      HotKeyPolicy policy, int viewCount, long startOffset, HotSetHistory history) {
+    this.policy = policy;
+    this.startOffset = startOffset;
+    this.history = history;
+    this.samples = new LongArrayList[viewCount];
+    Arrays.setAll(samples, view -> new LongArrayList());
+  }
+
+  public HotSetHistory getHistory() {
+    return history;
+  }
+
+  public boolean isSampled(long offset) {
+    return (int) (HashCommon.murmurHash3(offset + 1) >>> 33) % policy.samplingPeriod() == 0;
+  }
+
+  /** Records the key of an event whose offset {@link #isSampled}. */
+  public void addSample(int view, long keyHash) {
+    samples[view].add(keyHash);
+  }
+
+  /** Derives the hot set of {@code block + 1}, once every offset of {@code block} has been read. */
+  public void completeBlock(long block) {
+    boolean isWholeBlock = block * policy.blockSize() >= startOffset;
+    long[][] hotHashes = new long[samples.length][];
+    for (int view = 0; view < samples.length; view++) {
+      hotHashes[view] = isWholeBlock ? selectHotHashes(samples[view]) : new long[0];
+      samples[view].clear();
+    }
+    history.append(block + 1, new HotSet(hotHashes));
+  }
+
+  public void writeTo(ByteWriter writer) {
+    history.writeTo(writer);
+    for (LongArrayList sample : samples) {
+      writer.writeSizedWords(sample.toLongArray());
+    }
+  }
+
+  public static HotKeyDetector readFrom(
+      ByteReader reader, HotKeyPolicy policy, int viewCount, long startOffset) {
+    HotKeyDetector detector =
+        new HotKeyDetector(
+            policy, viewCount, startOffset, HotSetHistory.readFrom(reader, viewCount));
+    for (LongArrayList sample : detector.samples) {
+      sample.addElements(0, reader.readSizedWords());
+    }
+    return detector;
+  }
+
+  private long[] selectHotHashes(LongArrayList sample) {
+    int requiredCount =
+        Math.max(policy.minimumSampleCount(), sample.size() * policy.thresholdPercent() / 100 + 1);
+    Long2IntOpenHashMap counts = new Long2IntOpenHashMap(sample.size());
+    LongArrayList hotHashes = new LongArrayList();
+    for (int index = 0; index < sample.size(); index++) {
+      if (counts.addTo(sample.getLong(index), 1) + 1 == requiredCount) {
+        hotHashes.add(sample.getLong(index));
+      }
+    }
+    long[] sorted = hotHashes.toLongArray();
+    Arrays.sort(sorted);
+    return sorted;
+  }
+}

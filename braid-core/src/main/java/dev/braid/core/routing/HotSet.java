@@ -1,0 +1,49 @@
+package dev.braid.core.routing;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * The hot keys of one block, as the {@link dev.braid.state.table.KeyHash} of each. A collision only
+ * splits one more key. It is immutable.
+ */
+public final class HotSet {
+  /** The sorted hashes of each view. */
+  private final long[][] hashes;
+
+  /** For each view, the union of {@code 1L << hash}, which rules out most cold keys. */
+  private final long[] filters;
+
+  HotSet(long[][] hashes) {
+    this.hashes = hashes;
+    this.filters = new long[hashes.length];
+    for (int view = 0; view < hashes.length; view++) {
+      for (long hash : hashes[view]) {
+        filters[view] |= 1L << hash;
+      }
+    }
+  }
+
+  public boolean contains(int view, long hash) {
+    return (filters[view] & (1L << hash)) != 0 && Arrays.binarySearch(hashes[view], hash) >= 0;
+  }
+
+  boolean hasSameKeys(HotSet other) {
+    return Arrays.deepEquals(hashes, other.hashes);
+  }
+
+  void writeTo(ByteWriter writer) {
+    for (long[] viewHashes : hashes) {
+      writer.writeSizedWords(viewHashes);
+    }
+  }
+
+  static HotSet readFrom(ByteReader reader, int viewCount) {
+    long[][] hashes = new long[viewCount][];
+    for (int view = 0; view < viewCount; view++) {
+      hashes[view] = reader.readSizedWords();
+    }
+    return new HotSet(hashes);
+  }
+}

@@ -1,0 +1,121 @@
+package dev.braid.core.routing;
+
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Maps keys to owners, partial tasks and sinks. It is immutable.
+ *
+ * <p>Owners and result partitions are chosen by the same hash. So an aggregate task feeds only the
+ * partitions that are congruent to its index, which is one if their number divides the number of
+ * owners.
+ */
+public final class KeyRouter {
+  private final Parallelism parallelism;
+  private final List<ResultTopic> results;
+
+  public KeyRouter(JobTopology topology) {
+    this.parallelism = topology.parallelism();
+    this.results = topology.results();
+  }
+
+  public TaskId getOwner(int view, byte[] key) {
+    return new TaskId(TaskKind.AGGREGATE, view, getOwnerIndex(key, 0, key.length));
+  }
+
+  public int getOwnerIndex(byte[] key, int offset, int length) {
+    return Murmur2.hashKey(key, offset, length) % parallelism.aggregateCount();
+  }
+
+  /** Returns which of an owner's candidates gets the hot keys of a block (R8). */
+  public int chooseCandidate(int partition, long block) {
+    return (int) ((partition + block) % parallelism.fanOut());
+  }
+
+  /**
+   * Returns one of the owner's candidate partial tasks. They form an arithmetic progression with a
+   * pseudo-random start and a step that is coprime to the number of partial tasks, so they are
+   * distinct.
+   */
+  public TaskId getCandidate(TaskId owner, int candidate) {
+    int partialCount = parallelism.partialCount();
+    long hash = HashCommon.murmurHash3(owner.index() + 1L);
+    int start = (int) (hash >>> 33) % partialCount;
+    int step = 1 + ((int) hash >>> 1) % partialCount;
+    while (computeGcd(step, partialCount) != 1) {
+      step++;
+    }
+    int index = (int) ((start + (long) candidate * step) % partialCount);
+    return new TaskId(TaskKind.PARTIAL, owner.stage(), index);
+  }
+
+  public List<TaskId> listCandidates(TaskId owner) {
+    return IntStream.range(0, parallelism.fanOut())
+        .mapToObj(candidate -> getCandidate(owner, candidate))
+        .toList();
+  }
+
+  /** Returns the aggregate tasks that have {@code partial} among their candidates. */
+  public List<TaskId> listOwners(TaskId partial) {
+    return listAggregates(partial.stage(), owner -> listCandidates(owner).contains(partial));
+  }
+
+  public int getResultPartition(int sink, byte[] key, int offset, int length) {
+    return Murmur2.hashKey(key, offset, length) % countResultPartitions(sink);
+  }
+
+  public TaskId getSinkTask(int sink, byte[] key) {
+    return new TaskId(TaskKind.SINK, sink, getSinkIndex(sink, key, 0, key.length));
+  }
+
+  public int getSinkIndex(int sink, byte[] key, int offset, int length) {
+    return getResultPartition(sink, key, offset, length) % results.get(sink).taskCount();
+  }
+
+  /** Returns the tasks of {@code sink} that can get a row from {@code owner}. */
+  public List<TaskId> listSinkTasks(int sink, TaskId owner) {
+    return IntStream.range(0, results.get(sink).taskCount())
+        .mapToObj(index -> new TaskId(TaskKind.SINK, sink, index))
+        .filter(sinkTask -> isConnected(owner, sinkTask))
+        .toList();
+  }
+
+  /** Returns the aggregate tasks of {@code view} that can send a row to {@code sinkTask}. */
+  public List<TaskId> listSinkSenders(int view, TaskId sinkTask) {
+    return listAggregates(view, owner -> isConnected(owner, sinkTask));
+  }
+
+  private boolean isConnected(TaskId owner, TaskId sinkTask) {
+    int partitionCount = countResultPartitions(sinkTask.stage());
+    int modulus = computeGcd(parallelism.aggregateCount(), partitionCount);
+    int taskCount = results.get(sinkTask.stage()).taskCount();
+    for (int partition = sinkTask.index(); partition < partitionCount; partition += taskCount) {
+      if (partition % modulus == owner.index() % modulus) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<TaskId> listAggregates(int view, Predicate<TaskId> condition) {
+    return IntStream.range(0, parallelism.aggregateCount())
+        .mapToObj(index -> new TaskId(TaskKind.AGGREGATE, view, index))
+        .filter(condition)
+        .toList();
+  }
+
+  private int countResultPartitions(int sink) {
+    return results.get(sink).startOffsets().size();
+  }
+
+  private static int computeGcd(int left, int right) {
+    return right == 0 ? left : computeGcd(right, left % right);
+  }
+}

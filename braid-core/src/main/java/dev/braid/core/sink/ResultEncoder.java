@@ -1,0 +1,52 @@
+package dev.braid.core.sink;
+
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.plan.RowLayout;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.RowFormatter;
+import dev.braid.core.routing.KeyRouter;
+import java.util.List;
+
+/**
+ * Turns frames into the records of one transaction. It runs off the event loop, one call at a time.
+ */
+final class ResultEncoder {
+  private final int sink;
+  private final int rowWidth;
+  private final KeyRouter router;
+  private final RowFormatter formatter;
+  private final ByteWriter json = new ByteWriter();
+
+  ResultEncoder(JobTopology topology, int sink) {
+    ViewPlan view = topology.plan().views().get(topology.plan().sinks().get(sink).view());
+    this.sink = sink;
+    this.rowWidth = view.layout().getWidth();
+    this.router = new KeyRouter(topology);
+    this.formatter = new RowFormatter(view);
+  }
+
+  ResultBatch encodeFrames(List<SinkFrame> frames) {
+    ResultBatch batch = new ResultBatch();
+    for (SinkFrame sinkFrame : frames) {
+      WrittenVersions written = sinkFrame.writtenVersions();
+      EntryCodec.readEntries(
+          sinkFrame.frame().rows(),
+          rowWidth,
+          (key, offset, length, row) -> {
+            if (written == null
+                || !written.isWritten(key, offset, length, row[RowLayout.VERSION])) {
+              json.clear();
+              json.writeByte('{');
+              formatter.writeFields(key, offset, length, row, json);
+              json.writeByte('}');
+              batch.addRecord(
+                  router.getResultPartition(sink, key, offset, length), key, offset, length, json);
+            }
+          });
+    }
+    return batch;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.braid.core.sink;
+
+import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.record.RowFormatter;
+import dev.braid.core.routing.KeyRouter;
+import dev.braid.state.table.KeyHash;
+import dev.braid.state.table.RowTable;
+import java.util.BitSet;
+
+/**
+ * The highest version in a range of the result topic for each key of some owners. One thread fills
+ * it during a scan, and it is only read afterwards.
+ */
+final class WrittenVersions implements ResultWriter.RecordVisitor {
+  private final KeyRouter router;
+  private final BitSet ownerIndexes;
+  private final RowTable versions = new RowTable(1);
+
+  WrittenVersions(KeyRouter router, BitSet ownerIndexes) {
+    this.router = router;
+    this.ownerIndexes = ownerIndexes;
+  }
+
+  @Override
+  public void visitRecord(byte[] key, byte[] value) {
+    if (ownerIndexes.get(router.getOwnerIndex(key, 0, key.length))) {
+      int row = versions.findOrInsertRow(KeyHash.hashKey(key, 0, key.length), key, 0, key.length);
+      versions.getWords()[row] =
+          Math.max(versions.getWords()[row], RowFormatter.parseVersion(value));
+    }
+  }
+
+  boolean isWritten(byte[] key, int offset, int length, long version) {
+    int row = versions.findRow(KeyHash.hashKey(key, offset, length), key, offset, length);
+    return row != RowTable.NO_ROW && versions.getWords()[row] >= version;
+  }
+}

@@ -1,0 +1,234 @@
+package dev.braid.core.source;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.routing.HotSetHistory;
+import dev.braid.core.task.TaskContext;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives batches again that the output buffer lacks (R3). It always works on the lowest offset
+ * that a receiver waits for, so all who wait share one pass. Decoding runs off the event loop, one
+ * piece at a time. With nobody waiting, it refills the buffer of a restarted source.
+ */
+final class Backfill {
+  private static final long NONE = Long.MAX_VALUE;
+
+  private final TaskContext context;
+  private final Receivers receivers;
+  private final DeltaSender sender;
+  private final OutputBuffer buffer;
+  private final HotSetHistory history;
+  private final BackfillReader reader;
+
+  /** Where this epoch began to read. */
+  private final long liveStartOffset;
+
+  private @Nullable BatchBuilder builder;
+  private boolean isDeriving;
+  private long refillNanos;
+  private long pieceFromOffset;
+  private long pieceToOffset;
+  private long pieceExpiryNanos;
+  private long backfilledRecordCount;
+
+  Backfill(
+      TaskContext context,
+      InputPartition input,
+      Receivers receivers,
+      DeltaSender sender,
+      OutputBuffer buffer,
+      HotSetHistory history) {
+    this.context = context;
+    this.receivers = receivers;
+    this.sender = sender;
+    this.buffer = buffer;
+    this.history = history;
+    this.reader = new BackfillReader(context, input);
+    this.liveStartOffset = sender.getEndOffset();
+    this.refillNanos = context.getNanos() + context.getSettings().refillDelayNanos();
+  }
+
+  /** Returns the number of records that were read again while a receiver waited for them. */
+  long getBackfilledRecordCount() {
+    return backfilledRecordCount;
+  }
+
+  long step(long nowNanos) {
+    if (isDeriving) {
+      return Clock.NEVER;
+    }
+    if (buffer.hasEvicted() && nowNanos < pieceExpiryNanos && isPieceInUse()) {
+      return pieceExpiryNanos;
+    }
+    buffer.pinRange(0, 0);
+    long waitedOffset = findWaitedOffset();
+    long offset = waitedOffset != NONE ? waitedOffset : findRefillOffset(nowNanos);
+    if (offset != NONE) {
+      readPiece(offset, waitedOffset != NONE);
+      return Clock.NEVER;
+    }
+    if (receivers.findNextBehind(0) < 0 || nowNanos >= pieceExpiryNanos) {
+      close();
+    }
+    return nowNanos < refillNanos ? refillNanos : Clock.NEVER;
+  }
+
+  void close() {
+    reader.close();
+    builder = null;
+  }
+
+  /** Returns whether a receiver has yet to get the last piece, which the next one may evict. */
+  private boolean isPieceInUse() {
+    return !listCursorsBetween(pieceFromOffset - 1, pieceToOffset).isEmpty();
+  }
+
+  private long findWaitedOffset() {
+    if (!sender.isStarted() && buffer.hasEvicted()) {
+      return NONE;
+    }
+    long lowest = NONE;
+    for (int receiver = receivers.findNextBehind(0);
+        receiver >= 0;
+        receiver = receivers.findNextBehind(receiver + 1)) {
+      if (receivers.hasCredit(receiver)) {
+        lowest = Math.min(lowest, findMissingOffset(receiver));
+      }
+    }
+    return lowest;
+  }
+
+  /** Before the start no cursor moves, so this looks ahead to all that the receiver will need. */
+  private long findMissingOffset(int receiver) {
+    long offset = receivers.getCursor(receiver);
+    do {
+      DeltaBatch batch = buffer.findBatch(receiver, offset);
+      if (batch == null) {
+        return offset;
+      }
+      offset = batch.toOffset();
+    } while (!sender.isStarted() && offset < liveStartOffset);
+    return NONE;
+  }
+
+  private long findRefillOffset(long nowNanos) {
+    if (nowNanos < refillNanos) {
+      return NONE;
+    }
+    long gapStart = buffer.findGapStart(sender.getTrimOffset());
+    if (gapStart >= liveStartOffset || buffer.hasEvicted()) {
+      refillNanos = Clock.NEVER;
+      return NONE;
+    }
+    return gapStart;
+  }
+
+  private void readPiece(long fromOffset, boolean isWaitedFor) {
+    long gapEnd = buffer.findNextBatchStart(fromOffset, sender.getEndOffset());
+    List<RecordBatch> records = new ArrayList<>();
+    long toOffset = fromOffset;
+    try {
+      while (toOffset < gapEnd && toOffset - fromOffset < context.getSettings().backfillRecords()) {
+        RecordBatch batch = reader.pollBatch(toOffset);
+        if (batch == null) {
+          break;
+        }
+        records.add(batch);
+        toOffset = Math.min(batch.toOffset(), gapEnd);
+      }
+    } catch (PermanentFailureException failure) {
+      if (records.isEmpty()) {
+        refuseReceivers(fromOffset, failure);
+      }
+    }
+    if (!records.isEmpty()) {
+      derivePiece(records, fromOffset, toOffset, isWaitedFor);
+    }
+  }
+
+  /** Stops only the receivers that need the lost records. The others are unaffected. */
+  private void refuseReceivers(long lostOffset, PermanentFailureException failure) {
+    refillNanos = Clock.NEVER;
+    for (int receiver = receivers.findNextBehind(0);
+        receiver >= 0;
+        receiver = receivers.findNextBehind(receiver + 1)) {
+      if (findMissingOffset(receiver) == lostOffset) {
+        sender.refuseReplay(receiver, String.valueOf(failure.getMessage()));
+      }
+    }
+    context.requestStep();
+  }
+
+  private void derivePiece(
+      List<RecordBatch> records, long fromOffset, long toOffset, boolean isWaitedFor) {
+    int blockSize = context.getTopology().hotKeyPolicy().blockSize();
+    HotSetHistory hotSets = history.copyRange(fromOffset / blockSize, toOffset / blockSize);
+    if (builder == null) {
+      builder =
+          new BatchBuilder(
+              context.getTopology(),
+              context.getId().index(),
+              BatchBuilder.Observer.NONE,
+              hotSets,
+              fromOffset);
+    }
+    BatchBuilder pieceBuilder = builder;
+    pieceBuilder.seek(hotSets, fromOffset);
+    long previousRecordCount = pieceBuilder.getRecordCount();
+    LongSortedSet cuts = listCursorsBetween(fromOffset, toOffset);
+    cuts.add(toOffset);
+    int maxBatchDeltas = context.getSettings().maxBatchDeltas();
+    isDeriving = true;
+    context.computeInBackground(
+        () -> buildBatches(pieceBuilder, records, cuts, maxBatchDeltas),
+        batches -> {
+          isDeriving = false;
+          backfilledRecordCount +=
+              isWaitedFor ? pieceBuilder.getRecordCount() - previousRecordCount : 0;
+          pieceFromOffset = fromOffset;
+          pieceToOffset = toOffset;
+          pieceExpiryNanos = context.getNanos() + context.getSettings().activityTimeoutNanos();
+          buffer.pinRange(fromOffset, toOffset);
+          batches.forEach(buffer::addBatch);
+        });
+  }
+
+  /** Returns the cursors of receivers that are behind, within the exclusive bounds. */
+  private LongSortedSet listCursorsBetween(long lowerBound, long upperBound) {
+    LongSortedSet cursors = new LongRBTreeSet();
+    for (int receiver = receivers.findNextBehind(0);
+        receiver >= 0;
+        receiver = receivers.findNextBehind(receiver + 1)) {
+      long cursor = receivers.getCursor(receiver);
+      if (cursor > lowerBound && cursor < upperBound) {
+        cursors.add(cursor);
+      }
+    }
+    return cursors;
+  }
+
+  private static List<DeltaBatch> buildBatches(
+      BatchBuilder builder, List<RecordBatch> records, LongSortedSet cuts, int maxBatchDeltas) {
+    List<DeltaBatch> batches = new ArrayList<>();
+    int recordsIndex = 0;
+    for (long cut : cuts.toLongArray()) {
+      while (builder.getPosition() < cut) {
+        if (builder.getPosition() >= records.get(recordsIndex).toOffset()) {
+          recordsIndex++;
+        }
+        builder.addRecords(records.get(recordsIndex), cut);
+        if (builder.getPosition() == cut || builder.countDeltas() >= maxBatchDeltas) {
+          batches.add(builder.finishBatch());
+        }
+      }
+    }
+    return batches;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.braid.core.source;
+
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.record.DeltaConsumer;
+import dev.braid.core.record.RecordEvaluator;
+import dev.braid.core.routing.HotSet;
+import dev.braid.core.routing.HotSetHistory;
+import dev.braid.core.routing.KeyRouter;
+import dev.braid.state.table.KeyHash;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * Decodes, routes and combines consecutive records of one partition. Live reading and backfill both
+ * use it, so they cannot route differently (R1).
+ */
+final class BatchBuilder implements DeltaConsumer {
+  /** Sees what only the first reading of a record may count. */
+  interface Observer {
+    Observer NONE = new Observer() {};
+
+    default boolean isSampled(long offset) {
+      return false;
+    }
+
+    default void observeSample(
+        int view, long hash, boolean isHot, byte[] key, int offset, int length) {}
+
+    default void observeRejection(long offset, String reason) {}
+
+    default void observeBlockEnd(long block) {}
+  }
+
+  private final int partition;
+  private final int blockSize;
+  private final KeyRouter router;
+  private final RecordEvaluator evaluator;
+  private final Combiner[] combiners;
+  private final Observer observer;
+  private final ByteWriter sectionBytes = new ByteWriter();
+  private HotSetHistory history;
+  private long fromOffset;
+  private long position;
+  private long recordCount;
+  private HotSet hotSet;
+  private int candidate;
+  private boolean isSampled;
+
+  BatchBuilder(
+      JobTopology topology, int partition, Observer observer, HotSetHistory history, long offset) {
+    this.partition = partition;
+    this.blockSize = topology.hotKeyPolicy().blockSize();
+    this.router = new KeyRouter(topology);
+    this.evaluator = new RecordEvaluator(topology.plan());
+    this.combiners = new Combiner[topology.plan().views().size()];
+    Arrays.setAll(combiners, view -> new Combiner(topology, view));
+    this.observer = observer;
+    this.history = history;
+    this.fromOffset = offset;
+    this.position = offset;
+    this.hotSet = history.getHotSet(offset / blockSize);
+  }
+
+  /** Continues at {@code offset}. The builder must be empty. */
+  void seek(HotSetHistory newHistory, long offset) {
+    history = newHistory;
+    fromOffset = offset;
+    position = offset;
+  }
+
+  /** Returns the first offset that has not been added. */
+  long getPosition() {
+    return position;
+  }
+
+  /** Returns the number of records added since the builder was created. */
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  boolean isEmpty() {
+    return position == fromOffset;
+  }
+
+  int countDeltas() {
+    int deltaCount = 0;
+    for (Combiner combiner : combiners) {
+      deltaCount += combiner.getDeltaCount();
+    }
+    return deltaCount;
+  }
+
+  /**
+   * Adds the records from the position up to {@code endOffset}, the batch's end, or the block's
+   * end.
+   */
+  void addRecords(RecordBatch records, long endOffset) {
+    long block = position / blockSize;
+    long blockEnd = (block + 1) * blockSize;
+    long stopOffset = Math.min(blockEnd, Math.min(endOffset, records.toOffset()));
+    hotSet = history.getHotSet(block);
+    candidate = router.chooseCandidate(partition, block);
+    long[] offsets = records.offsets();
+    int found = Arrays.binarySearch(offsets, 0, records.recordCount(), position);
+    for (int index = found < 0 ? ~found : found;
+        index < records.recordCount() && offsets[index] < stopOffset;
+        index++) {
+      isSampled = observer.isSampled(offsets[index]);
+      String rejection =
+          evaluator.evaluateRecord(
+              records.valueArrays()[index],
+              records.valueStarts()[index],
+              records.valueLengths()[index],
+              this);
+      if (rejection != null) {
+        observer.observeRejection(offsets[index], rejection);
+      }
+      recordCount++;
+    }
+    position = stopOffset;
+    if (position == blockEnd) {
+      observer.observeBlockEnd(block);
+    }
+  }
+
+  @Override
+  public void acceptDelta(int view, byte[] key, int offset, int length, long[] delta) {
+    long hash = KeyHash.hashKey(key, offset, length);
+    boolean isHot = hotSet.contains(view, hash);
+    if (isSampled) {
+      observer.observeSample(view, hash, isHot, key, offset, length);
+    }
+    combiners[view].addDelta(isHot ? candidate : Combiner.OWNER, hash, key, offset, length, delta);
+  }
+
+  /** Returns everything added since the last batch. */
+  DeltaBatch finishBatch() {
+    IntArrayList receivers = new IntArrayList();
+    IntArrayList sectionStarts = new IntArrayList();
+    sectionBytes.clear();
+    for (Combiner combiner : combiners) {
+      combiner.drainSections(receivers, sectionStarts, sectionBytes);
+    }
+    sectionStarts.add(sectionBytes.size());
+    DeltaBatch batch =
+        new DeltaBatch(
+            fromOffset,
+            position,
+            receivers.toIntArray(),
+            sectionStarts.toIntArray(),
+            sectionBytes.toByteArray());
+    fromOffset = position;
+    return batch;
+  }
+}

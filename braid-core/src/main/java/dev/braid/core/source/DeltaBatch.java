@@ -1,0 +1,39 @@
+package dev.braid.core.source;
+
+import dev.braid.base.bytes.ByteReader;
+import java.util.Arrays;
+
+/**
+ * The combined deltas of the offsets {@code [fromOffset, toOffset)}, with one section for each
+ * receiver that has any. It is immutable.
+ *
+ * @param receivers the receiver of each section, ascending
+ * @param sectionStarts where each section starts in {@code bytes}, and where the last one ends
+ */
+record DeltaBatch(
+    long fromOffset, long toOffset, int[] receivers, int[] sectionStarts, byte[] bytes) {
+  private static final int OVERHEAD_BYTES = 160;
+
+  /** Returns the receiver's section, or a negative number if it has no deltas here. */
+  int findSection(int receiver) {
+    return Arrays.binarySearch(receivers, receiver);
+  }
+
+  ByteReader openSection(int section) {
+    return new ByteReader(
+        bytes, sectionStarts[section], sectionStarts[section + 1] - sectionStarts[section]);
+  }
+
+  /**
+   * A combined section cannot be divided, so a cursor inside the batch is served only if it has
+   * none.
+   */
+  boolean canServe(int receiver, long cursor) {
+    return cursor == fromOffset
+        || (cursor > fromOffset && cursor < toOffset && findSection(receiver) < 0);
+  }
+
+  long getMemoryBytes() {
+    return OVERHEAD_BYTES + bytes.length + 2L * Integer.BYTES * receivers.length;
+  }
+}

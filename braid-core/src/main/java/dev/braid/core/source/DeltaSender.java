@@ -1,0 +1,256 @@
+package dev.braid.core.source;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageHeader;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.task.TaskContext;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending end of a source's delta edges: new batches, replays, and progress notices (R2 to R4).
+ */
+final class DeltaSender {
+  private static final ByteReader NO_DELTAS = new ByteReader(new byte[0]);
+  private static final int MAX_REPLAY_BATCHES_PER_STEP = 4096;
+
+  private final TaskContext context;
+  private final Receivers receivers;
+  private final OutputBuffer buffer;
+  private final Supplier<SourceProgress> progress;
+
+  /** Cursors that an earlier epoch left beyond {@link #endOffset}. A batch should end at each. */
+  private final LongRBTreeSet cutOffsets = new LongRBTreeSet();
+
+  private final ByteWriter replayBytes = new ByteWriter();
+  private @Nullable MessageHeader header;
+  private boolean isStarted;
+  private long endOffset;
+  private long trimOffset;
+  private long nextNoticeNanos;
+  private long replayedByteCount;
+
+  /** Creates a sender whose first batch will start at {@code endOffset}. */
+  DeltaSender(
+      TaskContext context,
+      Receivers receivers,
+      OutputBuffer buffer,
+      Supplier<SourceProgress> progress,
+      long trimOffset,
+      long endOffset) {
+    this.context = context;
+    this.receivers = receivers;
+    this.buffer = buffer;
+    this.progress = progress;
+    this.trimOffset = trimOffset;
+    this.endOffset = endOffset;
+  }
+
+  /** Until this call the sender only collects subscriptions and batches (R6). */
+  void start() {
+    isStarted = true;
+    requestNotices();
+  }
+
+  boolean isStarted() {
+    return isStarted;
+  }
+
+  /** Makes the next step tell all receivers the current {@link SourceProgress}. */
+  void requestNotices() {
+    nextNoticeNanos = 0;
+    header = null;
+  }
+
+  /** Returns where the last batch ends. */
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  /** Returns the offset before which every receiver's checkpoints cover the partition. */
+  long getTrimOffset() {
+    return trimOffset;
+  }
+
+  long getReplayedByteCount() {
+    return replayedByteCount;
+  }
+
+  /** Returns the first offset after {@code position} at which a batch should end. */
+  long findNextCut(long position) {
+    cutOffsets.headSet(position + 1).clear();
+    return cutOffsets.isEmpty() ? Long.MAX_VALUE : cutOffsets.firstLong();
+  }
+
+  /** Returns the highest offset up to which the partition is known to have had records. */
+  long getHighestSeenOffset() {
+    return cutOffsets.isEmpty() ? endOffset : Math.max(endOffset, cutOffsets.lastLong());
+  }
+
+  void handleStatus(Message message) {
+    int receiver = receivers.recordStatus(message);
+    if (receiver < 0) {
+      return;
+    }
+    long cursor = receivers.getCursor(receiver);
+    if (cursor < trimOffset) {
+      refuseReplay(
+          receiver,
+          "its checkpoints had already covered the offsets before "
+              + trimOffset
+              + ", so saved state was lost");
+      return;
+    }
+    receivers.setBehind(receiver, cursor < endOffset);
+    if (cursor > endOffset) {
+      cutOffsets.add(cursor);
+    }
+    if (isStarted) {
+      sendNotice(receiver);
+    }
+  }
+
+  void refuseReplay(int receiver, String cause) {
+    if (isStarted) {
+      receivers.sendRefusal(
+          receiver,
+          "cannot replay partition "
+              + context.getId().index()
+              + " of topic '"
+              + context.getTopology().plan().source().topic()
+              + "' from offset "
+              + receivers.getCursor(receiver)
+              + ": "
+              + cause);
+    }
+    receivers.unsubscribe(receiver);
+  }
+
+  /** Appends a new batch to the output buffer, and sends its sections to the live receivers. */
+  void sendBatch(DeltaBatch batch) {
+    buffer.addBatch(batch);
+    endOffset = batch.toOffset();
+    header = null;
+    for (int section = 0; section < batch.receivers().length; section++) {
+      int receiver = batch.receivers()[section];
+      long cursor = receivers.getCursor(receiver);
+      if (!receivers.isSubscribed(receiver)
+          || receivers.isBehind(receiver)
+          || cursor >= endOffset) {
+        continue;
+      }
+      if (isStarted && cursor <= batch.fromOffset() && receivers.hasCredit(receiver)) {
+        receivers.sendFrame(receiver, getHeader(), endOffset, batch.openSection(section));
+      } else {
+        if (isStarted && cursor < batch.fromOffset()) {
+          receivers.sendFrame(receiver, getHeader(), batch.fromOffset(), NO_DELTAS);
+        }
+        receivers.setBehind(receiver, true);
+      }
+    }
+  }
+
+  long step(long nowNanos) {
+    if (!isStarted) {
+      return Clock.NEVER;
+    }
+    boolean hasMoreToReplay = replayBatches();
+    if (nowNanos >= nextNoticeNanos) {
+      nextNoticeNanos = nowNanos + context.getSettings().progressIntervalNanos();
+      header = null;
+      for (int receiver = 0; receiver < receivers.size(); receiver++) {
+        if (receivers.isSubscribed(receiver)) {
+          sendNotice(receiver);
+        }
+      }
+      trimOffset = Math.max(trimOffset, Math.min(endOffset, receivers.findLowestNeededOffset()));
+      buffer.discardBefore(trimOffset);
+    }
+    return hasMoreToReplay ? nowNanos : nextNoticeNanos;
+  }
+
+  /** Serves the receivers that are behind, and returns whether the step's bound stopped it. */
+  private boolean replayBatches() {
+    int remainingBatchCount = MAX_REPLAY_BATCHES_PER_STEP;
+    for (int receiver = receivers.findNextBehind(0);
+        receiver >= 0;
+        receiver = receivers.findNextBehind(receiver + 1)) {
+      while (receivers.isBehind(receiver) && receivers.hasCredit(receiver)) {
+        if (remainingBatchCount == 0) {
+          return true;
+        }
+        int batchCount = replayFrame(receiver, remainingBatchCount);
+        if (batchCount == 0) {
+          break;
+        }
+        remainingBatchCount -= batchCount;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Sends the receiver's sections of consecutive batches as one frame, and returns their number.
+   */
+  private int replayFrame(int receiver, int maxBatchCount) {
+    long maxBytes =
+        Math.min(
+            context.getSettings().maxFrameBytes(), receivers.getRemainingCreditBytes(receiver));
+    long toOffset = receivers.getCursor(receiver);
+    int batchCount = 0;
+    replayBytes.clear();
+    while (batchCount < maxBatchCount && replayBytes.size() < maxBytes) {
+      DeltaBatch batch = buffer.findBatch(receiver, toOffset);
+      if (batch == null) {
+        break;
+      }
+      int section = batch.findSection(receiver);
+      if (section >= 0) {
+        EntryCodec.copyEntries(batch.openSection(section), replayBytes);
+      }
+      toOffset = batch.toOffset();
+      batchCount++;
+    }
+    if (batchCount > 0) {
+      receivers.sendFrame(
+          receiver,
+          getHeader(),
+          toOffset,
+          new ByteReader(replayBytes.getArray(), 0, replayBytes.size()));
+      receivers.setBehind(receiver, toOffset < endOffset);
+      replayedByteCount += replayBytes.size();
+    }
+    return batchCount;
+  }
+
+  /**
+   * A notice needs no credit. To a receiver that is behind it covers no offset, but reveals a lost
+   * frame.
+   */
+  private void sendNotice(int receiver) {
+    long cursor = receivers.getCursor(receiver);
+    receivers.sendFrame(
+        receiver,
+        getHeader(),
+        receivers.isBehind(receiver) ? cursor : Math.max(cursor, endOffset),
+        NO_DELTAS);
+  }
+
+  private MessageHeader getHeader() {
+    if (header == null) {
+      header =
+          new MessageHeader(
+              MessageType.DELTA_FRAME,
+              context.getTopology().id(),
+              context.getId(),
+              progress.get().encode());
+    }
+    return header;
+  }
+}

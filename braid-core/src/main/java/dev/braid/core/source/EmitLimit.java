@@ -1,0 +1,76 @@
+package dev.braid.core.source;
+
+import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.task.TaskSettings;
+import dev.braid.state.RestoredCheckpoint;
+
+/**
+ * An offset that a lagging source stores and does not read past (R7). Its successor can then use
+ * that offset as its head, in place of the distant end of a backlog.
+ */
+final class EmitLimit {
+  static final long NONE = Long.MAX_VALUE;
+
+  private final TaskSettings settings;
+  private long confirmedLimit = NONE;
+  private long capturedLimit = NONE;
+  private long strideOffsets;
+  private long capturedPosition;
+  private long capturedNanos;
+
+  EmitLimit(TaskSettings settings, long position, long nowNanos) {
+    this.settings = settings;
+    this.strideOffsets = getMinStrideOffsets();
+    this.capturedPosition = position;
+    this.capturedNanos = nowNanos;
+  }
+
+  /**
+   * Returns the restored limit if a successor may use it as a head. An older epoch's PUT can land
+   * after a later epoch has sent past its limit, so only the newest manifest of the directly
+   * preceding epoch counts.
+   */
+  static long selectTrustedLimit(long limit, RestoredCheckpoint checkpoint, int epoch) {
+    return checkpoint.isNewest() && checkpoint.id().epoch() == epoch - 1 ? limit : NONE;
+  }
+
+  /**
+   * A lower limit binds once its PUT is issued, and a higher one once its checkpoint is confirmed.
+   */
+  long getLimit() {
+    return Math.min(confirmedLimit, capturedLimit);
+  }
+
+  boolean needsCheckpoint(long position, long head, long stableOffset) {
+    return capturedLimit == NONE
+        ? isLagging(head, stableOffset)
+        : capturedLimit - position < strideOffsets / 2;
+  }
+
+  /**
+   * Chooses the limit of a new checkpoint: about two checkpoint intervals of input beyond the head.
+   */
+  long captureLimit(long position, long head, long stableOffset, long nowNanos) {
+    double offsetsPerNano =
+        (double) (position - capturedPosition) / Math.max(1, nowNanos - capturedNanos);
+    long measuredStride = (long) (2 * offsetsPerNano * settings.minCheckpointIntervalNanos());
+    strideOffsets = Math.max(getMinStrideOffsets(), Math.min(measuredStride, 4 * strideOffsets));
+    capturedPosition = position;
+    capturedNanos = nowNanos;
+    capturedLimit = isLagging(head, stableOffset) ? head + strideOffsets : NONE;
+    return capturedLimit;
+  }
+
+  void confirmLimit() {
+    confirmedLimit = capturedLimit;
+  }
+
+  private boolean isLagging(long head, long stableOffset) {
+    return head != SourceProgress.UNKNOWN_HEAD
+        && stableOffset - head > Math.max(settings.backlogThresholdOffsets(), strideOffsets);
+  }
+
+  private long getMinStrideOffsets() {
+    return Math.max(2, settings.backlogThresholdOffsets() / 2);
+  }
+}

@@ -1,0 +1,104 @@
+package dev.braid.core.source;
+
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A source's batches, in one log for all receivers (R3). It is a cache: any range may be missing,
+ * and backfill may add batches that overlap others.
+ */
+final class OutputBuffer {
+  private final BufferBudget budget;
+  private final NavigableMap<Long, DeltaBatch> batchesByOffset = new TreeMap<>();
+  private long sizeBytes;
+  private boolean hasEvicted;
+  private long pinnedFromOffset;
+  private long pinnedToOffset;
+
+  OutputBuffer(BufferBudget budget) {
+    this.budget = budget;
+    budget.addBuffers(1);
+  }
+
+  void addBatch(DeltaBatch batch) {
+    DeltaBatch replaced = batchesByOffset.put(batch.fromOffset(), batch);
+    addBytes(batch.getMemoryBytes() - (replaced == null ? 0 : replaced.getMemoryBytes()));
+  }
+
+  /** Returns a batch that continues the receiver's deltas from {@code cursor}, or null. */
+  @Nullable DeltaBatch findBatch(int receiver, long cursor) {
+    Map.Entry<Long, DeltaBatch> entry = batchesByOffset.floorEntry(cursor);
+    return entry != null && entry.getValue().canServe(receiver, cursor) ? entry.getValue() : null;
+  }
+
+  /** Returns the first offset from {@code offset} on that no batch covers. */
+  long findGapStart(long offset) {
+    long gapStart = offset;
+    for (Map.Entry<Long, DeltaBatch> entry = batchesByOffset.floorEntry(gapStart);
+        entry != null && entry.getValue().toOffset() > gapStart;
+        entry = batchesByOffset.floorEntry(gapStart)) {
+      gapStart = entry.getValue().toOffset();
+    }
+    return gapStart;
+  }
+
+  /**
+   * Returns where the first batch after {@code offset} starts, or {@code defaultOffset} if there is
+   * none.
+   */
+  long findNextBatchStart(long offset, long defaultOffset) {
+    return Objects.requireNonNullElse(batchesByOffset.higherKey(offset), defaultOffset);
+  }
+
+  /**
+   * Exempts one range from eviction, in place of the previous one, so that backfill makes progress.
+   */
+  void pinRange(long fromOffset, long toOffset) {
+    pinnedFromOffset = fromOffset;
+    pinnedToOffset = toOffset;
+  }
+
+  /** Drops the batches that no receiver can ask for any more. */
+  void discardBefore(long offset) {
+    while (!batchesByOffset.isEmpty()
+        && batchesByOffset.firstEntry().getValue().toOffset() <= offset) {
+      addBytes(-batchesByOffset.pollFirstEntry().getValue().getMemoryBytes());
+    }
+  }
+
+  /** Drops the oldest batches until the worker is within its budget. */
+  void evictOverBudget() {
+    Iterator<DeltaBatch> batches = batchesByOffset.values().iterator();
+    while (batches.hasNext() && budget.isExceeded(sizeBytes)) {
+      DeltaBatch batch = batches.next();
+      if (batch.fromOffset() < pinnedFromOffset || batch.fromOffset() >= pinnedToOffset) {
+        batches.remove();
+        addBytes(-batch.getMemoryBytes());
+        hasEvicted = true;
+      }
+    }
+  }
+
+  /** Returns whether the budget has ever been too small for this buffer. */
+  boolean hasEvicted() {
+    return hasEvicted;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  void close() {
+    discardBefore(Long.MAX_VALUE);
+    budget.addBuffers(-1);
+  }
+
+  private void addBytes(long byteCount) {
+    sizeBytes += byteCount;
+    budget.addBytes(byteCount);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.braid.core.source;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.task.TaskContext;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks Kafka for the partition's bounds at intervals. They give a restarted source its head (R7),
+ * tell how fresh its output is, and reveal added partitions and truncation.
+ */
+final class PartitionMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionMonitor.class);
+  private static final int MAX_PENDING_MARKS = 256;
+
+  /** Every record that was acknowledged before {@code wallMillis} lies before {@code endOffset}. */
+  record TimeMark(long wallMillis, long endOffset) {}
+
+  private final TaskContext context;
+  private final InputPartition input;
+  private final Consumer<PartitionOffsets> onOffsets;
+  private final ArrayDeque<TimeMark> pendingMarks = new ArrayDeque<>();
+  private TimeMark reachedMark = new TimeMark(0, 0);
+  private @Nullable PartitionOffsets offsets;
+  private boolean isRequesting;
+  private boolean isFailing;
+  private long nextRequestNanos;
+
+  PartitionMonitor(
+      TaskContext context, InputPartition input, Consumer<PartitionOffsets> onOffsets) {
+    this.context = context;
+    this.input = input;
+    this.onOffsets = onOffsets;
+  }
+
+  @Nullable PartitionOffsets getOffsets() {
+    return offsets;
+  }
+
+  /** Returns the newest mark that {@code offset} has reached. Arguments must not decrease. */
+  TimeMark findReachedMark(long offset) {
+    while (!pendingMarks.isEmpty() && pendingMarks.getFirst().endOffset() <= offset) {
+      reachedMark = pendingMarks.removeFirst();
+    }
+    return reachedMark;
+  }
+
+  /**
+   * Requests the bounds if they are due. The partition must not end before {@code
+   * highestSeenOffset}.
+   */
+  long step(long nowNanos, long highestSeenOffset) {
+    if (!isRequesting && nowNanos >= nextRequestNanos) {
+      isRequesting = true;
+      nextRequestNanos = nowNanos + context.getSettings().progressIntervalNanos();
+      long wallMillis = context.getServices().clock().getWallMillis();
+      input.requestOffsets(
+          context.createCallback(
+              result -> handleOffsets(result, wallMillis, highestSeenOffset), this::handleFailure));
+    }
+    return isRequesting ? Clock.NEVER : nextRequestNanos;
+  }
+
+  private void handleOffsets(PartitionOffsets result, long wallMillis, long highestSeenOffset) {
+    if (result.endOffset() < highestSeenOffset) {
+      throw new PermanentFailureException(
+          "partition "
+              + context.getId().index()
+              + " of topic '"
+              + context.getTopology().plan().source().topic()
+              + "' was truncated: it ends at offset "
+              + result.endOffset()
+              + ", but the job has read up to "
+              + highestSeenOffset);
+    }
+    isRequesting = false;
+    isFailing = false;
+    offsets = result;
+    // A partition that the job does not list yet may hold earlier events.
+    if (result.partitionCount() <= context.getTopology().countSources()) {
+      if (pendingMarks.size() == MAX_PENDING_MARKS) {
+        discardEverySecondMark();
+      }
+      pendingMarks.add(new TimeMark(Math.max(0, wallMillis), result.endOffset()));
+    }
+    onOffsets.accept(result);
+  }
+
+  private void handleFailure(Exception failure) {
+    if (failure instanceof PermanentFailureException permanentFailure) {
+      throw permanentFailure;
+    }
+    if (!isFailing) {
+      LOGGER.warn(
+          "Task {} cannot get its partition's end offset, and will retry: {}",
+          context.getName(),
+          failure.toString());
+    }
+    isRequesting = false;
+    isFailing = true;
+  }
+
+  private void discardEverySecondMark() {
+    for (int remaining = pendingMarks.size() / 2; remaining > 0; remaining--) {
+      pendingMarks.removeFirst();
+      pendingMarks.add(pendingMarks.removeFirst());
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.braid.core.source;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.job.TaskStatistics.HotKey;
+import dev.braid.core.job.TaskStatistics.RejectedRecord;
+import dev.braid.core.routing.HotKeyDetector;
+import dev.braid.core.routing.HotSetHistory;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * What a source learns from reading each record once: hot sets, and the rejected records. Both are
+ * functions of the partition's prefix, so saving them with the position keeps them exact.
+ */
+final class PartitionObserver implements BatchBuilder.Observer {
+  private static final int RECENT_REJECTION_COUNT = 20;
+
+  private final int partition;
+  private final HotKeyDetector detector;
+  private final ArrayDeque<RejectedRecord> recentRejections = new ArrayDeque<>();
+  private long rejectedCount;
+
+  /**
+   * For the operator: the hot keys sampled in this block and in the one before, by hash plus view.
+   */
+  private Long2ObjectLinkedOpenHashMap<HotKey> blockHotKeys = new Long2ObjectLinkedOpenHashMap<>();
+
+  private Long2ObjectLinkedOpenHashMap<HotKey> previousHotKeys =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  PartitionObserver(JobTopology topology, int partition, Optional<ByteReader> metadata) {
+    this.partition = partition;
+    int viewCount = topology.plan().views().size();
+    long startOffset = topology.input().startOffsets().get(partition);
+    if (metadata.isEmpty()) {
+      this.detector = new HotKeyDetector(topology.hotKeyPolicy(), viewCount, startOffset);
+      return;
+    }
+    ByteReader reader = metadata.get();
+    this.detector =
+        HotKeyDetector.readFrom(reader, topology.hotKeyPolicy(), viewCount, startOffset);
+    this.rejectedCount = reader.readVarLong();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      recentRejections.add(
+          new RejectedRecord(partition, reader.readVarLong(), reader.readString()));
+    }
+  }
+
+  void captureMetadata(ByteWriter metadata) {
+    detector.writeTo(metadata);
+    metadata.writeVarLong(rejectedCount);
+    metadata.writeVarLong(recentRejections.size());
+    for (RejectedRecord rejection : recentRejections) {
+      metadata.writeVarLong(rejection.offset());
+      metadata.writeString(rejection.reason());
+    }
+  }
+
+  HotSetHistory getHistory() {
+    return detector.getHistory();
+  }
+
+  void collectStatistics(TaskStatistics statistics) {
+    statistics.values().put(TaskMetric.REJECTED_RECORDS, rejectedCount);
+    statistics.recentRejections().addAll(recentRejections);
+    Long2ObjectLinkedOpenHashMap<HotKey> hotKeys = previousHotKeys.clone();
+    hotKeys.putAll(blockHotKeys);
+    statistics.hotKeys().addAll(hotKeys.values());
+  }
+
+  @Override
+  public boolean isSampled(long offset) {
+    return detector.isSampled(offset);
+  }
+
+  @Override
+  public void observeSample(
+      int view, long hash, boolean isHot, byte[] key, int offset, int length) {
+    detector.addSample(view, hash);
+    if (isHot && !blockHotKeys.containsKey(hash + view)) {
+      blockHotKeys.put(
+          hash + view, new HotKey(view, Arrays.copyOfRange(key, offset, offset + length)));
+    }
+  }
+
+  @Override
+  public void observeRejection(long offset, String reason) {
+    rejectedCount++;
+    if (recentRejections.size() == RECENT_REJECTION_COUNT) {
+      recentRejections.removeFirst();
+    }
+    recentRejections.add(new RejectedRecord(partition, offset, reason));
+  }
+
+  @Override
+  public void observeBlockEnd(long block) {
+    detector.completeBlock(block);
+    previousHotKeys = blockHotKeys;
+    blockHotKeys = new Long2ObjectLinkedOpenHashMap<>();
+  }
+}

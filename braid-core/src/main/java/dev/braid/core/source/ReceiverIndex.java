@@ -1,0 +1,40 @@
+package dev.braid.core.source;
+
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+
+/** Numbers a source's receivers: for each view, its aggregate tasks and then its partial tasks. */
+record ReceiverIndex(int viewCount, int aggregateCount, int partialCount) {
+  static ReceiverIndex of(JobTopology topology) {
+    Parallelism parallelism = topology.parallelism();
+    return new ReceiverIndex(
+        topology.plan().views().size(), parallelism.aggregateCount(), parallelism.partialCount());
+  }
+
+  int size() {
+    return viewCount * countTasksPerView();
+  }
+
+  int getReceiver(TaskId task) {
+    int firstReceiver = task.stage() * countTasksPerView();
+    return firstReceiver + task.index() + (task.kind() == TaskKind.PARTIAL ? aggregateCount : 0);
+  }
+
+  TaskId getTask(int receiver) {
+    int view = receiver / countTasksPerView();
+    int index = receiver % countTasksPerView();
+    return index < aggregateCount
+        ? new TaskId(TaskKind.AGGREGATE, view, index)
+        : new TaskId(TaskKind.PARTIAL, view, index - aggregateCount);
+  }
+
+  boolean isAggregate(int receiver) {
+    return receiver % countTasksPerView() < aggregateCount;
+  }
+
+  private int countTasksPerView() {
+    return aggregateCount + partialCount;
+  }
+}

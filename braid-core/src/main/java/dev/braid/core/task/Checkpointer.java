@@ -1,0 +1,147 @@
+package dev.braid.core.task;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.state.TaskStore;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a task checkpoints, and confirms each checkpoint against the lease (R11). At most
+ * one checkpoint is unconfirmed.
+ */
+public final class Checkpointer {
+  private static final int METADATA_VERSION = 1;
+  private static final long NOT_STORED = -1;
+
+  /** How much a task needs a checkpoint. */
+  public enum Urgency {
+    /** Both retained checkpoints cover all progress. */
+    NONE,
+    /** There is progress to save when the last checkpoint is old. */
+    BY_AGE,
+    /** A replay would exceed its budget. */
+    BY_VOLUME,
+    /** The task cannot proceed for long without a checkpoint. */
+    IMMEDIATE
+  }
+
+  /** The task whose state is saved. */
+  public interface Subject {
+    Urgency getUrgency();
+
+    /**
+     * Writes all state that is not in the store's tables. The tables are captured at the same
+     * instant.
+     */
+    void captureMetadata(ByteWriter metadata);
+
+    /** Called when the checkpoint that was captured last counts. */
+    void handleConfirmation();
+  }
+
+  private final TaskContext context;
+  private final TaskStore store;
+  private final Subject subject;
+  private boolean isUnconfirmed;
+  private long storedNanos = NOT_STORED;
+  private long dueByVolumeNanos;
+  private long dueByAgeNanos;
+  private long confirmedNanos;
+  private long confirmedCount;
+
+  public Checkpointer(TaskContext context, TaskStore store, Subject subject) {
+    this.context = context;
+    this.store = store;
+    this.subject = subject;
+    this.confirmedNanos = context.getNanos();
+    scheduleNextCheckpoint(confirmedNanos);
+  }
+
+  /**
+   * Returns what {@link Subject#captureMetadata} wrote for the restored checkpoint, if there is
+   * one.
+   */
+  public static Optional<ByteReader> openMetadata(TaskStore store) {
+    return store
+        .getRestoredCheckpoint()
+        .map(
+            checkpoint -> {
+              ByteReader reader = new ByteReader(checkpoint.metadata());
+              try {
+                reader.checkFormatVersion("checkpoint metadata", METADATA_VERSION);
+              } catch (FormatException failure) {
+                throw new PermanentFailureException(
+                    checkpoint.id() + " cannot be restored: " + failure.getMessage(), failure);
+              }
+              return reader;
+            });
+  }
+
+  /** May be called only after {@link Task#start}. Returns the time of the next call. */
+  public long step(long nowNanos) {
+    if (isUnconfirmed) {
+      if (storedNanos == NOT_STORED) {
+        return Clock.NEVER;
+      }
+      if (!context.getLease().isGrantedAfter(storedNanos)) {
+        return nowNanos + 2 * context.getSettings().retryIntervalNanos();
+      }
+      confirmCheckpoint(nowNanos);
+      return nowNanos;
+    }
+    long dueNanos =
+        switch (subject.getUrgency()) {
+          case IMMEDIATE -> nowNanos;
+          case BY_VOLUME -> dueByVolumeNanos;
+          case BY_AGE -> dueByAgeNanos;
+          case NONE -> Clock.NEVER;
+        };
+    if (nowNanos < dueNanos && !store.isCheckpointNeeded()) {
+      return dueNanos;
+    }
+    writeCheckpoint(nowNanos);
+    return Clock.NEVER;
+  }
+
+  public void collectStatistics(TaskStatistics statistics) {
+    statistics.values().put(TaskMetric.CHECKPOINTS, confirmedCount);
+    statistics
+        .values()
+        .put(
+            TaskMetric.CHECKPOINT_AGE_MILLIS,
+            TimeUnit.NANOSECONDS.toMillis(context.getNanos() - confirmedNanos));
+  }
+
+  private void writeCheckpoint(long nowNanos) {
+    ByteWriter metadata = new ByteWriter();
+    metadata.writeByte(METADATA_VERSION);
+    subject.captureMetadata(metadata);
+    isUnconfirmed = true;
+    storedNanos = NOT_STORED;
+    scheduleNextCheckpoint(nowNanos);
+    store.writeCheckpoint(
+        metadata.toByteArray(), () -> context.handleEvent(() -> storedNanos = context.getNanos()));
+  }
+
+  private void confirmCheckpoint(long nowNanos) {
+    isUnconfirmed = false;
+    confirmedNanos = nowNanos;
+    confirmedCount++;
+    store.confirmCheckpoint();
+    subject.handleConfirmation();
+  }
+
+  /** Both times have jitter, so that tasks that started together do not write together. */
+  private void scheduleNextCheckpoint(long nowNanos) {
+    TaskSettings settings = context.getSettings();
+    double jitter = context.getServices().random().nextDouble();
+    dueByVolumeNanos = nowNanos + (long) (settings.minCheckpointIntervalNanos() * (1 + jitter / 4));
+    dueByAgeNanos = nowNanos + (long) (settings.checkpointIntervalNanos() * (1 + jitter));
+  }
+}

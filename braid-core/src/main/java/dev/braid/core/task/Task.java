@@ -1,0 +1,37 @@
+package dev.braid.core.task;
+
+import dev.braid.core.channel.Message;
+import dev.braid.core.job.TaskStatistics;
+
+/**
+ * One epoch of a task, after its checkpoint was restored. It is a single-threaded state machine. An
+ * exception from any method ends the epoch.
+ */
+public interface Task {
+  /**
+   * Declares that every earlier epoch is fenced and that the restored checkpoint is the newest
+   * (R6). Until then the task may read and replay, but it publishes, writes and acknowledges
+   * nothing.
+   */
+  void start();
+
+  void handleMessage(Message message);
+
+  /** Called after {@link TaskContext#getPlacement} has changed. */
+  void handlePlacement();
+
+  /**
+   * Does a bounded amount of work and returns the time of the next call. It is called only while
+   * the worker holds its lease, and also after each message and callback.
+   */
+  long step(long nowNanos);
+
+  /** Returns whether the task has passed its barrier (R7). */
+  boolean isPublishing();
+
+  /** Adds the task's measurements to the collections of {@code statistics}. */
+  void collectStatistics(TaskStatistics statistics);
+
+  /** Releases Kafka clients and buffer memory. */
+  default void close() {}
+}

@@ -1,0 +1,148 @@
+package dev.braid.core.task;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.channel.MessageHeader;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.Payload;
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.lease.Lease;
+import dev.braid.core.routing.KeyRouter;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/** A task's identity, and its access to the event loop, the lease and the placement. */
+public final class TaskContext {
+  private final LoopServices services;
+  private final Lease lease;
+  private final TaskId id;
+  private final int epoch;
+  private final Consumer<Runnable> eventHandler;
+  private final KeyRouter router;
+  private JobPlacement placement;
+  private long lastSubscriptionId;
+  private boolean isClosed;
+
+  /**
+   * Creates the context of one load of a checkpoint.
+   *
+   * @param isLoadedAfterFence an epoch loads at most once before its fence and once after it
+   * @param eventHandler runs a callback, ends the epoch if it throws, and schedules a step
+   */
+  public TaskContext(
+      LoopServices services,
+      Lease lease,
+      JobPlacement placement,
+      TaskId id,
+      int epoch,
+      boolean isLoadedAfterFence,
+      Consumer<Runnable> eventHandler) {
+    this.services = services;
+    this.lease = lease;
+    this.placement = placement;
+    this.id = id;
+    this.epoch = epoch;
+    this.eventHandler = eventHandler;
+    this.router = new KeyRouter(placement.getTopology());
+    this.lastSubscriptionId = (2L * epoch + (isLoadedAfterFence ? 1 : 0)) << 32;
+  }
+
+  public TaskId getId() {
+    return id;
+  }
+
+  public int getEpoch() {
+    return epoch;
+  }
+
+  public String getName() {
+    return getTopology().name() + "/" + getTopology().getTaskName(id);
+  }
+
+  public LoopServices getServices() {
+    return services;
+  }
+
+  public TaskSettings getSettings() {
+    return services.settings();
+  }
+
+  public long getNanos() {
+    return services.clock().getNanos();
+  }
+
+  public Lease getLease() {
+    return lease;
+  }
+
+  public KeyRouter getRouter() {
+    return router;
+  }
+
+  public JobTopology getTopology() {
+    return placement.getTopology();
+  }
+
+  public JobPlacement getPlacement() {
+    return placement;
+  }
+
+  public void setPlacement(JobPlacement placement) {
+    this.placement = placement;
+  }
+
+  /**
+   * Returns an id above all that this task has issued, in any epoch. It also serves as R7's nonce.
+   */
+  public long issueSubscriptionId() {
+    return ++lastSubscriptionId;
+  }
+
+  public MessageHeader createHeader(MessageType type) {
+    return new MessageHeader(type, getTopology().id(), id);
+  }
+
+  public void sendMessage(
+      Endpoint destination, MessageHeader header, TaskId target, Payload payload) {
+    services.outbox().addMessage(destination, header, target, payload);
+  }
+
+  /** Runs {@code action} as an event of this task, unless the task has ended. */
+  public void handleEvent(Runnable action) {
+    if (!isClosed) {
+      eventHandler.accept(action);
+    }
+  }
+
+  public void requestStep() {
+    handleEvent(() -> {});
+  }
+
+  /** Returns a callback whose outcome is an event of this task. */
+  public <T> Callback<T> createCallback(Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+    return Callback.of(
+        result -> handleEvent(() -> onSuccess.accept(result)),
+        failure -> handleEvent(() -> onFailure.accept(failure)));
+  }
+
+  /** Runs a pure computation off the event loop. If it throws, the epoch ends. */
+  public <T> void computeInBackground(Callable<T> computation, Consumer<T> onResult) {
+    services
+        .background()
+        .submit(
+            computation,
+            createCallback(
+                onResult,
+                failure -> {
+                  throw new IllegalStateException(
+                      "background computation failed: " + failure, failure);
+                }));
+  }
+
+  /** Makes all later events of this task no-ops. */
+  public void close() {
+    isClosed = true;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.braid.core.task;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The intervals and limits of the data plane. None of them affects routing or results, so workers
+ * may differ in them.
+ *
+ * @param flushIntervalNanos the shortest time between two batches of a source, or frames of a
+ *     partial task
+ * @param maxBatchDeltas a batch with this many combined deltas is sent at once
+ * @param maxFrameBytes the size at which a replayed frame or a row frame ends
+ * @param creditBytes the delta bytes in flight to one receiver, from all sources together
+ * @param progressIntervalNanos the period of progress notices and of end-offset requests
+ * @param statusIntervalNanos the period at which a receiver repeats its status
+ * @param retryIntervalNanos the first delay before an unanswered request is repeated
+ * @param activityTimeoutNanos a source paces itself only on receivers that it heard within this
+ *     time (R4)
+ * @param checkpointIntervalNanos a task checkpoints by age after one to two times this
+ * @param minCheckpointIntervalNanos the shortest time between two checkpoints by volume
+ * @param replayBudget the number of offsets of one partition, or of deltas, that triggers a
+ *     checkpoint
+ * @param backlogThresholdOffsets a source that lags by more stores an emit limit (R7)
+ * @param backfillRecords the number of records that one background job derives again
+ * @param refillDelayNanos a restarted source refills its output buffer after this time (R3)
+ * @param crashHoldNanos the delay before a task that threw an exception gets a new epoch
+ */
+public record TaskSettings(
+    long flushIntervalNanos,
+    int maxBatchDeltas,
+    int maxFrameBytes,
+    int creditBytes,
+    long progressIntervalNanos,
+    long statusIntervalNanos,
+    long retryIntervalNanos,
+    long activityTimeoutNanos,
+    long checkpointIntervalNanos,
+    long minCheckpointIntervalNanos,
+    long replayBudget,
+    long backlogThresholdOffsets,
+    int backfillRecords,
+    long refillDelayNanos,
+    long crashHoldNanos) {
+
+  public static final TaskSettings DEFAULT =
+      new TaskSettings(
+          /* flushIntervalNanos= */ TimeUnit.MILLISECONDS.toNanos(10),
+          /* maxBatchDeltas= */ 16_384,
+          /* maxFrameBytes= */ 1 << 20,
+          /* creditBytes= */ 2 << 20,
+          /* progressIntervalNanos= */ TimeUnit.MILLISECONDS.toNanos(250),
+          /* statusIntervalNanos= */ TimeUnit.SECONDS.toNanos(2),
+          /* retryIntervalNanos= */ TimeUnit.MILLISECONDS.toNanos(10),
+          /* activityTimeoutNanos= */ TimeUnit.MILLISECONDS.toNanos(500),
+          /* checkpointIntervalNanos= */ TimeUnit.SECONDS.toNanos(30),
+          /* minCheckpointIntervalNanos= */ TimeUnit.SECONDS.toNanos(1),
+          /* replayBudget= */ 100_000,
+          /* backlogThresholdOffsets= */ 1_000_000,
+          /* backfillRecords= */ 32_768,
+          /* refillDelayNanos= */ TimeUnit.SECONDS.toNanos(5),
+          /* crashHoldNanos= */ TimeUnit.SECONDS.toNanos(1));
+
+  /** Returns the longest delay of an exponential back-off. */
+  public long getMaxRetryIntervalNanos() {
+    return 16 * retryIntervalNanos;
+  }
+}
