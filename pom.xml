@@ -35,7 +35,7 @@
     <kafka.version>4.4.0</kafka.version>
     <slf4j.version>2.0.20</slf4j.version>
     <!-- NullAway checks main sources only; the other Error Prone checks cover tests too. -->
-    <errorprone.flags>-XepOpt:NullAway:AnnotatedPackages=dev.braid -Xep:ArrayRecordComponent:OFF</errorprone.flags>
+    <errorprone.flags>-XepOpt:NullAway:AnnotatedPackages=dev.braid -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec -Xep:ArrayRecordComponent:OFF</errorprone.flags>
   </properties>
 
   <dependencyManagement>

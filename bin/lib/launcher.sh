@@ -24,7 +24,7 @@ is_build_current() {
   for entry in "${entries[@]}"; do
     [[ -f $entry ]] || return 1
   done
-  [[ -z $(find "$braid_home"/{pom.xml,bin/lib} "$braid_home"/braid-*/{pom.xml,src/main} \
+  [[ -z $(find "$braid_home"/{pom.xml,bin/lib,examples} "$braid_home"/braid-*/{pom.xml,src/main} \
     -newer "$class_path_file" -print -quit 2>/dev/null) ]]
 }
 

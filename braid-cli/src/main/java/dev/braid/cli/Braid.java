@@ -1,5 +1,11 @@
 package dev.braid.cli;
 
+import dev.braid.cli.cluster.ClusterCommand;
+import dev.braid.cli.job.CancelCommand;
+import dev.braid.cli.job.GetCommand;
+import dev.braid.cli.job.RestartCommand;
+import dev.braid.cli.job.StatusCommand;
+import dev.braid.cli.job.TasksCommand;
 import dev.braid.cli.load.LoadCommand;
 import dev.braid.cli.output.TerminalText;
 import java.io.FileDescriptor;
@@ -24,6 +30,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     versionProvider = Braid.VersionProvider.class,
     subcommands = {
+      ClusterCommand.class,
+      StatusCommand.class,
+      GetCommand.class,
+      TasksCommand.class,
+      RestartCommand.class,
+      CancelCommand.class,
       LoadCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -31,10 +31,10 @@ public final class BraidClient {
     transport = new FailoverTransport(urls);
   }
 
-  /** Returns whether {@code node} answers its readiness probe with success. */
-  public static boolean isNodeReady(URI node) {
+  /** Returns whether {@code node} answers {@code probePath}, such as /readyz, with success. */
+  public static boolean probeNode(URI node, String probePath) {
     try {
-      ApiRequest probe = ApiRequest.ofGet("/readyz", Duration.ofSeconds(1));
+      ApiRequest probe = ApiRequest.ofGet(probePath, Duration.ofSeconds(1));
       return probe.sendTo(node).statusCode() == HttpURLConnection.HTTP_OK;
     } catch (IOException e) {
       return false;

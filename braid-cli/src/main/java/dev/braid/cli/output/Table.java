@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Left-aligned columns for people. Control characters in cells are escaped. */
@@ -18,6 +19,19 @@ public final class Table {
   public Table(String... headers) {
     columnWidths = new int[headers.length];
     addRow((Object[]) headers);
+  }
+
+  /** Returns a table with a row for each of {@code objects}, and a column for each field. */
+  public static Table ofObjects(Iterable<JsonNode> objects, String... fields) {
+    Table table =
+        new Table(
+            Arrays.stream(fields)
+                .map(field -> field.toUpperCase(Locale.ROOT))
+                .toArray(String[]::new));
+    for (JsonNode object : objects) {
+      table.addRow(Arrays.stream(fields).map(object::path).toArray());
+    }
+    return table;
   }
 
   /** Adds one cell for each header. A null, in Java or in JSON, is shown as a dash. */

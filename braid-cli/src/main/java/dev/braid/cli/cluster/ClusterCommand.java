@@ -1,0 +1,43 @@
+package dev.braid.cli.cluster;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code braid cluster} and its subcommands. */
+@Command(
+    name = "cluster",
+    description = "Starts and stops a cluster of processes on this machine.",
+    subcommands = ClusterUpCommand.class)
+public final class ClusterCommand {
+  @Spec private CommandSpec spec;
+
+  @Command(name = "start-node", description = "Starts one stopped node again.")
+  void startNode(
+      @Mixin DirectoryOption directory,
+      @Parameters(paramLabel = "ID", description = "The node's id, such as worker-0.") String id) {
+    LocalCluster cluster = LocalCluster.openCluster(directory.path);
+    cluster.startNode(id);
+    long pid = cluster.readManifest().getNode(id).pid();
+    spec.commandLine().getOut().println(id + " runs as process " + pid);
+  }
+
+  @Command(name = "down", description = "Stops all nodes. Their data stays.")
+  void stopCluster(@Mixin DirectoryOption directory) {
+    LocalCluster.openCluster(directory.path).stopCluster();
+  }
+
+  /** The option that selects the cluster. */
+  static final class DirectoryOption {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "D",
+        description = "The cluster's directory.")
+    Path path;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.braid.cli.job;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.cluster.ClientOptions;
+import dev.braid.cli.output.OutputOptions;
+import dev.braid.cli.output.Table;
+import java.io.PrintWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code braid status}. */
+@Command(
+    name = "status",
+    description = "Shows the nodes and jobs of the cluster, or one job in detail.")
+public final class StatusCommand implements Runnable {
+  private static final String[] JOB_FIELDS = {
+    "name",
+    "state",
+    "running_task_count",
+    "task_count",
+    "lag_offsets",
+    "rejected_count",
+    "complete_through"
+  };
+
+  @Parameters(arity = "0..1", paramLabel = "JOB")
+  private @Nullable String job;
+
+  @Mixin private ClientOptions clientOptions;
+  @Mixin private OutputOptions outputOptions;
+
+  @Override
+  public void run() {
+    BraidClient client = clientOptions.openClient();
+    if (job != null) {
+      JsonNode status = client.getJob(job);
+      outputOptions.printResult(status, output -> printJob(status, output));
+      return;
+    }
+    ObjectNode status = client.getCluster().deepCopy();
+    ArrayNode jobs = status.putArray("jobs");
+    for (JsonNode summary : client.listJobs().path("jobs")) {
+      jobs.add(client.getJob(summary.path("name").asText()));
+    }
+    outputOptions.printResult(status, output -> printCluster(status, output));
+  }
+
+  private static void printCluster(JsonNode status, PrintWriter output) {
+    output.println("Workers:");
+    Table.ofObjects(status.path("workers"), "id", "rack", "state", "task_count", "url")
+        .print(output);
+    printSection("Coordinators", status.path("coordinators"), output, "address", "state");
+    printSection("Jobs", status.path("jobs"), output, JOB_FIELDS);
+  }
+
+  private static void printJob(JsonNode status, PrintWriter output) {
+    Table.ofObjects(List.of(status), JOB_FIELDS).print(output);
+    printSection("Failures", status.path("failures"), output, "task", "cause");
+    printSection("Hot keys", status.path("hot_keys"), output, "view", "key");
+    printSection("Recent recoveries", status.path("recoveries"), output, "task", "epoch", "cause");
+    printSection(
+        "Recently rejected records",
+        status.path("rejected_records"),
+        output,
+        "partition",
+        "offset",
+        "reason");
+  }
+
+  private static void printSection(
+      String title, JsonNode objects, PrintWriter output, String... fields) {
+    if (!objects.isEmpty()) {
+      output.println();
+      output.println(title + ":");
+      Table.ofObjects(objects, fields).print(output);
+    }
+  }
+}
