@@ -14,5 +14,9 @@
       <groupId>dev.braid</groupId>
       <artifactId>braid-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.jsqlparser</groupId>
+      <artifactId>jsqlparser</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -12,6 +12,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = Expression.NumberLiteral.class, name = "number"),
   @JsonSubTypes.Type(value = Expression.NullLiteral.class, name = "null"),
   @JsonSubTypes.Type(value = Expression.Comparison.class, name = "comparison"),
+  @JsonSubTypes.Type(value = Expression.In.class, name = "in"),
   @JsonSubTypes.Type(value = Expression.And.class, name = "and"),
   @JsonSubTypes.Type(value = Expression.Or.class, name = "or"),
   @JsonSubTypes.Type(value = Expression.Not.class, name = "not"),
@@ -34,6 +35,9 @@ public sealed interface Expression {
 
   record Comparison(
       ComparisonOperator operator, ColumnType operandType, Expression left, Expression right)
+      implements Expression {}
+
+  record In(ColumnType operandType, Expression operand, List<Expression> candidates)
       implements Expression {}
 
   record And(List<Expression> operands) implements Expression {}

@@ -60,6 +60,9 @@ final class ExpressionProgram {
     if (expression instanceof Expression.Comparison comparison) {
       return compileComparison(comparison, result);
     }
+    if (expression instanceof Expression.In in) {
+      return compileIn(in, result);
+    }
     if (expression instanceof Expression.And and) {
       return compileConnective(addExpressions(and.operands()), false, result);
     }
@@ -90,13 +93,28 @@ final class ExpressionProgram {
     Value left = addExpression(comparison.left());
     Value right = addExpression(comparison.right());
     ComparisonOperator operator = comparison.operator();
-    boolean isText = comparison.operandType() == ColumnType.VARCHAR;
+    ColumnType type = comparison.operandType();
     return () -> {
       if (left.isNull || right.isNull) {
         result.isNull = true;
       } else {
-        int order = isText ? compareText(left, right) : Long.compare(left.number, right.number);
-        result.setBoolean(operator.acceptsOrder(order));
+        result.setBoolean(operator.acceptsOrder(compareValues(type, left, right)));
+      }
+    };
+  }
+
+  private Runnable compileIn(Expression.In in, Value result) {
+    Value operand = addExpression(in.operand());
+    Value[] candidates = addExpressions(in.candidates());
+    return () -> {
+      result.setBoolean(false);
+      for (Value candidate : candidates) {
+        if (operand.isNull || candidate.isNull) {
+          result.isNull = true;
+        } else if (compareValues(in.operandType(), operand, candidate) == 0) {
+          result.setBoolean(true);
+          return;
+        }
       }
     };
   }
@@ -124,7 +142,10 @@ final class ExpressionProgram {
     return values.toArray(Value[]::new);
   }
 
-  private static int compareText(Value left, Value right) {
+  private static int compareValues(ColumnType type, Value left, Value right) {
+    if (type != ColumnType.VARCHAR) {
+      return Long.compare(left.number, right.number);
+    }
     return Arrays.compareUnsigned(
         left.bytes,
         left.offset,

@@ -1,0 +1,124 @@
+package dev.braid.sql;
+
+import static dev.braid.sql.JobFileException.quoteText;
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_CHAR_LITERAL;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import net.sf.jsqlparser.parser.Token;
+
+/** The WITH clause of a source or a sink. */
+final class ConnectorOptions {
+  private static final List<String> COMMON_NAMES =
+      List.of("connector", "bootstrap_servers", "topic", "format");
+  private static final Pattern BARE_VALUE = Pattern.compile("(?i)[0-9]+|true|false");
+  private static final Pattern NOT_BLANK = Pattern.compile("\\s*+\\S.*");
+  private static final Pattern TOPIC = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9._-]{1,249}");
+
+  private final Map<String, Token> values = new HashMap<>();
+  private final Token clause;
+  private final JobParameters parameters;
+
+  /** Reads the clause, which may have the common options and those in {@code extraNames}. */
+  ConnectorOptions(TokenCursor tokens, JobParameters parameters, List<String> extraNames)
+      throws JobFileException {
+    this.clause = tokens.peekToken();
+    this.parameters = parameters;
+    List<String> names = Stream.concat(COMMON_NAMES.stream(), extraNames.stream()).toList();
+    tokens.expectKeyword("WITH");
+    tokens.expectKeyword("(");
+    do {
+      readOption(tokens, names);
+    } while (tokens.readListSeparator());
+    getChoice("connector", List.of("kafka"));
+    getChoice("format", List.of("json"));
+  }
+
+  String getBootstrapServers() throws JobFileException {
+    return getKafkaOption("bootstrap_servers", NOT_BLANK, "host:port");
+  }
+
+  String getTopic() throws JobFileException {
+    return getKafkaOption("topic", TOPIC, "1 to 249 letters, digits, '.', '_' or '-'");
+  }
+
+  /** Returns the option's value, which is one of {@code choices}, and by default the first. */
+  String getChoice(String name, List<String> choices) throws JobFileException {
+    if (!values.containsKey(name)) {
+      return choices.get(0);
+    }
+    String value = getText(name).toLowerCase(Locale.ROOT);
+    if (!choices.contains(value)) {
+      throw createValueError(name, "'" + String.join("' or '", choices) + "'");
+    }
+    return value;
+  }
+
+  int getPositiveInteger(String name, int defaultValue, int maximum) throws JobFileException {
+    if (!values.containsKey(name)) {
+      return defaultValue;
+    }
+    String text = getText(name);
+    int value = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
+    if (value < 1 || value > maximum) {
+      throw createValueError(name, "an integer from 1 to " + maximum);
+    }
+    return value;
+  }
+
+  /** Returns the token of a required option's value. */
+  Token getValueToken(String name) throws JobFileException {
+    Token value = values.get(name);
+    if (value == null) {
+      throw new JobFileException(clause, "option " + name + " is missing");
+    }
+    return value;
+  }
+
+  private void readOption(TokenCursor tokens, List<String> names) throws JobFileException {
+    String name = tokens.peekToken().image.toLowerCase(Locale.ROOT).replace("'", "");
+    if (!names.contains(name)) {
+      throw tokens.createExpectationError("an option (" + String.join(", ", names) + ")");
+    }
+    if (values.containsKey(name)) {
+      throw tokens.createError("option " + name + " is set twice");
+    }
+    tokens.readToken();
+    tokens.expectKeyword("=");
+    Token value = tokens.peekToken();
+    if (value.kind != S_CHAR_LITERAL && !BARE_VALUE.matcher(value.image).matches()) {
+      throw tokens.createExpectationError("the value of " + name + " in single quotes");
+    }
+    values.put(name, tokens.readToken());
+  }
+
+  private String getKafkaOption(String name, Pattern pattern, String expected)
+      throws JobFileException {
+    String literal = getValueToken(name).image;
+    if (!parameters.usesKafka() && literal.contains("${")) {
+      return literal;
+    }
+    String value = getText(name);
+    if (!pattern.matcher(value).matches()) {
+      throw createValueError(name, expected);
+    }
+    return value;
+  }
+
+  private String getText(String name) throws JobFileException {
+    Token value = getValueToken(name);
+    return value.kind == S_CHAR_LITERAL
+        ? parameters.expandLiteral(value.image, value)
+        : value.image;
+  }
+
+  private JobFileException createValueError(String name, String expected) throws JobFileException {
+    return new JobFileException(
+        getValueToken(name),
+        "option %s must be %s, but is %s".formatted(name, expected, quoteText(getText(name))));
+  }
+}

@@ -1,0 +1,177 @@
+package dev.braid.sql;
+
+import static dev.braid.sql.JobFileException.quoteText;
+
+import dev.braid.core.job.TaskId;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.SourceColumn;
+import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.ViewPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import net.sf.jsqlparser.parser.Token;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles a job file, as docs/sql.md defines it, into a plan. */
+public final class JobCompiler {
+  private static final int DEFAULT_COMMIT_INTERVAL_MILLIS = 100;
+  private static final int MAX_COMMIT_INTERVAL_MILLIS = 60_000;
+
+  /** These names become parts of URLs, metrics and the names of stored objects. */
+  private static final Pattern OBJECT_NAME = Pattern.compile("[A-Za-z0-9_]{1,64}");
+
+  private final TokenCursor tokens;
+  private final JobParameters parameters;
+  private final Set<String> objectNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private final List<ViewPlan> views = new ArrayList<>();
+  private final List<SinkPlan> sinks = new ArrayList<>();
+  private @Nullable SourcePlan source;
+
+  private JobCompiler(String jobText, JobParameters parameters) throws JobFileException {
+    this.tokens = new TokenCursor(JobLexer.readTokens(jobText));
+    this.parameters = parameters;
+  }
+
+  /** Compiles a job for a cluster, with {@code parameters} as the values of {@code ${name}}. */
+  public static JobPlan compileJob(String jobText, Map<String, String> parameters)
+      throws JobFileException {
+    return new JobCompiler(jobText, new JobParameters(parameters, true)).readJob();
+  }
+
+  /**
+   * Compiles a job that runs on a file. Parameters in {@code bootstrap_servers} and {@code topic}
+   * need no value, and are not filled in.
+   */
+  public static JobPlan compileLocalJob(String jobText, Map<String, String> parameters)
+      throws JobFileException {
+    return new JobCompiler(jobText, new JobParameters(parameters, false)).readJob();
+  }
+
+  private JobPlan readJob() throws JobFileException {
+    while (!tokens.isAtEnd()) {
+      if (!tokens.acceptKeyword(";")) {
+        readStatement();
+      }
+    }
+    if (source == null || views.isEmpty()) {
+      throw tokens.createError("a job needs a CREATE SOURCE and a CREATE MATERIALIZED VIEW");
+    }
+    return new JobPlan(source, List.copyOf(views), List.copyOf(sinks));
+  }
+
+  private void readStatement() throws JobFileException {
+    Token start = tokens.peekToken();
+    tokens.expectKeyword("CREATE");
+    if (tokens.acceptKeyword("SOURCE")) {
+      readSource(start);
+    } else if (tokens.acceptKeyword("MATERIALIZED")) {
+      tokens.expectKeyword("VIEW");
+      readView(start);
+    } else if (tokens.acceptKeyword("SINK")) {
+      readSink(start);
+    } else {
+      throw tokens.createExpectationError("SOURCE, MATERIALIZED VIEW or SINK");
+    }
+    if (!tokens.isAtEnd()) {
+      tokens.expectKeyword(";");
+    }
+  }
+
+  private void readSource(Token start) throws JobFileException {
+    if (source != null) {
+      throw new JobFileException(start, "a job has one source, and this one has " + source.name());
+    }
+    String name = declareName("source");
+    List<SourceColumn> columns = SourceColumnReader.readColumns(tokens);
+    ConnectorOptions options = new ConnectorOptions(tokens, parameters, List.of("strict_types"));
+    boolean strictTypes =
+        options.getChoice("strict_types", List.of("false", "true")).equals("true");
+    source =
+        new SourcePlan(
+            name, options.getBootstrapServers(), options.getTopic(), columns, strictTypes);
+  }
+
+  private void readView(Token start) throws JobFileException {
+    checkStageCount(views.size(), "views", start);
+    SourcePlan input = getSource(start);
+    String name = declareName("view");
+    tokens.expectKeyword("AS");
+    try {
+      views.add(ViewPlanner.planView(name, Query.readQuery(tokens), input, parameters));
+    } catch (StackOverflowError error) {
+      // JSqlParser recurses on chains of operators, and has no limit of its own.
+      throw new JobFileException(start, "an expression of view " + name + " is too complex");
+    }
+  }
+
+  private void readSink(Token start) throws JobFileException {
+    checkStageCount(sinks.size(), "sinks", start);
+    SourcePlan input = getSource(start);
+    String name = declareName("sink");
+    tokens.expectKeyword("FROM");
+    int view = findView(tokens.readName("a view name"));
+    ConnectorOptions options =
+        new ConnectorOptions(tokens, parameters, List.of("commit_interval_ms"));
+    // Equal names are refused on any servers, because different addresses may reach one cluster.
+    String topic = options.getTopic();
+    Token topicPosition = options.getValueToken("topic");
+    if (topic.equals(input.topic())) {
+      throw new JobFileException(
+          topicPosition, "topic " + quoteText(topic) + " is the job's input");
+    }
+    for (SinkPlan other : sinks) {
+      if (topic.equals(other.topic())) {
+        throw new JobFileException(
+            topicPosition, "sink " + other.name() + " already writes to topic " + quoteText(topic));
+      }
+    }
+    int commitIntervalMillis =
+        options.getPositiveInteger(
+            "commit_interval_ms", DEFAULT_COMMIT_INTERVAL_MILLIS, MAX_COMMIT_INTERVAL_MILLIS);
+    sinks.add(new SinkPlan(name, view, options.getBootstrapServers(), topic, commitIntervalMillis));
+  }
+
+  private String declareName(String kind) throws JobFileException {
+    Name name = tokens.readName("a " + kind + " name");
+    if (!OBJECT_NAME.matcher(name.text()).matches()) {
+      throw new JobFileException(
+          name.position(),
+          "%s name %s must be 1 to 64 ASCII letters, digits or underscores"
+              .formatted(kind, quoteText(name.text())));
+    }
+    if (!objectNames.add(name.text())) {
+      throw new JobFileException(
+          name.position(), "name " + quoteText(name.text()) + " is already in use");
+    }
+    return name.text();
+  }
+
+  private SourcePlan getSource(Token statement) throws JobFileException {
+    if (source == null) {
+      throw new JobFileException(statement, "the first statement must be CREATE SOURCE");
+    }
+    return source;
+  }
+
+  private int findView(Name name) throws JobFileException {
+    for (int index = 0; index < views.size(); index++) {
+      if (name.matchesText(views.get(index).name())) {
+        return index;
+      }
+    }
+    throw new JobFileException(
+        name.position(), "no view " + quoteText(name.text()) + " is created before this sink");
+  }
+
+  private static void checkStageCount(int count, String kind, Token statement)
+      throws JobFileException {
+    if (count == TaskId.MAX_STAGE_COUNT) {
+      throw new JobFileException(statement, "a job has at most " + count + " " + kind);
+    }
+  }
+}

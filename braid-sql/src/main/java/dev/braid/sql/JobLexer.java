@@ -1,0 +1,93 @@
+package dev.braid.sql;
+
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.EOF;
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.ST_SEMICOLON;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.sf.jsqlparser.parser.CCJSqlParserTokenManager;
+import net.sf.jsqlparser.parser.SimpleCharStream;
+import net.sf.jsqlparser.parser.StringProvider;
+import net.sf.jsqlparser.parser.Token;
+import net.sf.jsqlparser.parser.TokenMgrException;
+
+/** Runs JSqlParser's lexer, without the dialect rules by which it departs from standard SQL. */
+final class JobLexer {
+  static final int MAX_TEXT_LENGTH = 1 << 20;
+
+  /** The parser's time doubles with each level around a syntax error. */
+  static final int MAX_PARENTHESIS_DEPTH = 16;
+
+  /** Stands in for a backslash, which the lexer would take as an escape before a quote. */
+  private static final char BACKSLASH_SUBSTITUTE = '\0';
+
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private JobLexer() {}
+
+  /** Returns the tokens of {@code jobText}, of which the last is EOF. */
+  static List<Token> readTokens(String jobText) throws JobFileException {
+    if (jobText.length() > MAX_TEXT_LENGTH) {
+      throw new JobFileException(
+          1, 1, "the job file exceeds the limit of " + MAX_TEXT_LENGTH + " characters");
+    }
+    if (jobText.indexOf(BACKSLASH_SUBSTITUTE) >= 0) {
+      throw new JobFileException(1, 1, "the job file contains a NUL character; save it as UTF-8");
+    }
+    String text = jobText.startsWith(BYTE_ORDER_MARK) ? jobText.substring(1) : jobText;
+    SimpleCharStream characters =
+        new SimpleCharStream(new StringProvider(text.replace('\\', BACKSLASH_SUBSTITUTE) + " "));
+    CCJSqlParserTokenManager lexer = new CCJSqlParserTokenManager(characters);
+    List<Token> tokens = new ArrayList<>();
+    int depth = 0;
+    while (true) {
+      Token token = readToken(lexer, characters);
+      checkToken(token);
+      depth += token.image.equals("(") ? 1 : token.image.equals(")") && depth > 0 ? -1 : 0;
+      if (depth > MAX_PARENTHESIS_DEPTH) {
+        throw new JobFileException(
+            token, "parentheses are nested deeper than " + MAX_PARENTHESIS_DEPTH + " levels");
+      }
+      // The lexer takes two empty lines as the end of a statement.
+      if (token.kind != ST_SEMICOLON || !token.image.isBlank()) {
+        tokens.add(token);
+      }
+      if (token.kind == EOF) {
+        return tokens;
+      }
+    }
+  }
+
+  private static Token readToken(CCJSqlParserTokenManager lexer, SimpleCharStream characters)
+      throws JobFileException {
+    try {
+      Token token = lexer.getNextToken();
+      token.image = token.image.replace(BACKSLASH_SUBSTITUTE, '\\');
+      return token;
+    } catch (TokenMgrException exception) {
+      throw new JobFileException(
+          characters.getBeginLine(),
+          characters.getBeginColumn(),
+          "unexpected character, or a quote or comment that is never closed");
+    }
+  }
+
+  private static void checkToken(Token token) throws JobFileException {
+    for (Token comment = token.specialToken; comment != null; comment = comment.specialToken) {
+      if (comment.image.startsWith("//")) {
+        throw new JobFileException(comment, "'//' is not SQL; start a comment with '--'");
+      }
+    }
+    if (token.image.equals("$")) {
+      throw new JobFileException(token, "a parameter must be inside quotes, as in '${name}'");
+    }
+    // These two nest without parentheses, so the depth limit would not bound the parser's time.
+    if (token.image.equalsIgnoreCase("CASE")) {
+      throw new JobFileException(
+          token, "CASE is not supported; use FILTER (WHERE condition) after the aggregate");
+    }
+    if (token.image.equals("[")) {
+      throw new JobFileException(token, "arrays and subscripts are not supported");
+    }
+  }
+}

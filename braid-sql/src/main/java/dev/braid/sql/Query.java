@@ -1,0 +1,102 @@
+package dev.braid.sql;
+
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_IDENTIFIER;
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_QUOTED_IDENTIFIER;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The clauses of a view's SELECT statement, before names and types are checked.
+ *
+ * @param qualifier the name that may precede a column: the table's alias, or else its name
+ */
+record Query(
+    List<Item> items, Name table, Name qualifier, @Nullable Syntax where, List<Syntax> groupBy) {
+  private static final int MAX_ITEM_COUNT = 256;
+  private static final int MAX_GROUPING_COLUMN_COUNT = 16;
+
+  /** One entry of the select list. */
+  record Item(Syntax value, @Nullable Name alias) {}
+
+  static Query readQuery(TokenCursor tokens) throws JobFileException {
+    refuseUnsupportedClause(tokens);
+    tokens.expectKeyword("SELECT");
+    refuseUnsupportedClause(tokens);
+    List<Item> items = readItems(tokens);
+    if (!tokens.acceptKeyword("FROM")) {
+      throw tokens.createExpectationError("',' or FROM");
+    }
+    if (tokens.peekKeyword().equals("(")) {
+      throw tokens.createError("a subquery is not supported");
+    }
+    Name table = tokens.readName("the source's name");
+    int nextKind = tokens.peekToken().kind;
+    boolean hasAlias =
+        tokens.acceptKeyword("AS") || nextKind == S_IDENTIFIER || nextKind == S_QUOTED_IDENTIFIER;
+    Name qualifier = hasAlias ? tokens.readName("an alias") : table;
+    Syntax where = tokens.acceptKeyword("WHERE") ? tokens.readExpression() : null;
+    refuseUnsupportedClause(tokens);
+    List<Syntax> groupBy = readGroupBy(tokens);
+    refuseUnsupportedClause(tokens);
+    return new Query(items, table, qualifier, where, groupBy);
+  }
+
+  private static List<Item> readItems(TokenCursor tokens) throws JobFileException {
+    List<Item> items = new ArrayList<>();
+    do {
+      if (items.size() == MAX_ITEM_COUNT) {
+        throw tokens.createError("a view has at most " + MAX_ITEM_COUNT + " output columns");
+      }
+      Syntax value = tokens.readExpression();
+      boolean hasAlias =
+          tokens.acceptKeyword("AS")
+              || (Name.isName(tokens.peekToken()) && !tokens.isAtClauseKeyword());
+      items.add(new Item(value, hasAlias ? tokens.readName("a column name") : null));
+    } while (tokens.acceptKeyword(","));
+    return items;
+  }
+
+  private static List<Syntax> readGroupBy(TokenCursor tokens) throws JobFileException {
+    if (!tokens.acceptKeyword("GROUP")) {
+      throw tokens.createExpectationError("GROUP BY, which every view needs");
+    }
+    tokens.expectKeyword("BY");
+    List<Syntax> groupBy = new ArrayList<>();
+    do {
+      if (groupBy.size() == MAX_GROUPING_COLUMN_COUNT) {
+        throw tokens.createError(
+            "a view has at most " + MAX_GROUPING_COLUMN_COUNT + " grouping columns");
+      }
+      refuseUnsupportedClause(tokens);
+      groupBy.add(tokens.readExpression());
+    } while (tokens.acceptKeyword(","));
+    return groupBy;
+  }
+
+  /** Names well-known clauses. Any other token fails the next expectation. */
+  private static void refuseUnsupportedClause(TokenCursor tokens) throws JobFileException {
+    String keyword = tokens.peekKeyword();
+    String clause =
+        switch (keyword) {
+          case "JOIN", "INNER", "LEFT", "RIGHT", "FULL", "CROSS", "NATURAL" -> "JOIN";
+          case "ORDER" -> "ORDER BY";
+          case "GROUPING" -> "GROUPING SETS";
+          case "DISTINCT",
+              "HAVING",
+              "LIMIT",
+              "FETCH",
+              "UNION",
+              "INTERSECT",
+              "EXCEPT",
+              "WINDOW",
+              "WITH" ->
+              keyword;
+          default -> null;
+        };
+    if (clause != null) {
+      throw tokens.createError(clause + " is not supported");
+    }
+  }
+}

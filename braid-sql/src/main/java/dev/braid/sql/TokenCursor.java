@@ -1,0 +1,148 @@
+package dev.braid.sql;
+
+import static dev.braid.sql.JobFileException.quoteText;
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.EOF;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.parser.CCJSqlParser;
+import net.sf.jsqlparser.parser.CCJSqlParserTokenManager;
+import net.sf.jsqlparser.parser.ParseException;
+import net.sf.jsqlparser.parser.SimpleCharStream;
+import net.sf.jsqlparser.parser.StringProvider;
+import net.sf.jsqlparser.parser.Token;
+
+/** A position in a job file's tokens, from which keywords, names and expressions are read. */
+final class TokenCursor {
+  /** Keywords that the parser would accept as a column's name. */
+  private static final Set<String> CLAUSE_KEYWORDS = Set.of("FROM", "WHERE", "GROUP", "CREATE");
+
+  private final List<Token> tokens;
+  private int index;
+
+  TokenCursor(List<Token> tokens) {
+    this.tokens = tokens;
+  }
+
+  Token peekToken() {
+    return getToken(index);
+  }
+
+  Token readToken() {
+    return getToken(index++);
+  }
+
+  boolean isAtEnd() {
+    return peekToken().kind == EOF;
+  }
+
+  /** Returns the next token in upper case. */
+  String peekKeyword() {
+    return peekToken().image.toUpperCase(Locale.ROOT);
+  }
+
+  boolean isAtClauseKeyword() {
+    return CLAUSE_KEYWORDS.contains(peekKeyword());
+  }
+
+  /** Skips the next token if it is {@code keyword}, which may also be punctuation. */
+  boolean acceptKeyword(String keyword) {
+    boolean matches = peekKeyword().equals(keyword);
+    index += matches ? 1 : 0;
+    return matches;
+  }
+
+  void expectKeyword(String keyword) throws JobFileException {
+    if (!acceptKeyword(keyword)) {
+      throw createExpectationError(
+          Character.isLetter(keyword.charAt(0)) ? keyword : quoteText(keyword));
+    }
+  }
+
+  /** Reads the comma or the closing parenthesis after a list's element. True for the comma. */
+  boolean readListSeparator() throws JobFileException {
+    boolean hasNext = acceptKeyword(",");
+    if (!hasNext && !acceptKeyword(")")) {
+      throw createExpectationError("',' or ')'");
+    }
+    return hasNext;
+  }
+
+  Name readName(String description) throws JobFileException {
+    if (!Name.isName(peekToken())) {
+      throw createExpectationError(description);
+    }
+    return Name.parseName(readToken());
+  }
+
+  /** Parses the longest expression that starts at the next token. */
+  Syntax readExpression() throws JobFileException {
+    if (isAtClauseKeyword() || isAtEnd()) {
+      throw createExpectationError("an expression");
+    }
+    Token first = peekToken();
+    TokenFeed feed = new TokenFeed();
+    // A parser keeps lookahead state after an expression, so each expression gets a new one.
+    CCJSqlParser parser = createParser(feed);
+    Expression tree;
+    try {
+      tree = parser.Expression();
+    } catch (ParseException | RuntimeException exception) {
+      Token next = parser.token.next;
+      Token unexpected = next == null ? parser.token : next;
+      throw new JobFileException(unexpected, "syntax error at " + describeToken(unexpected));
+    }
+    index += feed.copies.indexOf(parser.token) + 1;
+    return new Syntax(tree, first, 0).enterChild(tree);
+  }
+
+  /** Returns an error at the next token. */
+  JobFileException createError(String reason) {
+    return new JobFileException(peekToken(), reason);
+  }
+
+  JobFileException createExpectationError(String expected) {
+    return createError("expected " + expected + ", but found " + describeToken(peekToken()));
+  }
+
+  private static CCJSqlParser createParser(TokenFeed feed) {
+    // The parser keeps its settings in a character stream, which CCJSqlParser(feed) would lack.
+    CCJSqlParser parser = new CCJSqlParser(new StringProvider(" "));
+    parser.ReInit(feed);
+    return parser.withAllowComplexParsing(true);
+  }
+
+  private Token getToken(int tokenIndex) {
+    return tokens.get(Math.min(tokenIndex, tokens.size() - 1));
+  }
+
+  private static String describeToken(Token token) {
+    return token.kind == EOF ? "the end of the file" : quoteText(token.image);
+  }
+
+  /** Supplies the tokens from the cursor on, as copies, because the parser modifies them. */
+  private final class TokenFeed extends CCJSqlParserTokenManager {
+    private final List<Token> copies = new ArrayList<>();
+
+    TokenFeed() {
+      super(new SimpleCharStream(new StringProvider(" "), 1, 1, 1));
+    }
+
+    @Override
+    public Token getNextToken() {
+      Token original = getToken(index + copies.size());
+      Token copy = new Token(original.kind, original.image);
+      copy.beginLine = original.beginLine;
+      copy.beginColumn = original.beginColumn;
+      copy.endLine = original.endLine;
+      copy.endColumn = original.endColumn;
+      copy.absoluteBegin = original.absoluteBegin;
+      copy.absoluteEnd = original.absoluteEnd;
+      copies.add(copy);
+      return copy;
+    }
+  }
+}
