@@ -1,0 +1,92 @@
+package dev.braid.core.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.job.HotKeyPolicy;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class HotKeyDetectorTest {
+  private static final long BLOCK_SIZE = HotKeyPolicy.DEFAULT.blockSize();
+  private static final long HOT_HASH = -7;
+
+  @Test
+  void sampledOffsetsMatchTheStoredFormat() {
+    HotKeyDetector detector = new HotKeyDetector(HotKeyPolicy.DEFAULT, 1, 0);
+
+    assertThat(LongStream.range(0, 40).filter(detector::isSampled).toArray())
+        .containsExactly(1, 3, 5, 10, 11, 16, 21, 26, 27, 29, 36);
+  }
+
+  @Test
+  void keyIsHotOnlyInTheBlockAfterTheOneThatItDominates() {
+    HotKeyDetector detector = new HotKeyDetector(HotKeyPolicy.DEFAULT, 1, 0);
+    readOffsets(detector, 0, BLOCK_SIZE, HotKeyDetectorTest::getSkewedHash);
+    readOffsets(detector, BLOCK_SIZE, 2 * BLOCK_SIZE, offset -> offset);
+
+    assertThat(listHotBlocks(detector, 0, 2)).containsExactly(1);
+    assertThat(LongStream.range(0, BLOCK_SIZE))
+        .noneMatch(hash -> detector.getHistory().getHotSet(1).contains(0, hash));
+  }
+
+  @Test
+  void blockThatStartsBeforeTheJobMakesNoKeyHot() {
+    HotKeyDetector detector = new HotKeyDetector(HotKeyPolicy.DEFAULT, 1, 1);
+    readOffsets(detector, 1, 2 * BLOCK_SIZE, HotKeyDetectorTest::getSkewedHash);
+
+    assertThat(listHotBlocks(detector, 0, 2)).containsExactly(2);
+  }
+
+  @Test
+  void checkpointInsideABlockKeepsItsSample() {
+    HotKeyDetector detector = new HotKeyDetector(HotKeyPolicy.DEFAULT, 1, 0);
+    readOffsets(detector, 0, BLOCK_SIZE / 2, HotKeyDetectorTest::getSkewedHash);
+    ByteWriter checkpoint = new ByteWriter();
+    detector.writeTo(checkpoint);
+
+    HotKeyDetector restored =
+        HotKeyDetector.readFrom(
+            new ByteReader(checkpoint.toByteArray()), HotKeyPolicy.DEFAULT, 1, 0);
+    readOffsets(restored, BLOCK_SIZE / 2, BLOCK_SIZE, offset -> offset);
+
+    assertThat(listHotBlocks(restored, 0, 1)).containsExactly(1);
+  }
+
+  @Test
+  void discardingKeepsTheRunThatReachesTheGivenBlock() {
+    HotKeyDetector detector = new HotKeyDetector(HotKeyPolicy.DEFAULT, 1, 0);
+    readOffsets(detector, 0, 5 * BLOCK_SIZE, HotKeyDetectorTest::getSkewedHash);
+
+    detector.getHistory().discardBefore(3);
+
+    assertThat(listHotBlocks(detector, 3, 5)).containsExactly(3, 4, 5);
+    assertThatThrownBy(() -> detector.getHistory().getHotSet(0)).hasMessageContaining("block 0");
+  }
+
+  /** One key has a quarter of the offsets, and every other offset has a key of its own. */
+  private static long getSkewedHash(long offset) {
+    return offset % 4 == 0 ? HOT_HASH : offset;
+  }
+
+  private static void readOffsets(
+      HotKeyDetector detector, long fromOffset, long toOffset, LongUnaryOperator keyHashes) {
+    for (long offset = fromOffset; offset < toOffset; offset++) {
+      if (detector.isSampled(offset)) {
+        detector.addSample(0, keyHashes.applyAsLong(offset));
+      }
+      if ((offset + 1) % BLOCK_SIZE == 0) {
+        detector.completeBlock(offset / BLOCK_SIZE);
+      }
+    }
+  }
+
+  private static long[] listHotBlocks(HotKeyDetector detector, long firstBlock, long lastBlock) {
+    return LongStream.rangeClosed(firstBlock, lastBlock)
+        .filter(block -> detector.getHistory().getHotSet(block).contains(0, HOT_HASH))
+        .toArray();
+  }
+}

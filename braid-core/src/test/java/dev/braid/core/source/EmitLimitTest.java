@@ -1,0 +1,49 @@
+package dev.braid.core.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.task.TaskSettings;
+import dev.braid.state.CheckpointId;
+import dev.braid.state.RestoredCheckpoint;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class EmitLimitTest {
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+  private static final long BACKLOG_END = 1_000_000_000;
+
+  private final EmitLimit limit = new EmitLimit(TaskSettings.DEFAULT, 0, 0);
+
+  @Test
+  void sourceNearTheEndNeedsNoLimit() {
+    assertThat(limit.needsCheckpoint(0, 0, 1000)).isFalse();
+    assertThat(limit.captureLimit(0, 0, 1000, SECOND)).isEqualTo(EmitLimit.NONE);
+  }
+
+  @Test
+  void lowerLimitBindsAtOnceAndHigherOneAfterConfirmation() {
+    long first = limit.captureLimit(0, 500, BACKLOG_END, SECOND);
+    assertThat(limit.getLimit()).isEqualTo(first).isGreaterThan(500);
+    limit.confirmLimit();
+
+    assertThat(limit.needsCheckpoint(first - 1, first - 1, BACKLOG_END)).isTrue();
+    long second = limit.captureLimit(first - 1, first - 1, BACKLOG_END, 2 * SECOND);
+    assertThat(limit.getLimit()).isEqualTo(first);
+    limit.confirmLimit();
+
+    assertThat(limit.getLimit()).isEqualTo(second).isGreaterThan(first);
+  }
+
+  @Test
+  void onlyTheNewestCheckpointOfThePrecedingEpochIsTrusted() {
+    assertThat(EmitLimit.selectTrustedLimit(9, createCheckpoint(2, true), 3)).isEqualTo(9);
+    assertThat(EmitLimit.selectTrustedLimit(9, createCheckpoint(1, true), 3))
+        .isEqualTo(EmitLimit.NONE);
+    assertThat(EmitLimit.selectTrustedLimit(9, createCheckpoint(2, false), 3))
+        .isEqualTo(EmitLimit.NONE);
+  }
+
+  private static RestoredCheckpoint createCheckpoint(int epoch, boolean isNewest) {
+    return new RestoredCheckpoint(new CheckpointId(epoch, 1), new byte[0], isNewest);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.braid.core.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class OutputBufferTest {
+  private static final long BATCH_BYTES = createBatch(0).getMemoryBytes();
+
+  private final BufferBudget budget = new BufferBudget(80 * BATCH_BYTES);
+  private final OutputBuffer buffer = new OutputBuffer(budget);
+
+  @Test
+  void cursorInsideABatchIsServedOnlyWithoutASection() {
+    buffer.addBatch(createBatch(0));
+
+    assertThat(buffer.findBatch(3, 0)).isNotNull();
+    assertThat(buffer.findBatch(3, 5)).isNull();
+    assertThat(buffer.findBatch(4, 5)).isNotNull();
+    assertThat(buffer.findBatch(4, 10)).isNull();
+  }
+
+  @Test
+  void oldestBatchesOutsideThePinnedRangeAreEvicted() {
+    buffer.pinRange(10, 20);
+
+    appendBatches(buffer, 200);
+
+    assertThat(budget.getUsedBytes()).isLessThanOrEqualTo(budget.getLimitBytes());
+    assertThat(buffer.findBatch(3, 0)).isNull();
+    assertThat(buffer.findGapStart(10)).isEqualTo(20);
+    assertThat(buffer.findGapStart(1500)).isEqualTo(2000);
+  }
+
+  @Test
+  void fullBufferYieldsToAnotherUntilTheirSharesAreEqual() {
+    appendBatches(buffer, 200);
+    OutputBuffer other = new OutputBuffer(budget);
+
+    for (int index = 0; index < 200; index++) {
+      other.addBatch(createBatch(index));
+      other.evictOverBudget();
+      assertThat(budget.getUsedBytes()).isLessThanOrEqualTo(budget.getLimitBytes());
+      buffer.evictOverBudget();
+    }
+
+    assertThat(other.getSizeBytes()).isEqualTo(buffer.getSizeBytes());
+  }
+
+  @Test
+  void closingReturnsAllBytesToTheBudget() {
+    appendBatches(buffer, 5);
+
+    buffer.close();
+
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  private static void appendBatches(OutputBuffer target, int batchCount) {
+    for (int index = 0; index < batchCount; index++) {
+      target.addBatch(createBatch(index));
+      target.evictOverBudget();
+    }
+  }
+
+  private static DeltaBatch createBatch(int index) {
+    return new DeltaBatch(
+        10L * index, 10L * index + 10, new int[] {3}, new int[] {0, 100}, new byte[100]);
+  }
+}
