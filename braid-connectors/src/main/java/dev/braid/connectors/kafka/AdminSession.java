@@ -1,0 +1,166 @@
+package dev.braid.connectors.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
+import dev.braid.connectors.kafka.topic.TopicSettings;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.FinalizedVersionRange;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/**
+ * Blocking requests about one topic through Kafka's admin client, with failures in users' terms.
+ */
+final class AdminSession implements AutoCloseable {
+  private static final int TIMEOUT_MILLIS = 5000;
+  private static final int CREATION_TIMEOUT_MILLIS = 30_000;
+  private static final int RETRY_DELAY_MILLIS = 10;
+
+  private final String bootstrapServers;
+  private final String topicName;
+  private final Admin admin;
+
+  AdminSession(Map<String, String> clientSettings, String bootstrapServers, String topicName)
+      throws TopicException {
+    this.bootstrapServers = bootstrapServers;
+    this.topicName = topicName;
+    Map<String, Object> settings = new HashMap<>(clientSettings);
+    settings.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+    settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, TIMEOUT_MILLIS);
+    settings.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, TIMEOUT_MILLIS);
+    settings.put(AdminClientConfig.RETRY_BACKOFF_MS_CONFIG, RETRY_DELAY_MILLIS);
+    try {
+      this.admin = Admin.create(settings);
+    } catch (KafkaException failure) {
+      throw translateFailure(failure.getCause() != null ? failure.getCause() : failure);
+    }
+  }
+
+  int describeTransactionVersion() throws TopicException {
+    FinalizedVersionRange range =
+        waitForResult(admin.describeFeatures().featureMetadata())
+            .finalizedFeatures()
+            .get("transaction.version");
+    return range == null ? 0 : range.maxVersionLevel();
+  }
+
+  Optional<TopicDescription> findTopic() throws TopicException {
+    try {
+      return Optional.of(waitForResult(describeTopic()));
+    } catch (TopicException failure) {
+      if (failure.getCause() instanceof UnknownTopicOrPartitionException) {
+        return Optional.empty();
+      }
+      throw failure;
+    }
+  }
+
+  TopicDescription createCompactedTopic(int partitionCount) throws TopicException {
+    NewTopic topic =
+        new NewTopic(topicName, Optional.of(partitionCount), Optional.empty())
+            .configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT));
+    CreateTopicsOptions options = new CreateTopicsOptions().timeoutMs(CREATION_TIMEOUT_MILLIS);
+    try {
+      waitForResult(admin.createTopics(List.of(topic), options).all());
+    } catch (TopicException failure) {
+      if (!(failure.getCause() instanceof TopicExistsException)) {
+        throw failure;
+      }
+    }
+    return waitUntilTopicIsKnown(this::describeTopic);
+  }
+
+  TopicSettings describeSettings() throws TopicException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
+    Config config =
+        waitUntilTopicIsKnown(
+            () -> requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource)));
+    return TopicSettings.parseSettings(name -> config.get(name).value());
+  }
+
+  /** Returns one offset for each partition of {@code topic}, in order. */
+  List<Long> listOffsets(TopicDescription topic, OffsetSpec specification) throws TopicException {
+    List<TopicPartition> partitions =
+        IntStream.range(0, topic.partitions().size())
+            .mapToObj(index -> new TopicPartition(topicName, index))
+            .toList();
+    Map<TopicPartition, OffsetSpec> request =
+        partitions.stream().collect(toMap(partition -> partition, partition -> specification));
+    Map<TopicPartition, ListOffsetsResultInfo> offsets =
+        waitUntilTopicIsKnown(() -> admin.listOffsets(request).all());
+    return partitions.stream().map(key -> requireNonNull(offsets.get(key)).offset()).toList();
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+
+  private KafkaFuture<TopicDescription> describeTopic() {
+    return requireNonNull(
+        admin.describeTopics(List.of(topicName)).topicNameValues().get(topicName));
+  }
+
+  /** Repeats {@code request} while it reaches a broker that has not learned of a new topic yet. */
+  private <T> T waitUntilTopicIsKnown(Supplier<KafkaFuture<T>> request) throws TopicException {
+    for (int delayedMillis = 0; ; delayedMillis += RETRY_DELAY_MILLIS) {
+      try {
+        return waitForResult(request.get());
+      } catch (TopicException failure) {
+        if (!(failure.getCause() instanceof UnknownTopicOrPartitionException)
+            || delayedMillis >= TIMEOUT_MILLIS) {
+          throw failure;
+        }
+      }
+      LockSupport.parkNanos(Duration.ofMillis(RETRY_DELAY_MILLIS).toNanos());
+    }
+  }
+
+  private <T> T waitForResult(KafkaFuture<T> future) throws TopicException {
+    try {
+      return future.get();
+    } catch (ExecutionException failure) {
+      throw translateFailure(requireNonNull(failure.getCause()));
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new TopicException(
+          "Interrupted while waiting for Kafka at " + bootstrapServers,
+          /* isTransient= */ true,
+          interrupted);
+    }
+  }
+
+  private TopicException translateFailure(Throwable cause) {
+    String message =
+        cause instanceof TimeoutException
+            ? "Kafka at bootstrap_servers '%s' did not answer a request for topic '%s' in time"
+                .formatted(bootstrapServers, topicName)
+            : "Cannot use topic '%s' at bootstrap_servers '%s': %s"
+                .formatted(topicName, bootstrapServers, cause.getMessage());
+    return new TopicException(message, cause instanceof RetriableException, cause);
+  }
+}

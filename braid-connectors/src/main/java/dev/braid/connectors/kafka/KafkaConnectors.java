@@ -1,0 +1,119 @@
+package dev.braid.connectors.kafka;
+
+import dev.braid.connectors.kafka.client.ClientThread;
+import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.fetch.KafkaInputPartition;
+import dev.braid.connectors.kafka.fetch.PartitionFetcher;
+import dev.braid.connectors.kafka.fetch.PartitionFetcher.MissingOffsets;
+import dev.braid.connectors.kafka.result.KafkaResultWriter;
+import dev.braid.connectors.kafka.result.ResultExecutors;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.connectors.kafka.topic.TopicReference;
+import dev.braid.core.connector.Connectors;
+import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.SourcePlan;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.cache.Cache;
+import org.apache.kafka.common.cache.LRUCache;
+
+/** A worker's connections to Kafka, which all of its tasks share. It is thread-safe. */
+public final class KafkaConnectors implements AutoCloseable {
+  /** A task keeps using an evicted client; it only stops sharing requests with later tasks. */
+  private static final int MAX_CACHED_TOPIC_COUNT = 1024;
+
+  private final ClientThread thread;
+  private final ResultExecutors executors = ResultExecutors.createExecutors();
+  private final Cache<TopicReference, TopicClient> clients = new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
+  private final Cache<String, Boolean> warmedJobNames = new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
+
+  /** {@code clientSettings} holds security settings under Kafka's own names. */
+  public KafkaConnectors(Map<String, String> clientSettings) {
+    this.thread = ClientThread.startThread(clientSettings);
+  }
+
+  /** Returns the connectors for one event loop. All of their callbacks run through {@code loop}. */
+  public Connectors createConnectors(Executor loop) {
+    return new Connectors() {
+      @Override
+      public InputPartition openInputPartition(JobTopology job, int partition) {
+        return new KafkaInputPartition(getInputClient(job), partition, loop);
+      }
+
+      @Override
+      public ResultWriter openResultWriter(JobTopology job, TaskId sinkTask) {
+        return openWriter(job, sinkTask, loop);
+      }
+    };
+  }
+
+  /**
+   * Connects to the job's brokers and loads the classes that its tasks need, in the background, so
+   * that a task that moves to this worker does not wait for that. Later calls have no effect.
+   */
+  public synchronized void warmUp(JobTopology job) {
+    if (warmedJobNames.get(job.uniqueName()) != null) {
+      return;
+    }
+    warmedJobNames.put(job.uniqueName(), true);
+    TopicClient input = getInputClient(job);
+    Futures.ignoreOutcome(
+        thread
+            .submitOperation(() -> input.offsets().requestOffsets(0))
+            .thenComposeAsync(offsets -> fetchLastBatch(input, offsets), thread));
+    for (int sink = 0; sink < job.results().size(); sink++) {
+      openWriter(job, new TaskId(TaskKind.SINK, sink, 0), Runnable::run);
+    }
+  }
+
+  /** Closes the connections without waiting. Requests in progress never complete. */
+  @Override
+  public void close() {
+    thread.close();
+    executors.close();
+  }
+
+  private static CompletableFuture<?> fetchLastBatch(TopicClient input, PartitionOffsets offsets) {
+    long offset = Math.max(offsets.startOffset(), offsets.stableOffset() - 1);
+    return new PartitionFetcher(input, 0, offset, MissingOffsets.SKIP).fetchRecords();
+  }
+
+  private ResultWriter openWriter(JobTopology job, TaskId sinkTask, Executor loop) {
+    SinkPlan sink = job.plan().sinks().get(sinkTask.stage());
+    ResultTopic topic = job.results().get(sinkTask.stage());
+    KafkaResultWriter writer =
+        new KafkaResultWriter(
+            getClient(sink.bootstrapServers(), sink.topic(), topic.topicId()),
+            executors,
+            loop,
+            "braid-" + job.uniqueName() + "-" + job.getTaskName(sinkTask),
+            topic,
+            sinkTask.index());
+    writer.warmUp();
+    return writer;
+  }
+
+  private TopicClient getInputClient(JobTopology job) {
+    SourcePlan source = job.plan().source();
+    return getClient(source.bootstrapServers(), source.topic(), job.input().topicId());
+  }
+
+  private synchronized TopicClient getClient(String bootstrapServers, String name, String topicId) {
+    TopicReference topic = new TopicReference(bootstrapServers, name, Uuid.fromString(topicId));
+    TopicClient client = clients.get(topic);
+    if (client == null) {
+      client = TopicClient.createClient(thread, topic);
+      clients.put(topic, client);
+    }
+    return client;
+  }
+}

@@ -1,0 +1,167 @@
+package dev.braid.connectors.kafka.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.Selectable;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that talks to brokers. {@link #execute}, {@link #submitOperation} and {@link #close}
+ * are for any thread. The other methods are for this thread only, and their futures complete on it.
+ */
+public final class ClientThread implements Executor, AutoCloseable {
+  /** The timeout of a request that the broker answers from memory. */
+  public static final int REQUEST_TIMEOUT_MILLIS = 3000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClientThread.class);
+  private static final int MAX_RESPONSE_BYTES = 256 << 20;
+  private static final long MAX_CONNECTION_IDLE_MILLIS = 300_000;
+
+  /** The network client notices a request's timeout only when a poll returns. */
+  private static final long MAX_POLL_MILLIS = 250;
+
+  private record Timer(long deadlineNanos, Runnable action) {}
+
+  private final NetworkClient network;
+  private final ConnectionPool connections;
+  private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>((left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos));
+  private volatile boolean isClosed;
+
+  private ClientThread(NetworkClient network) {
+    this.network = network;
+    this.connections = new ConnectionPool(network);
+  }
+
+  /** Starts the thread. {@code clientSettings} holds Kafka's security settings. */
+  public static ClientThread startThread(Map<String, String> clientSettings) {
+    ClientThread client = new ClientThread(createNetworkClient(clientSettings));
+    Thread thread = new Thread(client::runLoop, "braid-kafka-client");
+    thread.setDaemon(true);
+    thread.start();
+    return client;
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    if (!isClosed) {
+      actions.add(action);
+      network.wakeup();
+    }
+  }
+
+  /** Starts {@code operation} on this thread. */
+  public <T> CompletableFuture<T> submitOperation(Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, this);
+  }
+
+  /** Runs {@code action} after at least {@code delayNanos}, and never inside this call. */
+  public void scheduleAction(long delayNanos, Runnable action) {
+    timers.add(new Timer(System.nanoTime() + delayNanos, action));
+  }
+
+  public <R extends AbstractResponse> CompletableFuture<R> sendRequest(
+      Node broker, AbstractRequest.Builder<?> request, Class<R> responseType, int timeoutMillis) {
+    return connections.sendRequest(broker, request, timeoutMillis).thenApply(responseType::cast);
+  }
+
+  /** Closes the connections soon. Requests in flight never complete. */
+  @Override
+  public void close() {
+    isClosed = true;
+    network.wakeup();
+  }
+
+  private void runLoop() {
+    while (!isClosed) {
+      try {
+        runDueActions();
+        connections.pollConnectingRequests();
+        network.poll(computePollMillis(), Time.SYSTEM.milliseconds());
+      } catch (RuntimeException failure) {
+        LOG.error("Unexpected failure on the Kafka client thread", failure);
+      }
+    }
+    network.close();
+  }
+
+  private void runDueActions() {
+    for (Runnable action = actions.poll(); action != null; action = actions.poll()) {
+      action.run();
+    }
+    long nowNanos = System.nanoTime();
+    while (!timers.isEmpty() && timers.element().deadlineNanos - nowNanos <= 0) {
+      timers.remove().action.run();
+    }
+  }
+
+  private long computePollMillis() {
+    if (timers.isEmpty()) {
+      return MAX_POLL_MILLIS;
+    }
+    long delayNanos = timers.element().deadlineNanos - System.nanoTime();
+    long roundedUpMillis = NANOSECONDS.toMillis(delayNanos + MILLISECONDS.toNanos(1) - 1);
+    return Math.max(0, Math.min(roundedUpMillis, MAX_POLL_MILLIS));
+  }
+
+  private static NetworkClient createNetworkClient(Map<String, String> clientSettings) {
+    AbstractConfig config =
+        new AbstractConfig(AdminClientConfig.configDef(), clientSettings, /* doLog= */ false);
+    LogContext logContext = new LogContext();
+    Selector selector =
+        new Selector(
+            MAX_RESPONSE_BYTES,
+            MAX_CONNECTION_IDLE_MILLIS,
+            new Metrics(),
+            Time.SYSTEM,
+            "braid",
+            /* metricTags= */ Map.of(),
+            /* metricsPerConnection= */ false,
+            ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
+            logContext);
+    return new NetworkClient(
+        selector,
+        new ManualMetadataUpdater(),
+        clientSettings.getOrDefault(AdminClientConfig.CLIENT_ID_CONFIG, "braid"),
+        /* maxInFlightRequestsPerConnection= */ 1,
+        /* reconnectBackoffMs= */ 0,
+        /* reconnectBackoffMax= */ 0,
+        /* socketSendBuffer= */ Selectable.USE_DEFAULT_BUFFER_SIZE,
+        /* socketReceiveBuffer= */ Selectable.USE_DEFAULT_BUFFER_SIZE,
+        /* defaultRequestTimeoutMs= */ REQUEST_TIMEOUT_MILLIS,
+        /* connectionSetupTimeoutMs= */ REQUEST_TIMEOUT_MILLIS,
+        /* connectionSetupTimeoutMaxMs= */ REQUEST_TIMEOUT_MILLIS,
+        Time.SYSTEM,
+        /* discoverBrokerVersions= */ true,
+        new ApiVersions(),
+        logContext,
+        MetadataRecoveryStrategy.NONE,
+        BootstrapConfiguration.DISABLED,
+        /* metadataClusterCheckEnable= */ false);
+  }
+}

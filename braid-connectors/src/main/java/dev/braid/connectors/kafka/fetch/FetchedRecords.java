@@ -1,0 +1,122 @@
+package dev.braid.connectors.kafka.fetch;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.apache.kafka.common.errors.UnsupportedForMessageFormatException;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/**
+ * One fetch response, which covers the offsets {@code [fromOffset, toOffset)}.
+ *
+ * @param batches the committed data batches; the first may start before {@code fromOffset}
+ * @param sizeBytes the memory that the batches retain
+ * @param lastLeaderEpoch the leader epoch in which the record before {@code toOffset} was written
+ * @param hasMissingOffsets whether the log lacks an offset of the range, as after compaction
+ * @param hasBacklog whether the broker had committed records beyond {@code toOffset}
+ */
+public record FetchedRecords(
+    long fromOffset,
+    long toOffset,
+    List<Batch> batches,
+    int sizeBytes,
+    int lastLeaderEpoch,
+    boolean hasMissingOffsets,
+    boolean hasBacklog) {
+
+  /** A batch whose records, compressed or not, start at {@code recordsStart} in {@code array}. */
+  record Batch(DefaultRecordBatch header, byte[] array, int recordsStart) {}
+
+  /** Verifies the checksums, and leaves out transaction markers and aborted batches. */
+  static FetchedRecords parseResponse(PartitionData response, long fromOffset) {
+    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(response);
+    byte[] array = records.buffer().array();
+    int batchStart = records.buffer().arrayOffset() + records.buffer().position();
+    AbortFilter aborts = new AbortFilter(response);
+    List<Batch> batches = new ArrayList<>();
+    long toOffset = fromOffset;
+    int lastLeaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+    boolean hasMissingOffsets = false;
+    for (RecordBatch untypedBatch : records.batches()) {
+      if (!(untypedBatch instanceof DefaultRecordBatch batch)) {
+        throw new UnsupportedForMessageFormatException(
+            "offset %d has message format %d, expected format 2"
+                .formatted(untypedBatch.lastOffset(), untypedBatch.magic()));
+      }
+      batch.ensureValid();
+      boolean isCommittedData = aborts.acceptBatch(batch);
+      if (batch.nextOffset() > toOffset) {
+        hasMissingOffsets |=
+            batch.baseOffset() > toOffset
+                || batch.countOrNull() != batch.nextOffset() - batch.baseOffset();
+        toOffset = batch.nextOffset();
+        lastLeaderEpoch = batch.partitionLeaderEpoch();
+        if (isCommittedData) {
+          batches.add(
+              new Batch(batch, array, batchStart + DefaultRecordBatch.RECORD_BATCH_OVERHEAD));
+        }
+      }
+      batchStart += batch.sizeInBytes();
+    }
+    return new FetchedRecords(
+        fromOffset,
+        toOffset,
+        batches,
+        array.length,
+        lastLeaderEpoch,
+        hasMissingOffsets,
+        toOffset > fromOffset && toOffset < response.lastStableOffset());
+  }
+
+  /** Returns the response for a range that retention has deleted. */
+  static FetchedRecords ofDeletedRange(long fromOffset, long toOffset) {
+    return new FetchedRecords(
+        fromOffset,
+        toOffset,
+        List.of(),
+        /* sizeBytes= */ 0,
+        RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        /* hasMissingOffsets= */ true,
+        /* hasBacklog= */ true);
+  }
+
+  /** Tracks which producers are inside an aborted transaction, for batches in offset order. */
+  private static final class AbortFilter {
+    private final PriorityQueue<AbortedTransaction> upcoming =
+        new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+    private final Set<Long> abortingProducerIds = new HashSet<>();
+
+    AbortFilter(PartitionData response) {
+      if (response.abortedTransactions() != null) {
+        upcoming.addAll(response.abortedTransactions());
+      }
+    }
+
+    /** Returns true if {@code batch} holds committed records. */
+    boolean acceptBatch(DefaultRecordBatch batch) {
+      while (!upcoming.isEmpty() && upcoming.element().firstOffset() <= batch.lastOffset()) {
+        abortingProducerIds.add(upcoming.remove().producerId());
+      }
+      if (!batch.isControlBatch()) {
+        return !batch.isTransactional() || !abortingProducerIds.contains(batch.producerId());
+      }
+      Iterator<Record> marker = batch.iterator();
+      if (marker.hasNext()
+          && ControlRecordType.parse(marker.next().key()) == ControlRecordType.ABORT) {
+        abortingProducerIds.remove(batch.producerId());
+      }
+      return false;
+    }
+  }
+}

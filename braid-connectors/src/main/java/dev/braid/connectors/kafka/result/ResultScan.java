@@ -1,0 +1,93 @@
+package dev.braid.connectors.kafka.result;
+
+import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.client.Retry;
+import dev.braid.connectors.kafka.fetch.FetchedRecords;
+import dev.braid.connectors.kafka.fetch.PartitionFetcher;
+import dev.braid.connectors.kafka.fetch.PartitionFetcher.MissingOffsets;
+import dev.braid.connectors.kafka.fetch.RecordCursor;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.core.connector.ResultWriter.RecordVisitor;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/**
+ * Visits the committed records of one partition below {@code toOffset}. Kafka withholds a
+ * transaction's records until its marker is written, and the scan waits for that.
+ */
+final class ResultScan {
+  private final TopicClient client;
+  private final int partition;
+  private final long toOffset;
+  private final RecordVisitor visitor;
+  private final Executor visitorThread;
+  private final Runnable checkOpen;
+  private final PartitionFetcher fetcher;
+  private final BufferSupplier decompressionBuffers = BufferSupplier.create();
+  private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private long nextOffset;
+  private long recordCount;
+
+  /** {@code checkOpen} throws to cancel the scan. */
+  ResultScan(
+      TopicClient client,
+      int partition,
+      long fromOffset,
+      long toOffset,
+      RecordVisitor visitor,
+      Executor visitorThread,
+      Runnable checkOpen) {
+    this.client = client;
+    this.partition = partition;
+    this.nextOffset = fromOffset;
+    this.toOffset = toOffset;
+    this.visitor = visitor;
+    this.visitorThread = visitorThread;
+    this.checkOpen = checkOpen;
+    this.fetcher = new PartitionFetcher(client, partition, fromOffset, MissingOffsets.SKIP);
+  }
+
+  /** Returns the number of visited records. */
+  CompletableFuture<Long> startScan() {
+    scanNextRange();
+    return result;
+  }
+
+  private void scanNextRange() {
+    if (nextOffset >= toOffset) {
+      result.complete(recordCount);
+      return;
+    }
+    Futures.handleOutcome(
+        Retry.repeatAttempt(client.thread(), KafkaResultWriter.TIMEOUT, this::attemptFetch)
+            .thenAcceptAsync(this::visitRecords, visitorThread),
+        ignored -> client.thread().execute(this::scanNextRange),
+        result::completeExceptionally);
+  }
+
+  private CompletableFuture<FetchedRecords> attemptFetch() {
+    checkOpen.run();
+    return fetcher
+        .fetchRecords()
+        .thenApply(
+            records -> {
+              if (records.toOffset() == records.fromOffset()) {
+                throw new TimeoutException(
+                    "An open transaction blocks offset %d of %s"
+                        .formatted(nextOffset, client.getTopic().describePartition(partition)));
+              }
+              return records;
+            });
+  }
+
+  private void visitRecords(FetchedRecords records) {
+    RecordCursor cursor = new RecordCursor(records, decompressionBuffers);
+    while (cursor.advanceRecord() && cursor.getOffset() < toOffset) {
+      visitor.visitRecord(cursor.copyKey(), cursor.copyValue());
+      recordCount++;
+    }
+    nextOffset = records.toOffset();
+  }
+}

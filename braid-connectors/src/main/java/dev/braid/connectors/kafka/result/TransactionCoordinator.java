@@ -1,0 +1,130 @@
+package dev.braid.connectors.kafka.result;
+
+import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MILLIS;
+
+import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+import org.jspecify.annotations.Nullable;
+
+/** Single attempts of the requests to the broker that coordinates one transactional id. */
+final class TransactionCoordinator {
+  /** How long an abandoned transaction can block consumers, if no successor fences it. */
+  private static final int TRANSACTION_TIMEOUT_MILLIS = 30_000;
+
+  private final TopicClient client;
+  private final String transactionalId;
+  private @Nullable CompletableFuture<Node> coordinator;
+
+  TransactionCoordinator(TopicClient client, String transactionalId) {
+    this.client = client;
+    this.transactionalId = transactionalId;
+  }
+
+  /** Fences nobody. The first call on a cluster also makes it create its transaction log. */
+  CompletableFuture<Node> findCoordinator() {
+    if (coordinator == null || coordinator.isCompletedExceptionally()) {
+      coordinator = client.metadata().queryBrokers(this::requestCoordinator);
+    }
+    return coordinator;
+  }
+
+  /**
+   * Fences every earlier producer. Kafka answers {@code CONCURRENT_TRANSACTIONS} until the markers
+   * of that producer's last transaction have been written to all of its partitions.
+   */
+  CompletableFuture<ProducerIdAndEpoch> initializeProducer() {
+    InitProducerIdRequestData request =
+        new InitProducerIdRequestData()
+            .setTransactionalId(transactionalId)
+            .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MILLIS);
+    return sendRequest(
+        new InitProducerIdRequest.Builder(request),
+        InitProducerIdResponse.class,
+        response -> {
+          InitProducerIdResponseData data = response.data();
+          Futures.checkErrorCode(data.errorCode(), this);
+          return new ProducerIdAndEpoch(data.producerId(), data.producerEpoch());
+        });
+  }
+
+  /** Commits the open transaction, and returns the identity for the next one. */
+  CompletableFuture<ProducerIdAndEpoch> commitTransaction(ProducerIdAndEpoch producer) {
+    EndTxnRequestData request =
+        new EndTxnRequestData()
+            .setTransactionalId(transactionalId)
+            .setProducerId(producer.producerId)
+            .setProducerEpoch(producer.epoch)
+            .setCommitted(true);
+    return sendRequest(
+        new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ true),
+        EndTxnResponse.class,
+        response -> {
+          EndTxnResponseData data = response.data();
+          Futures.checkErrorCode(data.errorCode(), this);
+          return new ProducerIdAndEpoch(data.producerId(), data.producerEpoch());
+        });
+  }
+
+  @Override
+  public String toString() {
+    return "transactional id '" + transactionalId + "'";
+  }
+
+  private <R extends AbstractResponse> CompletableFuture<ProducerIdAndEpoch> sendRequest(
+      AbstractRequest.Builder<?> request,
+      Class<R> responseType,
+      Function<R, ProducerIdAndEpoch> parser) {
+    return findCoordinator()
+        .thenCompose(
+            node ->
+                client.thread().sendRequest(node, request, responseType, REQUEST_TIMEOUT_MILLIS))
+        .thenApply(parser)
+        .whenComplete(
+            (producer, failure) -> {
+              if (failure != null
+                  && !(Futures.unwrapFailure(failure) instanceof ConcurrentTransactionsException)) {
+                coordinator = null;
+              }
+            });
+  }
+
+  private CompletableFuture<Node> requestCoordinator(Node broker) {
+    FindCoordinatorRequestData request =
+        new FindCoordinatorRequestData()
+            .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
+            .setCoordinatorKeys(List.of(transactionalId));
+    return client
+        .thread()
+        .sendRequest(
+            broker,
+            new FindCoordinatorRequest.Builder(request),
+            FindCoordinatorResponse.class,
+            REQUEST_TIMEOUT_MILLIS)
+        .thenApply(
+            response -> {
+              Coordinator found = response.coordinators().get(0);
+              Futures.checkErrorCode(found.errorCode(), this);
+              return new Node(found.nodeId(), found.host(), found.port());
+            });
+  }
+}

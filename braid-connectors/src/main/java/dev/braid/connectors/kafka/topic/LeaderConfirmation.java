@@ -1,0 +1,62 @@
+package dev.braid.connectors.kafka.topic;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, from the replicas' own metadata, that no leader after a given one had committed a record
+ * when the replicas were queried (R7). A replica learns a leader epoch before it leads or follows
+ * in it, so one of two kinds of evidence is enough. See journal/kafka-end-offsets.md.
+ */
+final class LeaderConfirmation {
+  private final int leaderId;
+  private final int leaderEpoch;
+  private final int minInSyncReplicas;
+  private final Set<Integer> confirmingIds = new HashSet<>();
+  private final Set<Integer> inSyncIds = new HashSet<>();
+  private @Nullable PartitionState leaderState;
+  private boolean isDeposed;
+
+  LeaderConfirmation(int leaderId, int leaderEpoch, int minInSyncReplicas) {
+    this.leaderId = leaderId;
+    this.leaderEpoch = leaderEpoch;
+    this.minInSyncReplicas = minInSyncReplicas;
+  }
+
+  /** Adds the partition's state as the broker with {@code brokerId} reported it. */
+  void addReport(int brokerId, PartitionState state) {
+    if (state.leaderEpoch() > leaderEpoch) {
+      isDeposed = true;
+      return;
+    }
+    confirmingIds.add(brokerId);
+    if (state.leaderEpoch() == leaderEpoch) {
+      inSyncIds.addAll(state.inSyncReplicaIds());
+      if (brokerId == leaderId) {
+        leaderState = state;
+      }
+    }
+  }
+
+  /** Returns true if a replica knows a later leader epoch. */
+  boolean isDeposed() {
+    return isDeposed;
+  }
+
+  boolean isConfirmed() {
+    if (isDeposed || leaderState == null) {
+      return false;
+    }
+    int commitQuorum = Math.min(minInSyncReplicas, leaderState.replicaIds().size());
+    // A later leader commits nothing unless commitQuorum replicas know its epoch.
+    long unconfirmedCount =
+        leaderState.replicaIds().stream().filter(id -> !confirmingIds.contains(id)).count();
+    if (unconfirmedCount < commitQuorum) {
+      return true;
+    }
+    // While the in-sync set has at least commitQuorum members, only they can be elected.
+    return leaderState.inSyncReplicaIds().size() >= commitQuorum
+        && confirmingIds.containsAll(inSyncIds);
+  }
+}

@@ -1,0 +1,152 @@
+package dev.braid.connectors.kafka.topic;
+
+import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MILLIS;
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
+import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
+
+import dev.braid.connectors.kafka.client.ClientThread;
+import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.core.connector.PartitionOffsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.FencedLeaderEpochException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+
+/**
+ * One attempt to read the offsets of partitions that have the same leader, and then to confirm that
+ * leader with their replicas. The second step also shows that the topic was not recreated.
+ */
+final class OffsetRound {
+  private static final class Query {
+    final PartitionState state;
+    final LeaderConfirmation confirmation;
+    final CompletableFuture<PartitionOffsets> result;
+
+    /** The start, stable and end offsets, in the order of their requests. */
+    final List<Long> offsets = new ArrayList<>();
+
+    Query(PartitionState state, int minInSyncReplicas, CompletableFuture<PartitionOffsets> result) {
+      this.state = state;
+      this.confirmation =
+          new LeaderConfirmation(state.leaderId(), state.leaderEpoch(), minInSyncReplicas);
+      this.result = result;
+    }
+  }
+
+  private final ClientThread client;
+  private final TopicMetadata metadata;
+  private final Node leader;
+  private final int minInSyncReplicas;
+  private final Map<Integer, Query> queries = new HashMap<>();
+
+  OffsetRound(ClientThread client, TopicMetadata metadata, Node leader, int minInSyncReplicas) {
+    this.client = client;
+    this.metadata = metadata;
+    this.leader = leader;
+    this.minInSyncReplicas = minInSyncReplicas;
+  }
+
+  void addPartition(int partition, CompletableFuture<PartitionOffsets> result) {
+    queries.put(partition, new Query(metadata.getPartition(partition), minInSyncReplicas, result));
+  }
+
+  void startRequests() {
+    Futures.handleOutcome(
+        listOffsets(EARLIEST_TIMESTAMP, READ_UNCOMMITTED)
+            .thenCompose(ignored -> listOffsets(LATEST_TIMESTAMP, READ_COMMITTED))
+            .thenCompose(ignored -> listOffsets(LATEST_TIMESTAMP, READ_UNCOMMITTED))
+            .thenCompose(ignored -> queryReplicas()),
+        ignored -> queries.forEach(this::failUnconfirmedQuery),
+        failure -> queries.values().forEach(query -> query.result.completeExceptionally(failure)));
+  }
+
+  /** A new leader refuses the latest offset until it has reached its predecessor's (KIP-207). */
+  private CompletableFuture<Void> listOffsets(long timestamp, IsolationLevel isolation) {
+    ListOffsetsTopic topic = new ListOffsetsTopic().setName(metadata.getTopic().name());
+    queries.forEach(
+        (partition, query) ->
+            topic
+                .partitions()
+                .add(
+                    new ListOffsetsPartition()
+                        .setPartitionIndex(partition)
+                        .setCurrentLeaderEpoch(query.state.leaderEpoch())
+                        .setTimestamp(timestamp)));
+    ListOffsetsRequest.Builder request =
+        ListOffsetsRequest.Builder.forConsumer(/* requireTimestamp= */ true, isolation)
+            .setTargetTimes(List.of(topic))
+            .setTimeoutMs(REQUEST_TIMEOUT_MILLIS);
+    return client
+        .sendRequest(leader, request, ListOffsetsResponse.class, REQUEST_TIMEOUT_MILLIS)
+        .thenAccept(response -> response.topics().get(0).partitions().forEach(this::addOffset));
+  }
+
+  private void addOffset(ListOffsetsPartitionResponse response) {
+    Query query = queries.get(response.partitionIndex());
+    if (query == null) {
+      return;
+    }
+    try {
+      Futures.checkErrorCode(response.errorCode(), metadata.getTopic());
+      query.offsets.add(response.offset());
+    } catch (RuntimeException failure) {
+      query.result.completeExceptionally(failure);
+    }
+  }
+
+  private CompletableFuture<List<Void>> queryReplicas() {
+    return Futures.collectResults(
+        queries.values().stream()
+            .filter(query -> !query.result.isDone())
+            .flatMap(query -> query.state.replicaIds().stream())
+            .distinct()
+            .map(
+                id ->
+                    metadata.requestPartitionsFrom(id).thenAccept(states -> addReport(id, states)))
+            .toList());
+  }
+
+  private void addReport(int brokerId, Map<Integer, PartitionState> states) {
+    queries.forEach(
+        (partition, query) -> {
+          PartitionState state = states.get(partition);
+          if (state == null || query.result.isDone()) {
+            return;
+          }
+          query.confirmation.addReport(brokerId, state);
+          if (query.confirmation.isConfirmed()) {
+            List<Long> offsets = query.offsets;
+            query.result.complete(
+                new PartitionOffsets(
+                    offsets.get(0), offsets.get(1), offsets.get(2), metadata.getPartitionCount()));
+          } else if (query.confirmation.isDeposed()) {
+            query.result.completeExceptionally(
+                new FencedLeaderEpochException(describeLeader(partition) + " was deposed"));
+          }
+        });
+  }
+
+  private void failUnconfirmedQuery(int partition, Query query) {
+    if (!query.result.isDone()) {
+      query.result.completeExceptionally(
+          new NotEnoughReplicasException(
+              describeLeader(partition) + " was confirmed by too few replicas"));
+    }
+  }
+
+  private String describeLeader(int partition) {
+    return "Leader " + leader.id() + " of " + metadata.getTopic().describePartition(partition);
+  }
+}

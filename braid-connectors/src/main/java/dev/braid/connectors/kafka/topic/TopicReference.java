@@ -1,0 +1,35 @@
+package dev.braid.connectors.kafka.topic;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Utils;
+
+/** One incarnation of a topic: a topic of the same name with another id is a different one. */
+public record TopicReference(String bootstrapServers, String name, Uuid id) {
+  /** Parses {@code bootstrapServers} without resolving its host names. */
+  List<Node> listBootstrapNodes() {
+    List<Node> nodes = new ArrayList<>();
+    for (String entry : bootstrapServers.split(",", -1)) {
+      String host = Utils.getHost(entry.strip());
+      Integer port = Utils.getPort(entry.strip());
+      if (host == null || port == null) {
+        throw new IllegalArgumentException(
+            "bootstrap_servers has the entry '" + entry + "', expected HOST:PORT");
+      }
+      nodes.add(new Node(-1, host, port));
+    }
+    return nodes;
+  }
+
+  /** Returns the partition's name for messages. */
+  public String describePartition(int partition) {
+    return "partition " + partition + " of topic '" + name + "'";
+  }
+
+  @Override
+  public String toString() {
+    return "topic '" + name + "'";
+  }
+}

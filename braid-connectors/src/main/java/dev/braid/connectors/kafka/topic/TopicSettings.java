@@ -1,0 +1,32 @@
+package dev.braid.connectors.kafka.topic;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.common.config.TopicConfig;
+
+/** The settings of a topic that the connector depends on. */
+public record TopicSettings(String cleanupPolicy, int minInSyncReplicas, int maxBatchBytes) {
+  static final List<String> NAMES =
+      List.of(
+          TopicConfig.CLEANUP_POLICY_CONFIG,
+          TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+          TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
+
+  public static TopicSettings parseSettings(UnaryOperator<String> valueOfName) {
+    return new TopicSettings(
+        valueOfName.apply(TopicConfig.CLEANUP_POLICY_CONFIG),
+        Integer.parseInt(valueOfName.apply(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)),
+        Integer.parseInt(valueOfName.apply(TopicConfig.MAX_MESSAGE_BYTES_CONFIG)));
+  }
+
+  public boolean isCompacted() {
+    return cleanupPolicy.contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+  }
+
+  /** Returns the message that refuses the compacted {@code topicName} as a job's input. */
+  public String describeCompaction(String topicName) {
+    return ("Input topic '%s' is compacted (cleanup.policy=%s), so its records cannot be replayed."
+            + " Expected cleanup.policy=delete")
+        .formatted(topicName, cleanupPolicy);
+  }
+}
