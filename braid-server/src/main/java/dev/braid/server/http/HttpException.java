@@ -1,0 +1,38 @@
+package dev.braid.server.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/** Ends a request with an error reply. The message is for the client. */
+public final class HttpException extends RuntimeException {
+  private final transient Response response;
+
+  public HttpException(HttpResponseStatus status, String message) {
+    this(message, Response.ofError(status, message));
+  }
+
+  /** Replies with {@code response}, which has more fields than the message. */
+  public HttpException(String message, Response response) {
+    super(message, null, false, false);
+    this.response = response;
+  }
+
+  public static HttpException ofBadRequest(String message) {
+    return new HttpException(HttpResponseStatus.BAD_REQUEST, message);
+  }
+
+  public static HttpException ofNotFound(String message) {
+    return new HttpException(HttpResponseStatus.NOT_FOUND, message);
+  }
+
+  public static HttpException ofConflict(String message) {
+    return new HttpException(HttpResponseStatus.CONFLICT, message);
+  }
+
+  public static HttpException ofUnavailable(String message) {
+    return new HttpException(HttpResponseStatus.SERVICE_UNAVAILABLE, message);
+  }
+
+  public Response getResponse() {
+    return response;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.braid.server.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** The JSON conventions of the HTTP routes: records map to objects with snake_case names. */
+public final class Json {
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  private Json() {}
+
+  public static byte[] encodeValue(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (JsonProcessingException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Decodes the reply of another node. */
+  public static <T> T decodeValue(byte[] json, Class<T> type) {
+    try {
+      return MAPPER.readValue(json, type);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * Parses a request body.
+   *
+   * @throws HttpException unless it is one JSON object
+   */
+  public static JsonNode parseObject(byte[] body) {
+    JsonNode root;
+    try {
+      root = MAPPER.readTree(body);
+    } catch (IOException malformed) {
+      String cause =
+          malformed instanceof JsonProcessingException json
+              ? json.getOriginalMessage()
+              : malformed.getMessage();
+      throw new HttpException(
+          HttpResponseStatus.BAD_REQUEST, "the request body is not valid JSON: " + cause);
+    }
+    if (!root.isObject()) {
+      throw HttpException.ofBadRequest("the request body must be a JSON object");
+    }
+    return root;
+  }
+}

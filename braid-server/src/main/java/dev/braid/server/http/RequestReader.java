@@ -1,0 +1,182 @@
+package dev.braid.server.http;
+
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.server.runtime.ByteBudget;
+import dev.braid.server.runtime.FatalErrors;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assembles one connection's requests within the size limits. Netty's aggregator is not used,
+ * because its refusals overtake the replies to earlier, pipelined requests.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestReader.class);
+
+  private final ResponseQueue responses;
+  private final ByteBudget bodyBudget;
+  private final BiFunction<HttpRequest, byte[], CompletableFuture<Response>> dispatcher;
+
+  /** The request in progress. Null between requests, and while a refused body is discarded. */
+  private @Nullable HttpRequest head;
+
+  private ByteWriter body = new ByteWriter(0);
+
+  RequestReader(
+      ResponseQueue responses,
+      ByteBudget bodyBudget,
+      BiFunction<HttpRequest, byte[], CompletableFuture<Response>> dispatcher) {
+    this.responses = responses;
+    this.bodyBudget = bodyBudget;
+    this.dispatcher = dispatcher;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (responses.isClosing()) {
+      return;
+    }
+    if (message instanceof HttpRequest request) {
+      head = request;
+    }
+    HttpRequest request = head;
+    if (message.decoderResult().isFailure()) {
+      if (request != null) {
+        refuseRequest(request, describeMalformed(message.decoderResult().cause()), true);
+      }
+      responses.closeAfterReplies();
+    } else if (request != null && message instanceof HttpContent content) {
+      handleContent(request, content);
+    } else if (request != null) {
+      handleHead(context, request);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    responses.updateAutoRead();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      context.close();
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      responses.closeAfterReplies();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    bodyBudget.release(takeBody().length);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    FatalErrors.haltOnError(failure);
+    LOG.debug("The HTTP connection from {} failed", context.channel().remoteAddress(), failure);
+    context.close();
+  }
+
+  private void handleHead(ChannelHandlerContext context, HttpRequest request) {
+    boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
+    if (HttpUtil.getContentLength(request, 0L) > HttpServer.MAX_BODY_BYTES) {
+      // A client that expects 100 may or may not send its body, so the connection cannot go on.
+      refuseRequest(request, describeOversizedBody(), expectsContinue);
+    } else if (expectsContinue && responses.isEmpty()) {
+      context.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void handleContent(HttpRequest request, HttpContent content) {
+    ByteBuf chunk = content.content();
+    if (chunk.isReadable()) {
+      int length = chunk.readableBytes();
+      if (body.size() + length > HttpServer.MAX_BODY_BYTES) {
+        refuseRequest(request, describeOversizedBody(), false);
+        return;
+      }
+      if (!bodyBudget.tryReserve(length)) {
+        String message = "the node is handling too many large request bodies";
+        refuseRequest(request, HttpException.ofUnavailable(message).getResponse(), false);
+        return;
+      }
+      body.writeBytes(ByteBufUtil.getBytes(chunk), 0, length);
+    }
+    if (content instanceof LastHttpContent) {
+      byte[] completeBody = takeBody();
+      CompletableFuture<Response> reply = dispatcher.apply(request, completeBody);
+      int reservedBytes = completeBody.length;
+      if (reservedBytes > 0) {
+        reply.thenRun(() -> bodyBudget.release(reservedBytes));
+      }
+      responses.addReply(request, reply, !HttpUtil.isKeepAlive(request));
+    }
+  }
+
+  private void refuseRequest(HttpRequest request, Response refusal, boolean closesConnection) {
+    bodyBudget.release(takeBody().length);
+    responses.addReply(
+        request,
+        CompletableFuture.completedFuture(refusal),
+        closesConnection || !HttpUtil.isKeepAlive(request));
+  }
+
+  /** Ends the request in progress and returns its body, which is still reserved in the budget. */
+  private byte[] takeBody() {
+    head = null;
+    byte[] bytes = body.toByteArray();
+    if (bytes.length > 0) {
+      body = new ByteWriter(0);
+    }
+    return bytes;
+  }
+
+  private static Response describeOversizedBody() {
+    return Response.ofError(
+        HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+        "the request body exceeds " + HttpServer.MAX_BODY_BYTES + " bytes");
+  }
+
+  private static Response describeMalformed(Throwable cause) {
+    if (cause instanceof TooLongHttpLineException) {
+      return Response.ofError(
+          HttpResponseStatus.REQUEST_URI_TOO_LONG,
+          "the request line exceeds " + HttpServer.MAX_REQUEST_LINE_BYTES + " bytes");
+    }
+    if (cause instanceof TooLongHttpHeaderException) {
+      return Response.ofError(
+          HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+          "the request headers exceed " + HttpServer.MAX_HEADER_BYTES + " bytes");
+    }
+    return Response.ofError(
+        HttpResponseStatus.BAD_REQUEST, "the request is not valid HTTP: " + cause.getMessage());
+  }
+}

@@ -1,0 +1,44 @@
+package dev.braid.server.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+
+/**
+ * A method and a path pattern. A segment in braces matches any one segment, and a final {@link
+ * #KEY} matches one or more.
+ *
+ * @param changesState whether {@link OriginGuard} applies
+ */
+public record Route(HttpMethod method, List<String> pattern, boolean changesState) {
+  public static final String KEY = "{key}";
+
+  public static Route ofQuery(HttpMethod method, String path) {
+    return new Route(method, RequestTarget.parse(path).segments(), false);
+  }
+
+  public static Route ofCommand(HttpMethod method, String path) {
+    return new Route(method, RequestTarget.parse(path).segments(), true);
+  }
+
+  /** Returns the method and the pattern, as documentation shows them. */
+  public String formatSignature() {
+    return method + " /" + String.join("/", pattern);
+  }
+
+  int indexOfPlaceholder(String placeholder) {
+    return pattern.indexOf(placeholder);
+  }
+
+  boolean matchesPath(List<String> segments) {
+    if (segments.size() < pattern.size()) {
+      return false;
+    }
+    for (int index = 0; index < pattern.size(); index++) {
+      String expected = pattern.get(index);
+      if (!expected.startsWith("{") && !expected.equals(segments.get(index))) {
+        return false;
+      }
+    }
+    return segments.size() == pattern.size() || pattern.get(pattern.size() - 1).equals(KEY);
+  }
+}

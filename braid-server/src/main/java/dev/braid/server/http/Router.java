@@ -1,0 +1,89 @@
+package dev.braid.server.http;
+
+import dev.braid.server.runtime.FatalErrors;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Selects a request's handler, and turns its failures into error replies. */
+public final class Router {
+  /** Is called on the connection's event loop, so it must not block. */
+  public interface Handler {
+    /** Returns the reply. An {@link HttpException} may be thrown or may complete the future. */
+    CompletableFuture<Response> handleRequest(Request request);
+  }
+
+  private record Entry(Route route, Handler handler) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+  private final List<Entry> entries = new ArrayList<>();
+
+  /** Adds a route before the server starts. Routes are tried in the order of these calls. */
+  public void addRoute(Route route, Handler handler) {
+    entries.add(new Entry(route, handler));
+  }
+
+  /** Returns a future that always completes normally. */
+  CompletableFuture<Response> dispatchRequest(
+      HttpRequest head, byte[] body, int loopIndex, OriginGuard guard) {
+    try {
+      RequestTarget target = RequestTarget.parse(head.uri());
+      HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+      for (Entry entry : entries) {
+        Route route = entry.route();
+        if (route.method().equals(method) && route.matchesPath(target.segments())) {
+          if (route.changesState()) {
+            guard.checkHeaders(head.headers());
+          }
+          return entry
+              .handler()
+              .handleRequest(new Request(route, method, target, body, loopIndex))
+              .exceptionally(Router::describeFailure);
+        }
+      }
+      return CompletableFuture.completedFuture(describeMismatch(method, target));
+    } catch (RuntimeException failure) {
+      return CompletableFuture.completedFuture(describeFailure(failure));
+    }
+  }
+
+  private Response describeMismatch(HttpMethod method, RequestTarget target) {
+    List<String> allowedMethods =
+        entries.stream()
+            .filter(entry -> entry.route().matchesPath(target.segments()))
+            .map(entry -> entry.route().method().name())
+            .toList();
+    if (allowedMethods.isEmpty()) {
+      return Response.ofError(
+          HttpResponseStatus.NOT_FOUND, "no route matches the path; GET / lists the routes");
+    }
+    return new Response(
+        HttpResponseStatus.METHOD_NOT_ALLOWED,
+        HttpHeaderValues.APPLICATION_JSON,
+        Json.encodeValue(Map.of("error", "method " + method + " is not one of " + allowedMethods)),
+        Map.of(HttpHeaderNames.ALLOW, String.join(", ", allowedMethods)));
+  }
+
+  private static Response describeFailure(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return describeFailure(failure.getCause());
+    }
+    if (failure instanceof HttpException refusal) {
+      return refusal.getResponse();
+    }
+    FatalErrors.haltOnError(failure);
+    LOG.error("An HTTP request failed", failure);
+    return Response.ofError(
+        HttpResponseStatus.INTERNAL_SERVER_ERROR, "internal error; the node's log has the cause");
+  }
+}

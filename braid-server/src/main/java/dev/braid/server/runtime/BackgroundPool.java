@@ -1,0 +1,62 @@
+package dev.braid.server.runtime;
+
+import dev.braid.base.runtime.BackgroundExecutor;
+import dev.braid.base.runtime.Callback;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A fixed number of threads for work that must not delay an event loop. Callers bound the work that
+ * they have outstanding. Work that is submitted after {@link #close} is discarded.
+ */
+public final class BackgroundPool implements Executor, AutoCloseable {
+  private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
+
+  private final ThreadPoolExecutor threads;
+
+  public BackgroundPool(String name, int threadCount) {
+    threads =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_THREAD_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            FatalErrors.createThreadFactory(name),
+            new ThreadPoolExecutor.DiscardPolicy());
+    threads.allowCoreThreadTimeOut(true);
+  }
+
+  /** Returns a view of the pool whose callbacks run on {@code loop}. */
+  public BackgroundExecutor bindToLoop(Executor loop) {
+    return new BackgroundExecutor() {
+      @Override
+      public <T> void submit(Callable<T> work, Callback<T> callback) {
+        threads.execute(() -> loop.execute(runWork(work, callback)));
+      }
+    };
+  }
+
+  @Override
+  public void execute(Runnable work) {
+    threads.execute(work);
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  /** Runs {@code work} and returns the notification of its outcome. */
+  private static <T> Runnable runWork(Callable<T> work, Callback<T> callback) {
+    try {
+      T result = work.call();
+      return () -> callback.handleSuccess(result);
+    } catch (Exception failure) {
+      return () -> callback.handleFailure(failure);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package dev.braid.server.runtime;
+
+import dev.braid.base.runtime.Clock;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * One thread that serves sockets and drives one state machine. Each iteration handles ready
+ * sockets, runs the inbox, steps the state machine, and sleeps until its deadline or the next
+ * event. An exception from the inbox or from a step ends the process.
+ */
+public final class EventLoop implements Executor, AutoCloseable {
+  /** What a loop drives. */
+  public interface StateMachine {
+    /** Does a bounded amount of work and returns the next deadline on the {@link Clock}. */
+    long step();
+  }
+
+  private static final long INBOX_LIMIT_BYTES = 32 << 20;
+
+  /** The heap that an inbox entry takes beside its payload. */
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+  /** The longest time for which a busy inbox, or Netty's task queue, delays the other phases. */
+  private static final long PHASE_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** The selector rounds to the nearest millisecond, and would spin if it woke early. */
+  private static final long ROUND_UP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  private static final long MAX_SLEEP_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long CLOSE_TIMEOUT_MILLIS = 10_000;
+
+  private final Clock clock;
+  private final Thread thread;
+  private final ManualIoEventLoop ioLoop;
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private final ByteBudget inboxBudget = new ByteBudget(INBOX_LIMIT_BYTES);
+  private StateMachine stateMachine = () -> Clock.NEVER;
+  private volatile boolean isClosed;
+
+  private EventLoop(String name, Clock clock) {
+    this.clock = clock;
+    thread = FatalErrors.createThreadFactory(name).newThread(this::runUntilClosed);
+    ioLoop =
+        new ManualIoEventLoop(thread, NioIoHandler.newFactory()) {
+          @Override
+          protected boolean canBlock() {
+            return inbox.isEmpty();
+          }
+        };
+  }
+
+  /** Starts a loop that has no state machine yet. */
+  public static EventLoop start(String name, Clock clock) {
+    EventLoop loop = new EventLoop(name, clock);
+    loop.thread.start();
+    return loop;
+  }
+
+  /** Steps {@code machine} after each batch of inbox entries, and at its deadlines. */
+  public void setStateMachine(StateMachine machine) {
+    execute(() -> stateMachine = machine);
+  }
+
+  /**
+   * Returns the Netty side of this thread. Its handlers reach the state machine through the inbox,
+   * because Netty catches their exceptions and no step follows them.
+   */
+  public io.netty.channel.EventLoop getIoLoop() {
+    return ioLoop;
+  }
+
+  /** Queues {@code action} from any thread. The caller bounds the number that it has queued. */
+  @Override
+  public void execute(Runnable action) {
+    if (!isClosed) {
+      inbox.add(action);
+      if (!ioLoop.inEventLoop()) {
+        ioLoop.wakeup();
+      }
+    }
+  }
+
+  /** Queues the delivery of a message of {@code sizeBytes}, or returns false if too many wait. */
+  public boolean offerMessage(int sizeBytes, Runnable delivery) {
+    long costBytes = (long) sizeBytes + ENTRY_OVERHEAD_BYTES;
+    if (!inboxBudget.tryReserve(costBytes)) {
+      return false;
+    }
+    execute(
+        () -> {
+          inboxBudget.release(costBytes);
+          delivery.run();
+        });
+    return true;
+  }
+
+  /** Evaluates {@code query} on this loop. */
+  public <T> CompletableFuture<T> submitQuery(Supplier<T> query) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    execute(() -> result.complete(query.get()));
+    return result;
+  }
+
+  /** Runs what is queued, closes this loop's sockets and waits for its thread to end. */
+  @Override
+  public void close() {
+    requestClose(() -> {});
+    try {
+      thread.join(CLOSE_TIMEOUT_MILLIS);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Queues {@code finalAction}, after which no inbox entry and no step runs. */
+  public void requestClose(Runnable finalAction) {
+    execute(
+        () -> {
+          isClosed = true;
+          finalAction.run();
+        });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void runUntilClosed() {
+    long deadlineNanos = Clock.NEVER;
+    while (!isClosed) {
+      long nowNanos = clock.getNanos();
+      if (deadlineNanos <= nowNanos) {
+        ioLoop.runNow(PHASE_LIMIT_NANOS);
+      } else {
+        long sleepNanos = Math.min(deadlineNanos - nowNanos, MAX_SLEEP_NANOS);
+        ioLoop.run(sleepNanos + ROUND_UP_NANOS, PHASE_LIMIT_NANOS);
+      }
+      boolean hasRunEntries = runInbox();
+      if (!isClosed && (hasRunEntries || deadlineNanos <= clock.getNanos())) {
+        deadlineNanos = stateMachine.step();
+      }
+    }
+    ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    while (!ioLoop.isTerminated()) {
+      ioLoop.runNow();
+    }
+  }
+
+  private boolean runInbox() {
+    if (inbox.isEmpty()) {
+      return false;
+    }
+    long limitNanos = clock.getNanos() + PHASE_LIMIT_NANOS;
+    for (Runnable entry = inbox.poll(); entry != null; entry = inbox.poll()) {
+      entry.run();
+      if (isClosed || clock.getNanos() >= limitNanos) {
+        break;
+      }
+    }
+    return true;
+  }
+}

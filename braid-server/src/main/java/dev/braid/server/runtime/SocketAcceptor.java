@@ -1,0 +1,90 @@
+package dev.braid.server.runtime;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A listening socket, which closes with its loop. Binding and accepting are separate steps, because
+ * a node's parts need to know its ports before they can take connections.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class SocketAcceptor {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketAcceptor.class);
+  private static final int MAX_CONNECTIONS = 16_384;
+  private static final long ACCEPT_BACKOFF_MILLIS = 100;
+
+  private final ServerSocketChannel channel = new NioServerSocketChannel();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+
+  private SocketAcceptor() {}
+
+  /** Binds {@code address}. Clients wait in the backlog until {@link #startAccepting}. */
+  public static SocketAcceptor bind(EventLoop loop, InetSocketAddress address) throws IOException {
+    SocketAcceptor acceptor = new SocketAcceptor();
+    acceptor.channel.config().setReuseAddress(true).setAutoRead(false);
+    loop.getIoLoop().register(acceptor.channel).syncUninterruptibly();
+    ChannelFuture binding = acceptor.channel.bind(address).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), binding.cause().getMessage()),
+          binding.cause());
+    }
+    return acceptor;
+  }
+
+  public InetSocketAddress getBoundAddress() {
+    return channel.localAddress();
+  }
+
+  /** Passes each new connection to {@code onAccept}, which registers it with a loop. */
+  public void startAccepting(Consumer<Channel> onAccept) {
+    channel.pipeline().addLast(new AcceptHandler(onAccept));
+    channel.eventLoop().execute(() -> channel.config().setAutoRead(true));
+  }
+
+  private final class AcceptHandler extends ChannelInboundHandlerAdapter {
+    private final Consumer<Channel> onAccept;
+
+    AcceptHandler(Consumer<Channel> onAccept) {
+      this.onAccept = onAccept;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      Channel connection = (Channel) message;
+      if (connectionCount.get() >= MAX_CONNECTIONS) {
+        connection.unsafe().closeForcibly();
+        return;
+      }
+      connectionCount.incrementAndGet();
+      onAccept.accept(connection);
+      connection.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
+    }
+
+    /** Backs off, since an accept that lacks a file descriptor would fail again at once. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+      FatalErrors.haltOnError(failure);
+      LOG.warn("Cannot accept a connection on {}: {}", getBoundAddress(), failure.toString());
+      channel.config().setAutoRead(false);
+      context
+          .executor()
+          .schedule(
+              () -> channel.config().setAutoRead(true),
+              ACCEPT_BACKOFF_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
+  }
+}

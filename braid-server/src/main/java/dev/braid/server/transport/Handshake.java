@@ -1,0 +1,37 @@
+package dev.braid.server.transport;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
+
+/**
+ * The first frame in each direction of a connection.
+ *
+ * @param scope names the cluster and the kind of traffic. Both ends must agree, so that a node that
+ *     has taken over another's port never gets its packets
+ * @param address the sender's advertised {@code host:port}
+ */
+public record Handshake(String scope, String address) {
+  static final int MAX_BYTES = 16 << 10;
+
+  private static final int MAGIC = 0x44495242;
+  private static final int VERSION = 1;
+
+  static Handshake decodeFrame(Frame frame) {
+    ByteReader reader = new ByteReader(frame.payload());
+    if (frame.stream() != Frame.HANDSHAKE_STREAM || reader.readInt() != MAGIC) {
+      throw new FormatException("the first frame is not a Braid handshake");
+    }
+    reader.checkFormatVersion("the handshake", VERSION);
+    return new Handshake(reader.readString(), reader.readString());
+  }
+
+  Frame encodeFrame() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeInt(MAGIC);
+    writer.writeByte(VERSION);
+    writer.writeString(scope);
+    writer.writeString(address);
+    return new Frame(Frame.HANDSHAKE_STREAM, writer.toByteArray());
+  }
+}

@@ -1,0 +1,115 @@
+package dev.braid.server.transport;
+
+import dev.braid.core.channel.PacketSender;
+import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.SocketAcceptor;
+import dev.braid.server.runtime.SystemClock;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends and receives packets over one connection for each peer, all on one event loop. A packet
+ * arrives unaltered or not at all. The transport ends when its loop closes.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class Transport {
+  private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 900;
+  private static final long SWEEP_INTERVAL_SECONDS = 60;
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final EventLoop loop;
+  private final Executor resolver;
+  private final TransportOwner owner;
+  private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
+  private final TransportCounters counters = new TransportCounters();
+  private long nextLogNanos;
+
+  /** {@code resolver} runs the blocking lookups of host names. */
+  public Transport(EventLoop loop, Executor resolver, TransportOwner owner) {
+    this.loop = loop;
+    this.resolver = resolver;
+    this.owner = owner;
+    loop.getIoLoop()
+        .scheduleWithFixedDelay(
+            () -> links.values().removeIf(PeerLink::isUnused),
+            SWEEP_INTERVAL_SECONDS,
+            SWEEP_INTERVAL_SECONDS,
+            TimeUnit.SECONDS);
+  }
+
+  /** Takes the connections that peers open to {@code acceptor}. */
+  public void acceptConnections(SocketAcceptor acceptor) {
+    acceptor.startAccepting(
+        channel -> loop.getIoLoop().register(new Connection(this, channel, null).getChannel()));
+  }
+
+  /** Sends {@code packet} from any thread without blocking. The caller does not modify it later. */
+  public void sendPacket(String address, int stream, byte[] packet) {
+    if (packet.length > PacketSender.MAX_PACKET_BYTES) {
+      throw new IllegalArgumentException(
+          "a packet of " + packet.length + " bytes exceeds " + PacketSender.MAX_PACKET_BYTES);
+    }
+    getLink(address).sendFrame(new Frame(stream, packet));
+  }
+
+  public TransportCounters getCounters() {
+    return counters;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  TransportOwner getOwner() {
+    return owner;
+  }
+
+  PeerLink getLink(String address) {
+    PeerLink link = links.get(address);
+    return link != null ? link : links.computeIfAbsent(address, key -> new PeerLink(this, key));
+  }
+
+  void receiveFrame(Frame frame) {
+    counters.receivedPackets().increment();
+    counters.receivedBytes().add(frame.payload().length);
+    if (!owner.deliverPacket(frame.stream(), frame.payload())) {
+      counters.droppedPackets().increment();
+    }
+  }
+
+  /** Starts to connect. Any failure closes the connection's channel. */
+  Connection dialPeer(String address, PeerLink link) {
+    Channel channel = new NioSocketChannel();
+    channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    Connection connection = new Connection(this, channel, link);
+    loop.getIoLoop().register(channel);
+    resolver.execute(
+        () -> {
+          int colon = address.lastIndexOf(':');
+          InetSocketAddress resolved =
+              new InetSocketAddress(
+                  address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+          loop.execute(
+              () -> channel.connect(resolved).addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+        });
+    return connection;
+  }
+
+  /** Logs a protocol violation, at a limited rate because the peer will try again. */
+  void logRefusal(Channel channel, Throwable cause) {
+    long nowNanos = SystemClock.INSTANCE.getNanos();
+    if (nowNanos >= nextLogNanos) {
+      nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
+      LOG.warn("Closing the connection with {}: {}", channel.remoteAddress(), cause.getMessage());
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.braid.server.transport;
+
+/** What a {@link Transport} needs from its node. Every call is on the transport's loop. */
+public interface TransportOwner {
+  /** Returns the handshake for a new connection. */
+  Handshake createHandshake();
+
+  /** Takes a received packet without blocking. Returns false if it had to be dropped. */
+  boolean deliverPacket(int stream, byte[] packet);
+
+  /** Returns false for a peer that is reached only over connections that it has opened. */
+  default boolean canDial(String address) {
+    return true;
+  }
+
+  /** The peer's last connection has closed, or there is none and an attempt to connect failed. */
+  default void handleDisconnect(String address) {}
+
+  /** Is repeated about twice a second while packets are sent to a peer that does not answer. */
+  default void handleBrokenLink(String address) {}
+}
