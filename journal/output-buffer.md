@@ -1,0 +1,31 @@
+# The output buffer
+
+## The problem
+
+A recovering task needs its deltas since its checkpoint, from every source. A source has up to
+38,000 receivers, so it cannot keep a queue for each.
+
+## Combined or uncombined records
+
+| | Combined batches | Uncombined records |
+| --- | --- | --- |
+| Work for a live event | One merge and one encoding. The bytes that are sent are the bytes that are kept. | An encoding for the log, then a merge and an encoding to send. |
+| A 25% key | One delta for each flush | A quarter of the log |
+| A cursor inside a batch | The remainder must be derived again from Kafka. | Served from the log |
+
+Combined batches were chosen by this reasoning, without a measurement. A cursor lies inside a batch
+only after a source restart. Three things make that rare: subscriptions are kept while the source
+restores, the source ends a batch at every cursor that it knows, and a batch without a section for
+the receiver serves any cursor.
+
+## The log is a cache
+
+The first sketch had a contiguous log, a separate window for backfill, and a third path for the
+refill after a restart. They are one sorted map in which ranges may be missing or overlap.
+Receivers are served only from that map, and backfill only adds to it. Under a full budget the
+backfilled piece is the oldest, and would be evicted before anyone got it, so the last piece is
+pinned for up to 500 ms.
+
+The refill starts 5 s after the restart. At once, it would compete with the replays that are on the
+critical path. In a busy cluster receivers have checkpointed past the gap by then, and nothing is
+read.
