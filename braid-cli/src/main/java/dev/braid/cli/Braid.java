@@ -5,6 +5,7 @@ import dev.braid.cli.job.CancelCommand;
 import dev.braid.cli.job.GetCommand;
 import dev.braid.cli.job.RestartCommand;
 import dev.braid.cli.job.StatusCommand;
+import dev.braid.cli.job.SubmitCommand;
 import dev.braid.cli.job.TasksCommand;
 import dev.braid.cli.load.LoadCommand;
 import dev.braid.cli.output.TerminalText;
@@ -31,6 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = Braid.VersionProvider.class,
     subcommands = {
       ClusterCommand.class,
+      SubmitCommand.class,
       StatusCommand.class,
       GetCommand.class,
       TasksCommand.class,

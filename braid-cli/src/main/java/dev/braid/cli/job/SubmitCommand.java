@@ -1,0 +1,60 @@
+package dev.braid.cli.job;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.cluster.ClientOptions;
+import dev.braid.cli.output.OutputOptions;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code braid submit}. */
+@Command(name = "submit", description = "Validates and starts a job, and returns when it runs.")
+public final class SubmitCommand implements Runnable {
+  @Mixin private JobFileOptions jobFile;
+  @Mixin private ClientOptions clientOptions;
+  @Mixin private OutputOptions outputOptions;
+
+  @Option(names = "--name", paramLabel = "NAME", description = "Default: the file's base name.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--parallelism",
+      paramLabel = "TASKS_PER_VIEW",
+      description = "The number of aggregate tasks of each view.")
+  private @Nullable Integer parallelism;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10m",
+      description = "How long to wait until the job runs. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  @Override
+  public void run() {
+    Map<String, String> defaultParameters =
+        clientOptions
+            .findLocalManifest()
+            .map(local -> Map.of("kafka", local.kafka()))
+            .orElse(Map.of());
+    jobFile.compileJob(defaultParameters);
+    String jobName = name != null ? name : getBaseName();
+    BraidClient client = clientOptions.openClient();
+    client.submitJob(
+        jobName, jobFile.getText(), jobFile.mergeParameters(defaultParameters), parallelism);
+    JsonNode status = client.waitUntilRunning(jobName, timeout);
+    outputOptions.printResult(
+        status,
+        output ->
+            output.println(
+                "Job " + jobName + " runs with " + status.path("task_count") + " tasks."));
+  }
+
+  private String getBaseName() {
+    return String.valueOf(jobFile.getPath().getFileName()).replaceFirst("\\.[^.]*$", "");
+  }
+}
