@@ -1,21 +1,17 @@
 package dev.braid.localkafka;
 
-import static java.util.stream.Collectors.joining;
-
-import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.ProcessBuilder.Redirect;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * One Kafka process and its directory. The process outlives this JVM, and another instance on the
@@ -25,10 +21,16 @@ public final class KafkaBroker {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final List<String> LOG_ARGUMENTS =
+      List.of(
+          "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+          "-Dorg.slf4j.simpleLogger.showDateTime=true",
+          "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
 
   private final Path directory;
   private final List<BrokerAddress> cluster;
   private final int nodeId;
+  private final DetachedJvm jvm;
 
   /**
    * Describes a broker without starting it.
@@ -40,10 +42,20 @@ public final class KafkaBroker {
     this.directory = directory.toAbsolutePath().normalize();
     this.cluster = List.copyOf(cluster);
     this.nodeId = nodeId;
+    this.jvm =
+        new DetachedJvm(this.directory.resolve("broker.pid"), this.directory.resolve("broker.log"));
   }
 
   public Path getDirectory() {
     return directory;
+  }
+
+  public Path getDataDirectory() {
+    return directory.resolve("data");
+  }
+
+  public Path getLogFile() {
+    return jvm.logFile();
   }
 
   public BrokerAddress getAddress() {
@@ -52,15 +64,15 @@ public final class KafkaBroker {
 
   /** Returns the process id, or nothing if the broker does not run. */
   public OptionalLong findPid() throws IOException {
-    return findProcess().stream().mapToLong(ProcessHandle::pid).findAny();
+    return jvm.findProcess().stream().mapToLong(ProcessHandle::pid).findAny();
   }
 
   /** Starts the process unless it runs, and formats the directory on first use. */
   public void start() throws IOException {
-    if (findProcess().isPresent()) {
+    if (jvm.findProcess().isPresent()) {
       return;
     }
-    Path dataDirectory = Files.createDirectories(directory.resolve("data"));
+    Path dataDirectory = Files.createDirectories(getDataDirectory());
     Path settingsFile = directory.resolve("server.properties");
     try (OutputStream output = Files.newOutputStream(settingsFile)) {
       BrokerSettings.createProperties(dataDirectory, cluster, nodeId).store(output, null);
@@ -68,11 +80,7 @@ public final class KafkaBroker {
     if (!Files.exists(dataDirectory.resolve("meta.properties"))) {
       formatStorage(settingsFile);
     }
-    Process process =
-        startJava("-Xmx2g", "-XX:MaxGCPauseMillis=20", "kafka.Kafka", settingsFile.toString());
-    Files.writeString(getPidFile(), process.pid() + "\n");
-    // The command line, which identifies the process, becomes visible shortly after the start.
-    Polling.waitUntil(() -> !process.isAlive() || findProcess().isPresent(), START_TIMEOUT);
+    startJava(jvm, "-Xmx2g", "-XX:MaxGCPauseMillis=20", "kafka.Kafka", settingsFile.toString());
   }
 
   /** Waits until the broker serves clients, for which a majority of the cluster must run. */
@@ -84,29 +92,34 @@ public final class KafkaBroker {
 
   /** Shuts the broker down, and kills it if that takes too long. */
   public void stop() throws IOException {
-    findProcess().ifPresent(ProcessHandle::destroy);
-    if (!waitForExit()) {
+    if (!signalAndWait(ProcessHandle::destroy)) {
       kill();
     }
   }
 
   /** Ends the process at once, as a crash would. */
   public void kill() throws IOException {
-    findProcess().ifPresent(ProcessHandle::destroyForcibly);
-    if (!waitForExit()) {
+    if (!signalAndWait(ProcessHandle::destroyForcibly)) {
       throw createFailure("did not exit within " + STOP_TIMEOUT.toSeconds() + " s of SIGKILL");
     }
   }
 
-  private boolean waitForExit() throws IOException {
-    Optional<ProcessHandle> process = findProcess();
-    return Polling.waitUntil(() -> findProcess().isEmpty(), STOP_TIMEOUT)
-        && (process.isEmpty() || Polling.waitUntil(() -> !isAcceptingConnections(), STOP_TIMEOUT));
+  /** Returns false if the process still runs after the timeout. */
+  private boolean signalAndWait(Consumer<ProcessHandle> signal) throws IOException {
+    Optional<ProcessHandle> process = jvm.findProcess();
+    if (process.isEmpty()) {
+      return true;
+    }
+    signal.accept(process.get());
+    // A killed process loses its command line shortly before it releases its ports.
+    return Polling.waitUntil(
+        () -> jvm.findProcess().isEmpty() && !isAcceptingConnections(), STOP_TIMEOUT);
   }
 
   private void formatStorage(Path settingsFile) throws IOException {
     Process process =
         startJava(
+            new DetachedJvm(directory.resolve("format.pid"), getLogFile()),
             "-XX:TieredStopAtLevel=1",
             "-XX:+UseSerialGC",
             "kafka.tools.StorageTool",
@@ -120,35 +133,15 @@ public final class KafkaBroker {
     }
   }
 
-  private Process startJava(String... arguments) throws IOException {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add(getIdentifyingArgument());
-    command.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
-    command.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
-    command.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
-    command.addAll(List.of(arguments));
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
-    // As an argument, the class path would exceed the length that ProcessHandle.Info reports.
-    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
-    Process process = builder.start();
-    process.getOutputStream().close();
-    return process;
-  }
-
-  private static String getAbsoluteClassPath() {
-    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
-        .map(entry -> new File(entry).getAbsolutePath())
-        .collect(joining(File.pathSeparator));
+  private static Process startJava(DetachedJvm jvm, String... arguments) throws IOException {
+    List<String> allArguments = new ArrayList<>(LOG_ARGUMENTS);
+    allArguments.addAll(List.of(arguments));
+    return jvm.startProcess(allArguments);
   }
 
   /** Kafka opens its client port only after it has registered and loaded the cluster's metadata. */
   private boolean checkListening() throws IOException {
-    if (findProcess().isEmpty()) {
+    if (jvm.findProcess().isEmpty()) {
       throw createFailure("has exited");
     }
     return isAcceptingConnections();
@@ -162,32 +155,6 @@ public final class KafkaBroker {
     } catch (IOException refused) {
       return false;
     }
-  }
-
-  /** Checks the command line too, because the stored pid may belong to another process by now. */
-  private Optional<ProcessHandle> findProcess() throws IOException {
-    if (!Files.exists(getPidFile())) {
-      return Optional.empty();
-    }
-    String pid = Files.readString(getPidFile()).strip();
-    if (!pid.matches("[0-9]{1,18}")) {
-      return Optional.empty();
-    }
-    String expectedArgument = getIdentifyingArgument() + " ";
-    return ProcessHandle.of(Long.parseLong(pid))
-        .filter(process -> process.info().commandLine().orElse("").contains(expectedArgument));
-  }
-
-  private String getIdentifyingArgument() throws IOException {
-    return "-Dbraid.kafka.directory=" + directory.toRealPath();
-  }
-
-  private Path getPidFile() {
-    return directory.resolve("broker.pid");
-  }
-
-  private Path getLogFile() {
-    return directory.resolve("broker.log");
   }
 
   private IOException createFailure(String cause) {

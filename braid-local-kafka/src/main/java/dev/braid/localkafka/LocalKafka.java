@@ -32,8 +32,9 @@ public final class LocalKafka implements AutoCloseable {
 
   private final List<KafkaBroker> brokers;
 
-  private LocalKafka(List<KafkaBroker> brokers) {
-    this.brokers = brokers;
+  /** Describes a cluster whose directories and addresses the caller has chosen. */
+  public LocalKafka(List<KafkaBroker> brokers) {
+    this.brokers = List.copyOf(brokers);
   }
 
   /** Opens the cluster in {@code directory}, starts its stopped brokers and waits for them. */
