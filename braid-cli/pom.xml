@@ -54,7 +54,7 @@
         <includes>
           <include>pollenfeed.sql</include>
         </includes>
-        <targetPath>dev/braid/cli/demo</targetPath>
+        <targetPath>dev/braid/cli/pollenfeed</targetPath>
       </resource>
     </resources>
     <plugins>

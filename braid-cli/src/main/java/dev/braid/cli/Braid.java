@@ -1,6 +1,7 @@
 package dev.braid.cli;
 
 import dev.braid.cli.cluster.ClusterCommand;
+import dev.braid.cli.demo.DemoCommand;
 import dev.braid.cli.job.CancelCommand;
 import dev.braid.cli.job.GetCommand;
 import dev.braid.cli.job.RestartCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     versionProvider = Braid.VersionProvider.class,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       SubmitCommand.class,
       StatusCommand.class,

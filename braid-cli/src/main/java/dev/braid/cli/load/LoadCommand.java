@@ -106,7 +106,7 @@ public final class LoadCommand implements Callable<Integer> {
         signal.requestAfter(duration);
       }
       long eventCount = runner.awaitCompletion();
-      printSummary(eventCount, System.nanoTime() - startNanos, runner.getMaxLagNanos());
+      printSummary(eventCount, System.nanoTime() - startNanos, runner.takeMaxLagNanos());
     }
     return 0;
   }

@@ -61,9 +61,16 @@ public final class LoadRunner {
     return Math.min(eventLimit, nextIndex.get());
   }
 
-  /** Returns the longest time from an event's due time until its writer had accepted it. */
-  public long getMaxLagNanos() {
-    return maxLagNanos.get();
+  /**
+   * Returns the longest time from an event's due time until its writer had accepted it, since the
+   * previous call.
+   */
+  public long takeMaxLagNanos() {
+    return maxLagNanos.getThenReset();
+  }
+
+  public boolean hasEnded() {
+    return completions.stream().allMatch(CompletableFuture::isDone);
   }
 
   /** Makes the threads end after their current ranges. */

@@ -1,0 +1,2 @@
+/** The {@code braid demo} command. */
+package dev.braid.cli.demo;

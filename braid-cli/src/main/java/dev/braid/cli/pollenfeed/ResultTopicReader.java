@@ -1,0 +1,117 @@
+package dev.braid.cli.pollenfeed;
+
+import dev.braid.cli.CommandException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** Reads one view's result topic from its start, with {@code read_committed}, on its own thread. */
+final class ResultTopicReader {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final int MAX_POLL_RECORDS = 2_000;
+  private static final int SYSTEM_BUFFER_SIZE = -1;
+
+  private final String kafka;
+  private final View view;
+  private final ViewVerifier verifier;
+  private final RowListener listener;
+  private final Map<TopicPartition, Long> lastRowOffsets = new HashMap<>();
+  private final FutureTask<Map<TopicPartition, Long>> task = new FutureTask<>(this::readTopic);
+  private volatile boolean isFinishing;
+
+  ResultTopicReader(String kafka, View view, ViewVerifier verifier, RowListener listener) {
+    this.kafka = kafka;
+    this.view = view;
+    this.verifier = verifier;
+    this.listener = listener;
+  }
+
+  void startReading() {
+    Thread thread = new Thread(task, "reader-" + view.getTopic());
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  boolean hasEnded() {
+    return task.isDone();
+  }
+
+  /** Reads up to the current end, and returns the offset of each partition's last row. */
+  Map<TopicPartition, Long> finishReading() throws InterruptedException {
+    isFinishing = true;
+    try {
+      return task.get();
+    } catch (ExecutionException e) {
+      throw new CommandException("cannot read " + view.getTopic() + ": " + e.getCause(), e);
+    }
+  }
+
+  void cancelReading() {
+    task.cancel(true);
+  }
+
+  private Map<TopicPartition, Long> readTopic() throws IOException {
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(view.getTopic()).stream()
+              .map(info -> new TopicPartition(info.topic(), info.partition()))
+              .toList();
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      while (!isFinishing) {
+        acceptRecords(consumer.poll(POLL_TIMEOUT));
+      }
+      for (Map.Entry<TopicPartition, Long> end : consumer.endOffsets(partitions).entrySet()) {
+        while (consumer.position(end.getKey()) < end.getValue()) {
+          acceptRecords(consumer.poll(POLL_TIMEOUT));
+        }
+      }
+    }
+    return lastRowOffsets;
+  }
+
+  private void acceptRecords(ConsumerRecords<byte[], byte[]> records) throws IOException {
+    long arrivalNanos = System.nanoTime();
+    for (TopicPartition partition : records.partitions()) {
+      List<ConsumerRecord<byte[], byte[]>> partitionRecords = records.records(partition);
+      for (ConsumerRecord<byte[], byte[]> record : partitionRecords) {
+        int key = view.parseKey(new String(record.key(), StandardCharsets.UTF_8));
+        Row row = Row.parseRow(record.value());
+        if (verifier.acceptTopicRow(key, row)) {
+          listener.acceptRow(view, key, row, arrivalNanos);
+        }
+      }
+      lastRowOffsets.put(partition, partitionRecords.get(partitionRecords.size() - 1).offset());
+    }
+  }
+
+  private KafkaConsumer<byte[], byte[]> createConsumer() {
+    Map<String, Object> configuration =
+        Map.of(
+            ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG,
+            kafka,
+            ConsumerConfig.ISOLATION_LEVEL_CONFIG,
+            "read_committed",
+            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
+            "none",
+            ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
+            MAX_POLL_RECORDS,
+            ConsumerConfig.RECEIVE_BUFFER_CONFIG,
+            SYSTEM_BUFFER_SIZE,
+            ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG,
+            false);
+    return new KafkaConsumer<>(
+        configuration, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+}

@@ -1,0 +1,98 @@
+package dev.braid.cli.pollenfeed;
+
+import dev.braid.cli.Deadline;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.load.Event;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Checks that every key's final row is exact, over HTTP and in the result topics (P1), and that a
+ * key's versions strictly increase in its topic (P2).
+ */
+public final class ResultVerifier implements AutoCloseable {
+  /** A topic that covers no further event for this long is compared as it is. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(45);
+
+  private final Violations violations;
+  private final List<ViewCheck> checks;
+  private long expectedEventCount;
+
+  /**
+   * Starts reading the result topics, which must exist.
+   *
+   * @param sellerCount exceeds every seller in the input
+   * @param violations receives the violations, and may hold others that the caller found
+   */
+  public ResultVerifier(
+      String kafka, int sellerCount, Violations violations, RowListener topicListener) {
+    this.violations = violations;
+    checks =
+        Arrays.stream(View.values())
+            .map(
+                view -> {
+                  ViewVerifier verifier = new ViewVerifier(view, sellerCount, violations);
+                  return new ViewCheck(
+                      verifier, new ResultTopicReader(kafka, view, verifier, topicListener));
+                })
+            .toList();
+    checks.forEach(check -> check.reader().startReading());
+  }
+
+  /** Adds the events with indexes from 0 to {@code eventCount - 1} to the expected rows. */
+  public void countEvents(LongFunction<Event> events, long eventCount) {
+    checks.parallelStream()
+        .forEach(
+            check -> {
+              for (long index = 0; index < eventCount; index++) {
+                check.verifier().countEvent(events.apply(index));
+              }
+            });
+    expectedEventCount += eventCount;
+  }
+
+  /** Waits until the topics cover all counted events, and compares every key. */
+  public Verification verifyResults(List<BraidClient> workers) throws InterruptedException {
+    Map<TopicPartition, Long> lastRowOffsets = new HashMap<>();
+    long keyCount = 0;
+    long topicRowCount = 0;
+    checks.forEach(this::waitUntilTopicIsComplete);
+    for (ViewCheck check : checks) {
+      check.verifier().compareHttpRows(workers);
+      lastRowOffsets.putAll(check.reader().finishReading());
+      keyCount += check.verifier().compareTopicRows();
+      topicRowCount += check.verifier().getTopicRowCount();
+    }
+    return new Verification(
+        expectedEventCount,
+        keyCount,
+        topicRowCount,
+        lastRowOffsets,
+        violations.getCount(),
+        violations.listExamples());
+  }
+
+  @Override
+  public void close() {
+    checks.forEach(check -> check.reader().cancelReading());
+  }
+
+  private void waitUntilTopicIsComplete(ViewCheck check) {
+    ViewVerifier verifier = check.verifier();
+    boolean hasProgress = true;
+    while (hasProgress && !check.reader().hasEnded()) {
+      long versionSum = verifier.getTopicVersionSum();
+      hasProgress =
+          versionSum < expectedEventCount
+              && new Deadline(PROGRESS_TIMEOUT)
+                  .waitUntil(() -> verifier.getTopicVersionSum() > versionSum);
+    }
+  }
+
+  private record ViewCheck(ViewVerifier verifier, ResultTopicReader reader) {}
+}

@@ -1,0 +1,9 @@
+package dev.braid.cli.pollenfeed;
+
+/** Receives rows as they arrive, on several threads. */
+@FunctionalInterface
+public interface RowListener {
+  RowListener NONE = (view, key, row, arrivalNanos) -> {};
+
+  void acceptRow(View view, int key, Row row, long arrivalNanos);
+}
