@@ -1,0 +1,198 @@
+package dev.braid.benchmarks;
+
+import dev.braid.benchmarks.cluster.ClusterOptions;
+import dev.braid.benchmarks.cluster.CpuAllocation;
+import dev.braid.benchmarks.fault.Fault;
+import dev.braid.benchmarks.freshness.FreshnessOptions;
+import dev.braid.benchmarks.throughput.ThroughputOptions;
+import dev.braid.cli.CommandException;
+import dev.braid.cli.cluster.ClusterSettings;
+import dev.braid.cli.load.KafkaEventWriter.Partitioning;
+import dev.braid.cli.load.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the benchmarks, with their defaults for a full and for a quick run. */
+final class BenchmarkOptions {
+  /** Below this rate a cold probe key's share of its partition could make it hot. */
+  private static final int MIN_RATE = 5_000;
+
+  private static final List<Fault> DEFAULT_FAULTS =
+      List.of(
+          Fault.RESTART_SOURCE,
+          Fault.RESTART_PARTIAL,
+          Fault.RESTART_AGGREGATE,
+          Fault.RESTART_SINK,
+          Fault.KILL_COORDINATOR,
+          Fault.KILL_WORKER,
+          Fault.PAUSE_WORKER);
+  private static final List<Fault> QUICK_FAULTS =
+      List.of(Fault.RESTART_AGGREGATE, Fault.KILL_WORKER);
+
+  @Option(names = "--quick", description = "Shorter defaults, for a run of about a minute.")
+  private boolean isQuick;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Freshness: events per second. Default: ${DEFAULT-VALUE}.")
+  private int rate = 500_000;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "NAME",
+      split = ",",
+      completionCandidates = FaultNames.class,
+      description =
+          "Freshness: the faults in order, or all, or none. Default: all but the holds. Names:"
+              + " ${COMPLETION-CANDIDATES}.")
+  private @Nullable List<String> faultNames;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      description = "Freshness: the load before the steady window. Default: 15s.")
+  private @Nullable Duration warmUp;
+
+  @Option(
+      names = "--steady",
+      paramLabel = "TIME",
+      description = "Freshness: the window without faults. Default: 15s.")
+  private @Nullable Duration steadyWindow;
+
+  @Option(
+      names = "--window",
+      paramLabel = "TIME",
+      description = "Freshness: the window after each fault. Default: 30s.")
+  private @Nullable Duration faultWindow;
+
+  @Option(
+      names = "--hold",
+      paramLabel = "TIME",
+      description = "Freshness: how long a held task stays down. Default: 20s.")
+  private Duration hold = Duration.ofSeconds(20);
+
+  @Option(
+      names = "--events",
+      paramLabel = "N",
+      description = "Throughput: the events in the topic. Default: 50000000.")
+  private @Nullable Long eventCount;
+
+  @Option(
+      names = "--commit-interval",
+      paramLabel = "TIME",
+      description = "Throughput: the sinks' commit_interval_ms. Default: 1s.")
+  private Duration commitInterval = Duration.ofSeconds(1);
+
+  @Option(names = "--key-by-seller", description = "Throughput: keys the input by seller.")
+  private boolean isKeyedBySeller;
+
+  @Option(
+      names = "--celebrity-period",
+      paramLabel = "TIME",
+      description = "Throughput: changes the celebrity after this much input at --rate.")
+  private @Nullable Duration celebrityPeriod;
+
+  @Option(
+      names = "--celebrity-share",
+      paramLabel = "FRACTION",
+      description = "The hottest seller's share of the events. Default: ${DEFAULT-VALUE}.")
+  private double celebrityShare = Workload.DEFAULT_CELEBRITY_SHARE;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Determines the events. Default: ${DEFAULT-VALUE}.")
+  private long seed = 1;
+
+  @Option(
+      names = "--engine-cores",
+      paramLabel = "N",
+      description = "The cores of all Braid processes. 0 pins nothing. Default: ${DEFAULT-VALUE}.")
+  private int engineCoreCount = 8;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "An option for the JVMs of workers and coordinators, such as a profiler's.")
+  private List<String> jvmOptions = new ArrayList<>();
+
+  @Option(
+      names = "--directory",
+      paramLabel = "PATH",
+      description = "Holds the clusters' temporary data. Default: ${DEFAULT-VALUE}.")
+  private Path directory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  ClusterOptions createClusterOptions() throws IOException {
+    return new ClusterOptions(
+        directory,
+        ClusterSettings.DEFAULT.withJvmOptions(jvmOptions),
+        CpuAllocation.allocateCores(engineCoreCount));
+  }
+
+  Workload createFreshnessWorkload() {
+    if (rate < MIN_RATE) {
+      throw new CommandException("--rate is " + rate + ", but must be at least " + MIN_RATE);
+    }
+    return createWorkload(Workload.CONSTANT_CELEBRITY);
+  }
+
+  Workload createThroughputWorkload() {
+    return createWorkload(
+        celebrityPeriod == null
+            ? Workload.CONSTANT_CELEBRITY
+            : Workload.countEvents(celebrityPeriod, rate));
+  }
+
+  FreshnessOptions createFreshnessOptions() {
+    return new FreshnessOptions(
+        Objects.requireNonNullElse(warmUp, Duration.ofSeconds(isQuick ? 6 : 15)),
+        Objects.requireNonNullElse(steadyWindow, Duration.ofSeconds(isQuick ? 4 : 15)),
+        Objects.requireNonNullElse(faultWindow, Duration.ofSeconds(isQuick ? 5 : 30)),
+        hold,
+        listFaults());
+  }
+
+  ThroughputOptions createThroughputOptions() {
+    long count = Objects.requireNonNullElse(eventCount, isQuick ? 5_000_000L : 50_000_000L);
+    if (count < 1) {
+      throw new CommandException("--events is " + count + ", but must be at least 1");
+    }
+    return new ThroughputOptions(
+        count, isKeyedBySeller ? Partitioning.SELLER : Partitioning.ROUND_ROBIN, commitInterval);
+  }
+
+  private Workload createWorkload(long celebrityPeriodEvents) {
+    return new Workload(
+        seed,
+        Workload.DEFAULT_SELLER_COUNT,
+        celebrityShare,
+        celebrityPeriodEvents,
+        System.currentTimeMillis(),
+        rate);
+  }
+
+  private List<Fault> listFaults() {
+    if (faultNames == null) {
+      return isQuick ? QUICK_FAULTS : DEFAULT_FAULTS;
+    }
+    return switch (String.join(",", faultNames)) {
+      case "all" -> List.of(Fault.values());
+      case "none" -> List.of();
+      default -> faultNames.stream().map(Fault::parseName).toList();
+    };
+  }
+
+  /** Lists the faults in the usage text. */
+  static final class FaultNames extends ArrayList<String> {
+    FaultNames() {
+      super(Fault.listNames());
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package dev.braid.benchmarks.cluster;
+
+import dev.braid.cli.CommandException;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.cluster.ClusterManifest;
+import dev.braid.cli.cluster.LocalCluster;
+import dev.braid.cli.cluster.NodeEntry;
+import dev.braid.cli.cluster.NodeRole;
+import dev.braid.cli.cluster.TemporaryCluster;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A fresh cluster of processes on their own cores, which knows the nodes that a fault has hit. */
+public final class BenchmarkCluster implements Closeable {
+  /** An event's record, and its share of the result topics. */
+  private static final long DISK_BYTES_PER_EVENT = 260;
+
+  private final CpuAllocation cores;
+  private final TemporaryCluster temporaryCluster;
+  private final LocalCluster cluster;
+  private final Set<String> failedNodes = ConcurrentHashMap.newKeySet();
+  private volatile ClusterManifest manifest;
+
+  private BenchmarkCluster(CpuAllocation cores, TemporaryCluster temporaryCluster) {
+    this.cores = cores;
+    this.temporaryCluster = temporaryCluster;
+    cluster = temporaryCluster.getCluster();
+    manifest = cluster.readManifest();
+  }
+
+  /** Starts a cluster, unless the disk is too small for {@code eventCount} events. */
+  public static BenchmarkCluster startCluster(
+      ClusterOptions options, long eventCount, PrintWriter output)
+      throws IOException, InterruptedException {
+    long neededBytes = eventCount * DISK_BYTES_PER_EVENT;
+    long usableBytes = Files.getFileStore(options.parentDirectory()).getUsableSpace();
+    if (usableBytes < neededBytes) {
+      throw new CommandException(
+          "%d events need about %d GiB, but --directory %s has %d GiB free"
+              .formatted(
+                  eventCount, neededBytes >> 30, options.parentDirectory(), usableBytes >> 30));
+    }
+    // The nodes then choose their default thread counts for the engine's cores.
+    options.cores().pinThreadToEngineCores();
+    BenchmarkCluster cluster =
+        new BenchmarkCluster(
+            options.cores(),
+            new TemporaryCluster(options.parentDirectory(), options.settings(), output));
+    try {
+      cluster.separateCores();
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  public String getKafka() {
+    return manifest.kafka();
+  }
+
+  public List<NodeEntry> listNodes(NodeRole role) {
+    return manifest.listNodes(role);
+  }
+
+  /** Returns the workers that are neither killed nor paused. Thread-safe. */
+  public List<URI> listLiveWorkers() {
+    return listNodes(NodeRole.WORKER).stream()
+        .filter(worker -> !failedNodes.contains(worker.id()))
+        .map(worker -> URI.create(Objects.requireNonNull(worker.url())))
+        .toList();
+  }
+
+  /** Returns a client of the workers that are live now. */
+  public BraidClient openClient() {
+    return new BraidClient(listLiveWorkers());
+  }
+
+  public List<BraidClient> openWorkerClients() {
+    return temporaryCluster.openWorkerClients();
+  }
+
+  public void killNode(String id) {
+    failedNodes.add(id);
+    cluster.killNode(id);
+  }
+
+  public void startNode(String id) throws IOException, InterruptedException {
+    cores.pinThreadToEngineCores();
+    cluster.startNode(id);
+    manifest = cluster.readManifest();
+    separateCores();
+    failedNodes.remove(id);
+  }
+
+  public void pauseNode(String id) {
+    failedNodes.add(id);
+    cluster.pauseNode(id);
+  }
+
+  public void resumeNode(String id) {
+    cluster.resumeNode(id);
+    failedNodes.remove(id);
+  }
+
+  /** Returns the user and system time of all workers and coordinators, which must be running. */
+  public Duration readEngineCpuTime() {
+    return readCpuTime(NodeRole.WORKER).plus(readCpuTime(NodeRole.COORDINATOR));
+  }
+
+  public Duration readBrokerCpuTime() {
+    return readCpuTime(NodeRole.KAFKA);
+  }
+
+  public void discardLogs() {
+    temporaryCluster.discardLogs();
+  }
+
+  @Override
+  public void close() throws IOException {
+    temporaryCluster.close();
+  }
+
+  private void separateCores() throws IOException, InterruptedException {
+    cores.pinProcessToOtherCores(ProcessHandle.current().pid());
+    for (NodeEntry node : manifest.nodes()) {
+      if (node.role() == NodeRole.KAFKA) {
+        cores.pinProcessToOtherCores(node.pid());
+      } else {
+        cores.checkEngineProcess(node.pid());
+      }
+    }
+  }
+
+  private Duration readCpuTime(NodeRole role) {
+    Duration sum = Duration.ZERO;
+    for (NodeEntry node : listNodes(role)) {
+      sum =
+          sum.plus(
+              ProcessHandle.of(node.pid())
+                  .flatMap(process -> process.info().totalCpuDuration())
+                  .orElseThrow(() -> new CommandException(node.id() + " has exited")));
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.braid.benchmarks.cluster;
+
+import dev.braid.cli.CommandException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Divides the cores between the engine, and the broker with this driver, using taskset(1). Where
+ * that is not possible both lists are empty, and nothing is pinned.
+ */
+public record CpuAllocation(List<Integer> engineCores, List<Integer> otherCores) {
+  private static final int MIN_OTHER_CORE_COUNT = 4;
+  private static final Path CURRENT_THREAD = Path.of("/proc/thread-self");
+  private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
+
+  /** Gives the first {@code engineCoreCount} allowed cores to the engine, if enough remain. */
+  public static CpuAllocation allocateCores(int engineCoreCount) throws IOException {
+    List<Integer> cores = isTasksetAvailable() ? readAllowedCores(CURRENT_THREAD) : List.of();
+    return engineCoreCount > 0 && cores.size() >= engineCoreCount + MIN_OTHER_CORE_COUNT
+        ? new CpuAllocation(
+            cores.subList(0, engineCoreCount), cores.subList(engineCoreCount, cores.size()))
+        : new CpuAllocation(List.of(), List.of());
+  }
+
+  public boolean isPinned() {
+    return !engineCores.isEmpty();
+  }
+
+  /** Pins the calling thread, and so the processes that it starts, to the engine's cores. */
+  void pinThreadToEngineCores() throws IOException, InterruptedException {
+    if (isPinned()) {
+      runTaskset("-pc", engineCores, Files.readSymbolicLink(CURRENT_THREAD).toFile().getName());
+    }
+  }
+
+  /** Pins every thread of a process to the cores that the engine does not use. */
+  void pinProcessToOtherCores(long pid) throws IOException, InterruptedException {
+    if (isPinned()) {
+      runTaskset("-apc", otherCores, Long.toString(pid));
+    }
+  }
+
+  /** Throws unless the process has inherited the engine's cores. */
+  void checkEngineProcess(long pid) throws IOException {
+    if (isPinned() && !readAllowedCores(Path.of("/proc/" + pid)).equals(engineCores)) {
+      throw new CommandException("process " + pid + " is not pinned to the cores " + engineCores);
+    }
+  }
+
+  /** Parses a list such as {@code 0-3,8}. */
+  static List<Integer> parseCoreList(String text) {
+    return Arrays.stream(text.strip().split(","))
+        .map(range -> range.split("-"))
+        .flatMap(
+            bounds ->
+                IntStream.rangeClosed(
+                        Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]))
+                    .boxed())
+        .toList();
+  }
+
+  private static boolean isTasksetAvailable() {
+    return Files.exists(CURRENT_THREAD)
+        && Stream.of(System.getenv().getOrDefault("PATH", "").split(":"))
+            .anyMatch(directory -> Files.isExecutable(Path.of(directory, "taskset")));
+  }
+
+  private static List<Integer> readAllowedCores(Path processDirectory) throws IOException {
+    return Files.readAllLines(processDirectory.resolve("status")).stream()
+        .filter(line -> line.startsWith(ALLOWED_CORES_FIELD))
+        .flatMap(line -> parseCoreList(line.substring(ALLOWED_CORES_FIELD.length())).stream())
+        .toList();
+  }
+
+  private static void runTaskset(String flags, List<Integer> cores, String id)
+      throws IOException, InterruptedException {
+    String coreList = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+    String message = "";
+    // taskset fails if one of the process's threads ends while it runs.
+    for (int attempt = 0; attempt < 3; attempt++) {
+      Process process =
+          new ProcessBuilder("taskset", flags, coreList, id)
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+              .start();
+      message = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+      if (process.waitFor() == 0) {
+        return;
+      }
+    }
+    throw new CommandException("cannot pin " + id + " to the cores " + coreList + ": " + message);
+  }
+}

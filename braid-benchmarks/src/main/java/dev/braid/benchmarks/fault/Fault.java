@@ -1,0 +1,102 @@
+package dev.braid.benchmarks.fault;
+
+import dev.braid.cli.CommandException;
+import dev.braid.cli.cluster.NodeRole;
+import dev.braid.cli.pollenfeed.PollenfeedJob;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+
+/** The faults by name. Each one hits the path of the hottest key, or a coordinator. */
+public enum Fault {
+  RESTART_SOURCE,
+  RESTART_PARTIAL,
+  RESTART_AGGREGATE,
+  RESTART_SINK,
+  HOLD_AGGREGATE,
+  HOLD_PARTIAL,
+  KILL_COORDINATOR,
+  KILL_WORKER,
+  PAUSE_WORKER;
+
+  /** The part of a hold's window in which the task catches up. */
+  private static final Duration MIN_CATCH_UP_WINDOW = Duration.ofSeconds(10);
+
+  public static Fault parseName(String name) {
+    return Arrays.stream(values())
+        .filter(fault -> fault.getName().equals(name))
+        .findAny()
+        .orElseThrow(
+            () -> new CommandException("unknown fault '" + name + "', expected " + listNames()));
+  }
+
+  public static List<String> listNames() {
+    return Arrays.stream(values()).map(Fault::getName).toList();
+  }
+
+  public String getName() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /** Returns {@code window}, extended if the fault is a hold that would not end within it. */
+  public Duration getWindow(Duration window, Duration hold) {
+    Duration holdWindow = hold.plus(MIN_CATCH_UP_WINDOW);
+    boolean isHold = this == HOLD_AGGREGATE || this == HOLD_PARTIAL;
+    return isHold && holdWindow.compareTo(window) > 0 ? holdWindow : window;
+  }
+
+  /** Causes the failure, waits until the context's window ends, and starts what it has stopped. */
+  public FaultOutcome injectFault(FaultContext context) throws IOException, InterruptedException {
+    String owner = context.hotPath().owner();
+    return switch (this) {
+      case RESTART_SOURCE -> restartTask(context, context.tasks().listSources().get(0).id());
+      case RESTART_PARTIAL -> restartTask(context, getHotPartial(context));
+      case RESTART_AGGREGATE -> restartTask(context, owner);
+      case RESTART_SINK -> restartTask(context, Objects.requireNonNull(context.hotPath().sink()));
+      case HOLD_AGGREGATE -> new TaskHold(context, owner).holdTask();
+      case HOLD_PARTIAL -> new TaskHold(context, getHotPartial(context)).holdTask();
+      case KILL_COORDINATOR ->
+          killNode(context, context.cluster().listNodes(NodeRole.COORDINATOR).get(0).id());
+      case KILL_WORKER -> killNode(context, context.tasks().getWorker(owner));
+      case PAUSE_WORKER -> pauseNode(context, context.tasks().getWorker(owner));
+    };
+  }
+
+  private static FaultOutcome restartTask(FaultContext context, String task)
+      throws InterruptedException {
+    context.cluster().openClient().restartTask(PollenfeedJob.NAME, task, Duration.ZERO);
+    context.waitUntilWindowEnds();
+    return new FaultOutcome(Set.of(task), "");
+  }
+
+  private static FaultOutcome killNode(FaultContext context, String node)
+      throws IOException, InterruptedException {
+    context.cluster().killNode(node);
+    context.waitUntilWindowEnds();
+    context.cluster().startNode(node);
+    return new FaultOutcome(context.tasks().listTasksOn(node), "");
+  }
+
+  private static FaultOutcome pauseNode(FaultContext context, String node)
+      throws InterruptedException {
+    context.cluster().pauseNode(node);
+    try {
+      context.waitUntilWindowEnds();
+    } finally {
+      context.cluster().resumeNode(node);
+    }
+    return new FaultOutcome(context.tasks().listTasksOn(node), "");
+  }
+
+  private static String getHotPartial(FaultContext context) {
+    List<String> partials = context.hotPath().partials();
+    if (partials.isEmpty()) {
+      throw new CommandException("the hottest key has no partial task: raise --celebrity-share");
+    }
+    return partials.get(0);
+  }
+}

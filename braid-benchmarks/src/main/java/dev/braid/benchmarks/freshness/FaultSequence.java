@@ -1,0 +1,101 @@
+package dev.braid.benchmarks.freshness;
+
+import dev.braid.benchmarks.cluster.BenchmarkCluster;
+import dev.braid.benchmarks.fault.Fault;
+import dev.braid.benchmarks.fault.FaultContext;
+import dev.braid.benchmarks.fault.FaultOutcome;
+import dev.braid.cli.CommandException;
+import dev.braid.cli.Deadline;
+import dev.braid.cli.client.KeyPath;
+import dev.braid.cli.pollenfeed.TaskSnapshot;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/** Runs the steady window and then each fault, while the load is running. */
+record FaultSequence(
+    BenchmarkCluster cluster,
+    FreshnessOptions options,
+    KeyPath hotPath,
+    LongSupplier eventCounter,
+    PrintWriter output) {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Keeps events that a fault delays out of the window before it. */
+  private static final Duration WINDOW_GAP = Duration.ofSeconds(1);
+
+  List<Window> runWindows() throws IOException, InterruptedException {
+    List<Window> windows = new ArrayList<>(List.of(runSteadyWindow()));
+    for (Fault fault : options.faults()) {
+      Thread.sleep(WINDOW_GAP.toMillis());
+      windows.add(runFault(fault));
+    }
+    return windows;
+  }
+
+  private Window runSteadyWindow() throws InterruptedException {
+    output.println("steady");
+    TaskSnapshot before = readTasks();
+    Duration startCpuTime = cluster.readEngineCpuTime();
+    long startNanos = System.nanoTime();
+    Thread.sleep(options.steadyWindow().toMillis());
+    long endNanos = System.nanoTime();
+    double coreCount =
+        (double) cluster.readEngineCpuTime().minus(startCpuTime).toNanos()
+            / (endNanos - startNanos);
+    return new Window(
+        "steady",
+        startNanos,
+        endNanos,
+        Set.of(),
+        countOtherRestarts(Set.of(), before),
+        String.format(Locale.ROOT, "engine_cores_used=%.2f", coreCount));
+  }
+
+  private Window runFault(Fault fault) throws IOException, InterruptedException {
+    output.println(fault.getName());
+    TaskSnapshot before = readTasks();
+    long startNanos = System.nanoTime();
+    long endNanos = startNanos + options.getWindow(fault).toNanos();
+    FaultOutcome outcome =
+        fault.injectFault(
+            new FaultContext(cluster, eventCounter, before, hotPath, options.hold(), endNanos));
+    Set<String> failedTasks = outcome.failedTasks();
+    output.println("  failed tasks: " + failedTasks);
+    if (!new Deadline(RECOVERY_TIMEOUT)
+        .waitUntil(() -> readTasks().hasRecovered(failedTasks, before))) {
+      throw new CommandException(
+          "the job has not recovered from %s %d s after its window; these tasks do not run: %s"
+              .formatted(
+                  fault.getName(),
+                  RECOVERY_TIMEOUT.toSeconds(),
+                  readTasks().tasks().stream().filter(task -> !task.isRunning()).toList()));
+    }
+    return new Window(
+        fault.getName(),
+        startNanos,
+        endNanos,
+        failedTasks,
+        countOtherRestarts(failedTasks, before),
+        outcome.details());
+  }
+
+  private int countOtherRestarts(Set<String> failedTasks, TaskSnapshot before) {
+    Set<String> otherTasks = new LinkedHashSet<>(readTasks().listRestartedTasks(before));
+    otherTasks.removeAll(failedTasks);
+    if (!otherTasks.isEmpty()) {
+      output.println("  other tasks that restarted: " + otherTasks);
+    }
+    return otherTasks.size();
+  }
+
+  private TaskSnapshot readTasks() {
+    return TaskSnapshot.readTasks(cluster.openClient());
+  }
+}

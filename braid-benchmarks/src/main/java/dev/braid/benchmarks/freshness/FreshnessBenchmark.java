@@ -1,0 +1,169 @@
+package dev.braid.benchmarks.freshness;
+
+import dev.braid.benchmarks.cluster.BenchmarkCluster;
+import dev.braid.benchmarks.cluster.BenchmarkResult;
+import dev.braid.benchmarks.probe.HttpPoller;
+import dev.braid.benchmarks.probe.Probe;
+import dev.braid.benchmarks.probe.ProbeKeys;
+import dev.braid.benchmarks.probe.ProbeTracker;
+import dev.braid.benchmarks.probe.ProbeWriter;
+import dev.braid.cli.Deadline;
+import dev.braid.cli.load.Event;
+import dev.braid.cli.load.EventGenerator;
+import dev.braid.cli.load.KafkaEventWriter;
+import dev.braid.cli.load.KafkaEventWriter.Partitioning;
+import dev.braid.cli.load.LoadRunner;
+import dev.braid.cli.load.Workload;
+import dev.braid.cli.pollenfeed.PollenfeedJob;
+import dev.braid.cli.pollenfeed.ResultVerifier;
+import dev.braid.cli.pollenfeed.Verification;
+import dev.braid.cli.pollenfeed.View;
+import dev.braid.cli.pollenfeed.Violations;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Measures the freshness of the main job with its default settings, at the workload's rate. */
+public final class FreshnessBenchmark {
+  private static final Duration LAST_PROBE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final BenchmarkCluster cluster;
+  private final Workload workload;
+  private final FreshnessOptions options;
+  private final PrintWriter output;
+  private final EventGenerator generator;
+  private final ProbeKeys keys;
+  private final ProbeTracker httpTracker;
+  private final ProbeTracker topicTracker;
+  private final Violations violations = new Violations();
+
+  /** The workload's celebrity must be constant. */
+  public FreshnessBenchmark(
+      BenchmarkCluster cluster, Workload workload, FreshnessOptions options, PrintWriter output) {
+    this.cluster = cluster;
+    this.workload = workload;
+    this.options = options;
+    this.output = output;
+    generator = new EventGenerator(workload);
+    keys = new ProbeKeys(generator.getCelebrity(0), workload.sellerCount());
+    httpTracker = new ProbeTracker(keys);
+    topicTracker = new ProbeTracker(keys);
+  }
+
+  public BenchmarkResult runBenchmark() throws IOException, InterruptedException {
+    PollenfeedJob.startJob(cluster.openClient(), PollenfeedJob.readSql(), cluster.getKafka());
+    try (ResultVerifier verifier =
+            new ResultVerifier(
+                cluster.getKafka(), keys.getSellerLimit(), violations, topicTracker);
+        HttpPoller poller =
+            new HttpPoller(keys, httpTracker, violations, cluster::listLiveWorkers)) {
+      poller.startPolling();
+      Timeline timeline = runTimeline();
+      waitUntilProbesAreIncluded();
+      poller.close();
+
+      output.println("verifying every key");
+      verifier.countEvents(this::generateEvent, timeline.eventCount());
+      List<Probe> probes = timeline.probes();
+      verifier.countEvents(index -> probes.get((int) index).getEvent(), probes.size());
+      Verification verification = verifier.verifyResults(cluster.openWorkerClients());
+      return new BenchmarkResult(
+          "freshness", reportTimeline(timeline, poller.getFailedRequestCount()), verification);
+    }
+  }
+
+  private Timeline runTimeline() throws IOException, InterruptedException {
+    ProbeWriter probeWriter =
+        new ProbeWriter(keys, openWriters(1).get(0), List.of(httpTracker, topicTracker));
+    LoadRunner load =
+        LoadRunner.startLoad(
+            this::generateEvent,
+            workload.eventsPerSecond(),
+            Long.MAX_VALUE,
+            openWriters(KafkaEventWriter.getDefaultWriterCount()));
+    LoadRunner probeLoad = probeWriter.startProbes();
+    PathIndex paths;
+    List<Window> windows;
+    try {
+      output.println("warming up");
+      Thread.sleep(options.warmUp().toMillis());
+      paths = new PathIndex(cluster.openClient(), keys, generator);
+      var unusedWarmUpLag = load.takeMaxLagNanos();
+      windows =
+          new FaultSequence(
+                  cluster,
+                  options,
+                  paths.getKeyPath(View.SELLERS, keys.celebrity()),
+                  () -> load.getEventCount() + probeLoad.getEventCount(),
+                  output)
+              .runWindows();
+    } finally {
+      probeLoad.requestStop();
+      load.requestStop();
+    }
+    probeLoad.awaitCompletion();
+    return new Timeline(
+        windows, paths, load.awaitCompletion(), load.takeMaxLagNanos(), probeWriter.listProbes());
+  }
+
+  /** A probe that no row includes would be missing from the percentiles, so it fails the run. */
+  private void waitUntilProbesAreIncluded() {
+    if (!new Deadline(LAST_PROBE_TIMEOUT)
+        .waitUntil(
+            () -> httpTracker.countPendingProbes() + topicTracker.countPendingProbes() == 0)) {
+      violations.addViolation(
+          "%d s after the load, %d probes are missing over HTTP and %d in the topics"
+              .formatted(
+                  LAST_PROBE_TIMEOUT.toSeconds(),
+                  httpTracker.countPendingProbes(),
+                  topicTracker.countPendingProbes()));
+    }
+  }
+
+  private List<String> reportTimeline(Timeline timeline, long failedRequestCount) {
+    long startNanos = timeline.windows().get(0).startNanos();
+    Percentiles acknowledgement =
+        Percentiles.ofNanos(
+            timeline.probes().stream()
+                .filter(probe -> probe.getDueNanos() - startNanos >= 0)
+                .mapToLong(probe -> probe.getAcknowledgedNanos() - probe.getDueNanos()));
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "freshness rate=%s generator_lag=%s ack=%s failed_requests=%s other_restarts=%s"
+            .formatted(
+                workload.eventsPerSecond(),
+                TimeUnit.NANOSECONDS.toMillis(timeline.maxLagNanos()),
+                acknowledgement.formatTail(),
+                failedRequestCount,
+                timeline.windows().stream().mapToInt(Window::otherRestartCount).sum()));
+    lines.addAll(
+        new FreshnessReport(
+                keys,
+                timeline.paths(),
+                Map.of(
+                    Channel.HTTP, httpTracker.listInclusions(),
+                    Channel.TOPIC, topicTracker.listInclusions()))
+            .reportWindows(timeline.windows(), output));
+    return lines;
+  }
+
+  private Event generateEvent(long index) {
+    return keys.adaptWorkloadEvent(generator.generateEvent(index));
+  }
+
+  private List<KafkaEventWriter> openWriters(int writerCount) {
+    return KafkaEventWriter.openWriters(
+        cluster.getKafka(), PollenfeedJob.INPUT_TOPIC, Partitioning.ROUND_ROBIN, writerCount);
+  }
+
+  private record Timeline(
+      List<Window> windows,
+      PathIndex paths,
+      long eventCount,
+      long maxLagNanos,
+      List<Probe> probes) {}
+}

@@ -1,0 +1,73 @@
+package dev.braid.benchmarks.freshness;
+
+import dev.braid.benchmarks.probe.Inclusion;
+import dev.braid.benchmarks.probe.ProbeKeys;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.client.KeyPath;
+import dev.braid.cli.client.TaskInfo;
+import dev.braid.cli.load.Event;
+import dev.braid.cli.load.EventGenerator;
+import dev.braid.cli.pollenfeed.PollenfeedJob;
+import dev.braid.cli.pollenfeed.TaskSnapshot;
+import dev.braid.cli.pollenfeed.View;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** The paths of the probes, and of a sample of the workload, as the cluster reports them. */
+final class PathIndex {
+  private static final int SAMPLE_EVENT_COUNT = 1_000;
+
+  private final BraidClient client;
+  private final List<String> sourcesByPartition;
+  private final Map<ViewKey, KeyPath> keyPaths = new HashMap<>();
+  private final List<EventPath> samplePaths = new ArrayList<>();
+
+  /** Reads the paths. The load must have run for long enough to split its hot keys. */
+  PathIndex(BraidClient client, ProbeKeys probeKeys, EventGenerator generator) {
+    this.client = client;
+    sourcesByPartition =
+        TaskSnapshot.readTasks(client).listSources().stream()
+            .sorted(Comparator.comparing(source -> Objects.requireNonNull(source.partition())))
+            .map(TaskInfo::id)
+            .toList();
+    for (View view : View.values()) {
+      probeKeys.listKeys(view).forEach(key -> getKeyPath(view, key));
+      for (int index = 0; index < SAMPLE_EVENT_COUNT; index++) {
+        int partition = index % sourcesByPartition.size();
+        samplePaths.add(getEventPath(generator.generateEvent(index), partition, view));
+      }
+    }
+  }
+
+  KeyPath getKeyPath(View view, int key) {
+    return keyPaths.computeIfAbsent(
+        new ViewKey(view, key),
+        unused -> client.getPath(PollenfeedJob.NAME, view.getViewName(), view.formatKey(key)));
+  }
+
+  boolean isOnPath(Inclusion inclusion, Set<String> failedTasks, Channel channel) {
+    EventPath path =
+        getEventPath(
+            inclusion.probe().getEvent(), inclusion.probe().getPartition(), inclusion.view());
+    return path.getProbabilityOfPassing(failedTasks, channel) > 0;
+  }
+
+  /** Returns the share of the workload's pairs of an event and a view that pass a failed task. */
+  double getShareOnPath(Set<String> failedTasks, Channel channel) {
+    return samplePaths.stream()
+        .mapToDouble(path -> path.getProbabilityOfPassing(failedTasks, channel))
+        .average()
+        .orElse(0);
+  }
+
+  private EventPath getEventPath(Event event, int partition, View view) {
+    return new EventPath(sourcesByPartition.get(partition), getKeyPath(view, view.getKey(event)));
+  }
+
+  private record ViewKey(View view, int key) {}
+}

@@ -1,0 +1,2 @@
+/** Probes: events whose inclusion in a row can be told from that row alone. */
+package dev.braid.benchmarks.probe;

@@ -1,0 +1,2 @@
+/** The throughput benchmark: events per CPU-second while a job drains a full topic. */
+package dev.braid.benchmarks.throughput;
