@@ -1,0 +1,65 @@
+package dev.braid.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.connector.RecordReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+
+/** Checks that batches are contiguous, and polls again only when the reader has asked for it. */
+final class CheckedReader implements AutoCloseable {
+  private final Semaphore notifications = new Semaphore(0);
+  private final RecordReader reader;
+  private final List<String> values = new ArrayList<>();
+  private long nextOffset;
+
+  CheckedReader(InputPartition partition, long offset) {
+    this.reader = partition.openReader(offset, notifications::release);
+    this.nextOffset = offset;
+  }
+
+  /** Reads until {@code endOffset} is reached, and returns all values since the start. */
+  List<String> readThrough(long endOffset) throws InterruptedException {
+    while (nextOffset < endOffset) {
+      RecordBatch batch = reader.pollBatch();
+      if (batch == null) {
+        assertThat(notifications.tryAcquire(KafkaFixture.TIMEOUT.toSeconds(), SECONDS))
+            .as("a notification at offset %d", nextOffset)
+            .isTrue();
+      } else {
+        addBatch(batch);
+      }
+    }
+    return values;
+  }
+
+  List<String> getValues() {
+    return values;
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  private void addBatch(RecordBatch batch) {
+    assertThat(batch.fromOffset()).isEqualTo(nextOffset).isLessThan(batch.toOffset());
+    assertThat(batch.recordCount()).isLessThanOrEqualTo(4096);
+    for (int index = 0; index < batch.recordCount(); index++) {
+      assertThat(batch.offsets()[index]).isBetween(nextOffset, batch.toOffset() - 1);
+      nextOffset = batch.offsets()[index] + 1;
+      values.add(
+          new String(
+              batch.valueArrays()[index],
+              batch.valueStarts()[index],
+              batch.valueLengths()[index],
+              UTF_8));
+    }
+    nextOffset = batch.toOffset();
+  }
+}

@@ -1,0 +1,237 @@
+package dev.braid.connectors.kafka;
+
+import static dev.braid.connectors.kafka.KafkaFixture.addRecords;
+import static dev.braid.connectors.kafka.KafkaFixture.commitValues;
+import static dev.braid.connectors.kafka.KafkaFixture.generateTopicName;
+import static dev.braid.connectors.kafka.KafkaFixture.generateValues;
+import static dev.braid.connectors.kafka.KafkaFixture.sendValues;
+import static dev.braid.connectors.kafka.KafkaFixture.waitForPermanentFailure;
+import static dev.braid.connectors.kafka.KafkaFixture.waitForResult;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.JobTopology;
+import dev.braid.localkafka.KafkaBroker;
+import dev.braid.localkafka.LocalKafka;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ResultWriterIT {
+  @TempDir static Path directory;
+  private static KafkaFixture fixture;
+
+  @BeforeAll
+  static void startKafka() throws IOException {
+    fixture = new KafkaFixture(LocalKafka.startCluster(directory, 1));
+  }
+
+  @AfterAll
+  static void stopKafka() throws IOException {
+    fixture.close();
+  }
+
+  private final String topic = generateTopicName();
+
+  @Test
+  void commitsToItsOwnPartitionsAndReturnsOffsetsThatBoundEachTransaction() throws Exception {
+    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 4, 2), 1);
+    long[] start = waitForResult(writer::initialize);
+    ResultBatch batch =
+        addRecords(addRecords(new ResultBatch(), 1, List.of("a", "b")), 3, List.of("c"));
+
+    long[] first = waitForResult(callback -> writer.commitBatch(batch, callback));
+    long[] second = commitValues(writer, 3, List.of("d"));
+
+    assertThat(start).containsExactly(0, 0);
+    assertThat(commitValues(writer, 1, List.of())).isEqualTo(second);
+    assertThat(scanValues(writer, start, first)).containsExactlyInAnyOrder("a", "b", "c");
+    assertThat(scanValues(writer, first, second)).containsExactly("d");
+    assertThat(fixture.consumeValues(topic, 1)).containsExactly("a", "b");
+    assertThat(fixture.consumeValues(topic, 3)).containsExactly("c", "d");
+    assertThat(fixture.consumeValues(topic, 0)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"20000", "1048588"})
+  void splitsATransactionIntoBatchesThatTheTopicAccepts(String maxBatchBytes) throws Exception {
+    fixture.kafka.createTopic(topic, 1, Map.of("max.message.bytes", maxBatchBytes));
+    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
+    List<String> values = generateValues("x".repeat(100), 20_000);
+    long[] start = waitForResult(writer::initialize);
+
+    long[] end = commitValues(writer, 0, values);
+
+    assertThat(end).containsExactly(values.size());
+    assertThat(fixture.consumeValues(topic, 0)).isEqualTo(values);
+    assertThat(scanValues(writer, start, end)).isEqualTo(values);
+  }
+
+  @Test
+  void commitsBackToBackWhileScansOverlap() throws Exception {
+    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
+    List<String> values = generateValues("v", 100);
+    long[] start = waitForResult(writer::initialize);
+    List<CompletableFuture<Long>> counts = new ArrayList<>();
+
+    for (String value : values) {
+      long[] end = commitValues(writer, 0, List.of(value));
+      counts.forEach(CompletableFuture::join);
+      CompletableFuture<Long> count = new CompletableFuture<>();
+      writer.scanRecords(
+          start, end, (key, row) -> {}, Callback.of(count::complete, count::completeExceptionally));
+      counts.add(count);
+    }
+
+    for (int index = 0; index < values.size(); index++) {
+      assertThat(counts.get(index).get()).isEqualTo(index + 1);
+    }
+    assertThat(fixture.consumeValues(topic, 0)).isEqualTo(values);
+  }
+
+  @Test
+  void fencesOnInitializationOnlyAndStaysFencedUntilInitializedAgain() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 1, 1);
+    ResultWriter predecessor = fixture.openWriter(job, 0);
+    waitForResult(predecessor::initialize);
+    ResultWriter successor = fixture.openWriter(job, 0);
+    fixture.worker.warmUp(job);
+    long[] committed = commitValues(predecessor, 0, List.of("before fencing"));
+
+    assertThat(waitForResult(successor::initialize)[0]).isGreaterThanOrEqualTo(committed[0]);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> commitValues(predecessor, 0, List.of("fenced")))
+          .isNotInstanceOf(PermanentFailureException.class);
+    }
+    commitValues(successor, 0, List.of("successor"));
+    waitForResult(predecessor::initialize);
+    assertThatThrownBy(() -> commitValues(successor, 0, List.of("fenced")))
+        .isNotInstanceOf(PermanentFailureException.class);
+    commitValues(predecessor, 0, List.of("predecessor"));
+
+    assertThat(fixture.consumeValues(topic, 0))
+        .containsExactly("before fencing", "successor", "predecessor");
+  }
+
+  @Test
+  void doesNotFenceOnceClosed() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 1, 1);
+    ResultWriter closed = fixture.openWriter(job, 0);
+    ResultWriter current = fixture.openWriter(job, 0);
+    waitForResult(current::initialize);
+    closed.close();
+
+    assertThatThrownBy(() -> waitForResult(closed::initialize)).hasMessageContaining("is closed");
+    assertThat(commitValues(current, 0, List.of("a"))).containsExactly(1);
+  }
+
+  @Test
+  void abortsThePredecessorsOpenTransaction() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 1, 1);
+    String transactionalId = "braid-" + job.uniqueName() + "-sink-results-0";
+    try (KafkaProducer<String, String> predecessor =
+        fixture.createProducer(Map.of("transactional.id", transactionalId))) {
+      predecessor.initTransactions();
+      predecessor.beginTransaction();
+      sendValues(predecessor, topic, List.of("committed"));
+      predecessor.commitTransaction();
+      predecessor.beginTransaction();
+      sendValues(predecessor, topic, List.of("open"));
+
+      ResultWriter writer = fixture.openWriter(job, 0);
+      long[] end = waitForResult(writer::initialize);
+
+      assertThat(end).containsExactly(4);
+      assertThat(scanValues(writer, new long[] {0}, end)).containsExactly("committed");
+    }
+  }
+
+  @Test
+  void scansBelowAnOpenTransactionAndSkipsDeletedRecords() throws Exception {
+    fixture.kafka.createTopic(topic, 1);
+    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
+    long[] start = waitForResult(writer::initialize);
+    long[] end = commitValues(writer, 0, List.of("a", "b", "c"));
+    fixture
+        .admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
+    try (KafkaProducer<String, String> producer = fixture.createTransactionalProducer()) {
+      producer.beginTransaction();
+      sendValues(producer, topic, List.of("open"));
+
+      assertThat(scanValues(writer, start, end)).containsExactly("c");
+      assertThat(scanValues(writer, start, new long[] {1})).isEmpty();
+      producer.abortTransaction();
+    }
+  }
+
+  @Test
+  void failsPermanentlyWhenTheTopicGainsPartitions() throws Exception {
+    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
+    waitForResult(writer::initialize);
+    fixture.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+
+    assertThat(waitForPermanentFailure(() -> commitValues(writer, 0, List.of("a"))))
+        .hasMessageContaining("has gained partitions: it has 2, but the job was submitted for 1");
+    assertThatThrownBy(() -> waitForResult(writer::initialize))
+        .isInstanceOf(PermanentFailureException.class);
+  }
+
+  @Test
+  void writesNothingToARecreatedTopic() throws Exception {
+    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
+    waitForResult(writer::initialize);
+    commitValues(writer, 0, List.of("old"));
+    fixture.recreateTopic(topic, 1);
+
+    assertThatThrownBy(() -> commitValues(writer, 0, List.of("new")))
+        .isInstanceOf(PermanentFailureException.class)
+        .hasMessageContaining("was recreated");
+    assertThat(fixture.consumeValues(topic, 0)).isEmpty();
+  }
+
+  @Test
+  void continuesAfterABrokerRestart() throws Exception {
+    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
+    long[] start = waitForResult(writer::initialize);
+    commitValues(writer, 0, List.of("before"));
+    KafkaBroker broker = fixture.kafka.getBrokers().get(0);
+    broker.stop();
+    broker.start();
+    broker.waitUntilReady();
+
+    assertThat(scanValues(writer, start, commitValues(writer, 0, List.of("after"))))
+        .containsExactly("before", "after");
+  }
+
+  private static List<String> scanValues(ResultWriter writer, long[] fromOffsets, long[] toOffsets)
+      throws Exception {
+    List<String> values = new ArrayList<>();
+    ResultWriter.RecordVisitor visitor = (key, value) -> values.add(new String(value, UTF_8));
+    long recordCount =
+        KafkaFixture.<Long>waitForResult(
+            callback -> writer.scanRecords(fromOffsets, toOffsets, visitor, callback));
+    assertThat(recordCount).isEqualTo(values.size());
+    return values;
+  }
+}
