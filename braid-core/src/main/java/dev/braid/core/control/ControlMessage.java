@@ -1,0 +1,72 @@
+package dev.braid.core.control;
+
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.lease.SendTime;
+import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.WorkerRegistration;
+import java.util.List;
+
+/** A message between a worker and a coordinator, or between two coordinators. */
+public sealed interface ControlMessage {
+  /** A worker asks every coordinator for a session, until the state has one with its nonce. */
+  record JoinRequest(WorkerRegistration registration) implements ControlMessage {}
+
+  /**
+   * A worker asks every coordinator to extend its lease.
+   *
+   * @param reportSequence the number of the last task report that the worker has sent
+   */
+  record Heartbeat(int session, SendTime sendTime, long reportSequence) implements ControlMessage {}
+
+  /**
+   * A coordinator grants a heartbeat.
+   *
+   * @param generations the generation of every coordinator slot, as far as the sender knows
+   * @param receivedReportSequence the sender has every task report up to this number
+   */
+  record Grant(
+      Heartbeat heartbeat,
+      int slot,
+      List<Integer> generations,
+      long stateVersion,
+      long receivedReportSequence)
+      implements ControlMessage {}
+
+  /** A coordinator answers a join request, or a heartbeat that it does not grant. */
+  record VersionNotice(long stateVersion) implements ControlMessage {}
+
+  /** A worker asks one coordinator for the changes after {@code knownVersion}. */
+  record StateRequest(long knownVersion) implements ControlMessage {}
+
+  /** A coordinator sends a worker consecutive stored changes, or a snapshot. */
+  record StateUpdate(List<StateChange> changes) implements ControlMessage {}
+
+  /** A worker sends the last report of each task that has one numbered in the range. */
+  record TaskReports(int session, long afterSequence, long lastSequence, List<TaskReport> reports)
+      implements ControlMessage {}
+
+  /** A worker has seen more partitions in a job's input topic than the job lists. */
+  record PartitionCount(int jobId, int partitionCount) implements ControlMessage {}
+
+  /** A worker cannot deliver packets to the workers at {@code peerAddresses}. */
+  record BrokenLinks(int session, List<String> peerAddresses) implements ControlMessage {}
+
+  /** A coordinator tells the others of a change that it has stored, and of the object's new tag. */
+  record StoredChange(StateChange change, String tag) implements ControlMessage {}
+
+  /**
+   * A coordinator tells the others what it observes, periodically and after each change.
+   *
+   * @param sequence rises with each status of one process
+   * @param confirmedSessions revoked sessions whose last grant from the sender's slot has expired
+   */
+  record PeerStatus(
+      int slot,
+      int generation,
+      long sequence,
+      long stateVersion,
+      boolean isStoreReachable,
+      List<Integer> suspectedSessions,
+      List<Integer> confirmedSessions)
+      implements ControlMessage {}
+}

@@ -1,0 +1,204 @@
+package dev.braid.core.control;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
+import dev.braid.core.control.ControlMessage.BrokenLinks;
+import dev.braid.core.control.ControlMessage.Grant;
+import dev.braid.core.control.ControlMessage.Heartbeat;
+import dev.braid.core.control.ControlMessage.JoinRequest;
+import dev.braid.core.control.ControlMessage.PartitionCount;
+import dev.braid.core.control.ControlMessage.PeerStatus;
+import dev.braid.core.control.ControlMessage.StateRequest;
+import dev.braid.core.control.ControlMessage.StateUpdate;
+import dev.braid.core.control.ControlMessage.StoredChange;
+import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.control.ControlMessage.VersionNotice;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.lease.SendTime;
+import dev.braid.core.placement.FieldCodec;
+import dev.braid.core.placement.StateCodec;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** The wire format: format version, cluster id, sender address, message type, and the fields. */
+public final class MessageCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  /** A message's type on the wire is the index of its format here. */
+  private static final List<Format<?>> FORMATS =
+      List.of(
+          new Format<>(Heartbeat.class, MessageCodec::writeHeartbeat, MessageCodec::readHeartbeat),
+          new Format<>(Grant.class, MessageCodec::writeGrant, MessageCodec::readGrant),
+          new Format<>(
+              JoinRequest.class,
+              (writer, request) -> StateCodec.writeRegistration(writer, request.registration()),
+              reader -> new JoinRequest(StateCodec.readRegistration(reader))),
+          new Format<>(
+              VersionNotice.class,
+              (writer, notice) -> writer.writeVarLong(notice.stateVersion()),
+              reader -> new VersionNotice(reader.readVarLong())),
+          new Format<>(
+              StateRequest.class,
+              (writer, request) -> writer.writeVarLong(request.knownVersion()),
+              reader -> new StateRequest(reader.readVarLong())),
+          new Format<>(
+              StateUpdate.class,
+              (writer, update) ->
+                  FieldCodec.writeList(writer, update.changes(), StateCodec::writeChange),
+              reader -> new StateUpdate(FieldCodec.readList(reader, StateCodec::readChange))),
+          new Format<>(TaskReports.class, MessageCodec::writeReports, MessageCodec::readReports),
+          new Format<>(
+              PartitionCount.class,
+              (writer, count) -> {
+                writer.writeVarLong(count.jobId());
+                writer.writeVarLong(count.partitionCount());
+              },
+              reader -> new PartitionCount(reader.readVarInt(), reader.readVarInt())),
+          new Format<>(
+              BrokenLinks.class,
+              (writer, links) -> {
+                writer.writeVarLong(links.session());
+                FieldCodec.writeList(writer, links.peerAddresses(), ByteWriter::writeString);
+              },
+              reader ->
+                  new BrokenLinks(
+                      reader.readVarInt(), FieldCodec.readList(reader, ByteReader::readString))),
+          new Format<>(
+              StoredChange.class,
+              (writer, stored) -> {
+                StateCodec.writeChange(writer, stored.change());
+                writer.writeString(stored.tag());
+              },
+              reader -> new StoredChange(StateCodec.readChange(reader), reader.readString())),
+          new Format<>(PeerStatus.class, MessageCodec::writeStatus, MessageCodec::readStatus));
+
+  private record Format<T extends ControlMessage>(
+      Class<T> type, BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) {
+    void writeFields(ByteWriter writer, ControlMessage message) {
+      encoder.accept(writer, type.cast(message));
+    }
+  }
+
+  private MessageCodec() {}
+
+  public static byte[] encodeEnvelope(Envelope envelope) {
+    int typeIndex = 0;
+    while (!FORMATS.get(typeIndex).type().isInstance(envelope.message())) {
+      typeIndex++;
+    }
+    ByteWriter writer = new ByteWriter();
+    writer.writeByte(FORMAT_VERSION);
+    writer.writeLong(envelope.clusterId());
+    writer.writeString(envelope.senderAddress());
+    writer.writeByte(typeIndex);
+    FORMATS.get(typeIndex).writeFields(writer, envelope.message());
+    return writer.toByteArray();
+  }
+
+  /** Decodes a message, or throws {@link FormatException}. */
+  public static Envelope decodeEnvelope(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.checkFormatVersion("control message", FORMAT_VERSION);
+    long clusterId = reader.readLong();
+    String senderAddress = reader.readString();
+    int typeIndex = reader.readByte();
+    if (typeIndex >= FORMATS.size()) {
+      throw new FormatException("control message has unknown type " + typeIndex);
+    }
+    return new Envelope(clusterId, senderAddress, FORMATS.get(typeIndex).decoder().apply(reader));
+  }
+
+  private static void writeHeartbeat(ByteWriter writer, Heartbeat heartbeat) {
+    writer.writeVarLong(heartbeat.session());
+    writer.writeLong(heartbeat.sendTime().nanos());
+    writer.writeLong(heartbeat.sendTime().wallMillis());
+    writer.writeVarLong(heartbeat.reportSequence());
+  }
+
+  private static Heartbeat readHeartbeat(ByteReader reader) {
+    return new Heartbeat(
+        reader.readVarInt(),
+        new SendTime(reader.readLong(), reader.readLong()),
+        reader.readVarLong());
+  }
+
+  private static void writeGrant(ByteWriter writer, Grant grant) {
+    writeHeartbeat(writer, grant.heartbeat());
+    writer.writeVarLong(grant.slot());
+    FieldCodec.writeIntegers(writer, grant.generations());
+    writer.writeVarLong(grant.stateVersion());
+    writer.writeVarLong(grant.receivedReportSequence());
+  }
+
+  private static Grant readGrant(ByteReader reader) {
+    return new Grant(
+        readHeartbeat(reader),
+        reader.readVarInt(),
+        FieldCodec.readIntegers(reader),
+        reader.readVarLong(),
+        reader.readVarLong());
+  }
+
+  private static void writeReports(ByteWriter writer, TaskReports reports) {
+    writer.writeVarLong(reports.session());
+    writer.writeVarLong(reports.afterSequence());
+    writer.writeVarLong(reports.lastSequence());
+    FieldCodec.writeList(writer, reports.reports(), MessageCodec::writeReport);
+  }
+
+  private static TaskReports readReports(ByteReader reader) {
+    return new TaskReports(
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        FieldCodec.readList(reader, MessageCodec::readReport));
+  }
+
+  private static void writeReport(ByteWriter writer, TaskReport report) {
+    writer.writeVarLong(report.jobId());
+    writer.writeVarLong(report.task().pack());
+    writer.writeVarLong(report.epoch());
+    FieldCodec.writeEnum(writer, report.state());
+    writer.writeVarLong(report.restoredBytes());
+    String cause = report.cause();
+    writer.writeBoolean(cause != null);
+    if (cause != null) {
+      writer.writeString(cause);
+    }
+  }
+
+  private static TaskReport readReport(ByteReader reader) {
+    return new TaskReport(
+        reader.readVarInt(),
+        TaskId.unpack(reader.readVarInt()),
+        reader.readVarInt(),
+        FieldCodec.readEnum(reader, TaskState.class),
+        reader.readVarLong(),
+        reader.readBoolean() ? reader.readString() : null);
+  }
+
+  private static void writeStatus(ByteWriter writer, PeerStatus status) {
+    writer.writeVarLong(status.slot());
+    writer.writeVarLong(status.generation());
+    writer.writeVarLong(status.sequence());
+    writer.writeVarLong(status.stateVersion());
+    writer.writeBoolean(status.isStoreReachable());
+    FieldCodec.writeIntegers(writer, status.suspectedSessions());
+    FieldCodec.writeIntegers(writer, status.confirmedSessions());
+  }
+
+  private static PeerStatus readStatus(ByteReader reader) {
+    return new PeerStatus(
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readBoolean(),
+        FieldCodec.readIntegers(reader),
+        FieldCodec.readIntegers(reader));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.braid.core.placement;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import dev.braid.base.bytes.FormatException;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.plan.JobPlan;
+
+/**
+ * A job without its placement.
+ *
+ * @param topologyJson the stored form of {@code topology}, which is kept so that it is encoded once
+ */
+public record JobDefinition(JobTopology topology, String topologyJson, Phase phase) {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final ObjectReader READER = MAPPER.readerFor(JobTopology.class);
+  private static final ObjectWriter WRITER = MAPPER.writerFor(JobTopology.class);
+
+  /** What the operator has asked for. The order is part of the stored format. */
+  public enum Phase {
+    RUNNING,
+    CANCELLED,
+    DELETING
+  }
+
+  /**
+   * Initializes the JSON codec. That takes a large part of a lease period in a new JVM, so nodes
+   * call this before they hold or grant a lease.
+   */
+  public static void initializeCodec() {
+    // Calling any static method runs the class's initializer.
+  }
+
+  public static JobDefinition of(JobTopology topology, Phase phase) {
+    try {
+      return new JobDefinition(topology, WRITER.writeValueAsString(topology), phase);
+    } catch (JsonProcessingException failure) {
+      throw new IllegalArgumentException("cannot encode job " + topology.name(), failure);
+    }
+  }
+
+  static JobDefinition parse(String topologyJson, Phase phase) {
+    try {
+      return new JobDefinition(READER.readValue(topologyJson), topologyJson, phase);
+    } catch (JsonProcessingException failure) {
+      throw new FormatException("malformed job topology: " + failure.getOriginalMessage());
+    }
+  }
+
+  public JobDefinition withPhase(Phase newPhase) {
+    return new JobDefinition(topology, topologyJson, newPhase);
+  }
+
+  /** Returns whether {@code plan} has the same stored form as this job's plan. */
+  public boolean hasPlan(JobPlan plan) {
+    return MAPPER.valueToTree(plan).equals(MAPPER.valueToTree(topology.plan()));
+  }
+}

@@ -1,0 +1,96 @@
+package dev.braid.core.placement;
+
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.plan.JobPlan;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A job and the placement of its tasks in one version of the cluster's state. Immutable. */
+public final class JobState implements JobPlacement {
+  private final JobDefinition definition;
+  private final TaskTable tasks;
+  private final Map<Integer, WorkerSession> sessions;
+
+  JobState(JobDefinition definition, TaskTable tasks, Map<Integer, WorkerSession> sessions) {
+    this.definition = definition;
+    this.tasks = tasks;
+    this.sessions = sessions;
+  }
+
+  /** Returns the size of {@link JobTopology#listTasks} for a topology with these parts. */
+  public static long countTasks(
+      JobPlan plan, Parallelism parallelism, InputTopic input, List<ResultTopic> results) {
+    long viewTaskCount = (long) parallelism.aggregateCount() + parallelism.partialCount();
+    return input.startOffsets().size()
+        + plan.views().size() * viewTaskCount
+        + results.stream().mapToLong(ResultTopic::taskCount).sum();
+  }
+
+  @Override
+  public JobTopology getTopology() {
+    return definition.topology();
+  }
+
+  @Override
+  public int getEpoch(TaskId task) {
+    return tasks.getEpoch(task);
+  }
+
+  @Override
+  public @Nullable Endpoint getEndpoint(TaskId task) {
+    WorkerSession session = sessions.get(tasks.getSession(task));
+    return session == null ? null : new Endpoint(session.getNode().address(), tasks.getLoop(task));
+  }
+
+  public int getId() {
+    return getTopology().id();
+  }
+
+  public JobDefinition getDefinition() {
+    return definition;
+  }
+
+  public boolean isRunning() {
+    return definition.phase() == JobDefinition.Phase.RUNNING;
+  }
+
+  public TaskPlacement getPlacement(TaskId task) {
+    return new TaskPlacement(
+        getId(),
+        task,
+        tasks.getEpoch(task),
+        tasks.getSession(task),
+        tasks.getLoop(task),
+        tasks.getUnfencedSessions(task));
+  }
+
+  /** Returns the placements of all tasks, in the order of {@link JobTopology#listTasks}. */
+  public List<TaskPlacement> listPlacements() {
+    return getTopology().listTasks().stream().map(this::getPlacement).toList();
+  }
+
+  /** Returns whether the job should run and has a task without a worker. */
+  public boolean needsPlacement() {
+    JobTopology topology = getTopology();
+    return isRunning()
+        && tasks.getAssignedCount()
+            < countTasks(
+                topology.plan(), topology.parallelism(), topology.input(), topology.results());
+  }
+
+  /** Returns whether every epoch of every task is fenced. */
+  public boolean isFullyStopped() {
+    return tasks.getAssignedCount() == 0 && !tasks.hasUnfencedTask();
+  }
+
+  TaskTable getTaskTable() {
+    return tasks;
+  }
+}

@@ -1,0 +1,138 @@
+package dev.braid.core.placement;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
+import dev.braid.core.job.TaskId;
+
+/**
+ * The binary form of a {@link StateChange}. The enclosing object or message carries the format
+ * version.
+ */
+public final class StateCodec {
+  private StateCodec() {}
+
+  public static void writeChange(ByteWriter writer, StateChange change) {
+    writer.writeVarLong(change.baseVersion());
+    writer.writeVarLong(change.version());
+    writeHeader(writer, change.header());
+    FieldCodec.writeList(writer, change.coordinators(), StateCodec::writeCoordinator);
+    FieldCodec.writeList(writer, change.sessions(), StateCodec::writeSession);
+    FieldCodec.writeIntegers(writer, change.fencedSessions());
+    FieldCodec.writeList(writer, change.jobs(), StateCodec::writeJob);
+    FieldCodec.writeIntegers(writer, change.removedJobs());
+    FieldCodec.writeList(writer, change.tasks(), StateCodec::writeTask);
+  }
+
+  public static StateChange readChange(ByteReader reader) {
+    return new StateChange(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        readHeader(reader),
+        FieldCodec.readList(reader, StateCodec::readCoordinator),
+        FieldCodec.readList(reader, StateCodec::readSession),
+        FieldCodec.readIntegers(reader),
+        FieldCodec.readList(reader, StateCodec::readJob),
+        FieldCodec.readIntegers(reader),
+        FieldCodec.readList(reader, StateCodec::readTask));
+  }
+
+  public static void writeRegistration(ByteWriter writer, WorkerRegistration registration) {
+    writeNode(writer, registration.node());
+    writer.writeVarLong(registration.loopCount());
+    writer.writeVarLong(registration.leaseNanos());
+    writer.writeLong(registration.nonce());
+  }
+
+  public static WorkerRegistration readRegistration(ByteReader reader) {
+    try {
+      return new WorkerRegistration(
+          readNode(reader), reader.readVarInt(), reader.readVarLong(), reader.readLong());
+    } catch (IllegalArgumentException failure) {
+      throw new FormatException("malformed worker registration: " + failure.getMessage());
+    }
+  }
+
+  private static void writeHeader(ByteWriter writer, ClusterHeader header) {
+    writer.writeLong(header.clusterId());
+    writer.writeVarLong(header.coordinatorCount());
+    writer.writeVarLong(header.lastSessionId());
+    writer.writeVarLong(header.lastJobId());
+    writer.writeVarLong(header.expectedWorkerCount());
+  }
+
+  private static ClusterHeader readHeader(ByteReader reader) {
+    return new ClusterHeader(
+        reader.readLong(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt());
+  }
+
+  private static void writeNode(ByteWriter writer, NodeInfo node) {
+    writer.writeString(node.id());
+    writer.writeString(node.address());
+    writer.writeString(node.rack());
+    writer.writeString(node.url());
+  }
+
+  private static NodeInfo readNode(ByteReader reader) {
+    return new NodeInfo(
+        reader.readString(), reader.readString(), reader.readString(), reader.readString());
+  }
+
+  private static void writeCoordinator(ByteWriter writer, CoordinatorRecord coordinator) {
+    writeNode(writer, coordinator.node());
+    writer.writeString(coordinator.identityToken());
+    writer.writeVarLong(coordinator.generation());
+    FieldCodec.writeEnum(writer, coordinator.admission());
+  }
+
+  private static CoordinatorRecord readCoordinator(ByteReader reader) {
+    return new CoordinatorRecord(
+        readNode(reader),
+        reader.readString(),
+        reader.readVarInt(),
+        FieldCodec.readEnum(reader, CoordinatorRecord.Admission.class));
+  }
+
+  private static void writeSession(ByteWriter writer, WorkerSession session) {
+    writer.writeVarLong(session.id());
+    writeRegistration(writer, session.registration());
+    writer.writeBoolean(session.isRevoked());
+  }
+
+  private static WorkerSession readSession(ByteReader reader) {
+    return new WorkerSession(reader.readVarInt(), readRegistration(reader), reader.readBoolean());
+  }
+
+  private static void writeJob(ByteWriter writer, JobDefinition job) {
+    writer.writeString(job.topologyJson());
+    FieldCodec.writeEnum(writer, job.phase());
+  }
+
+  private static JobDefinition readJob(ByteReader reader) {
+    return JobDefinition.parse(
+        reader.readString(), FieldCodec.readEnum(reader, JobDefinition.Phase.class));
+  }
+
+  private static void writeTask(ByteWriter writer, TaskPlacement placement) {
+    writer.writeVarLong(placement.jobId());
+    writer.writeVarLong(placement.task().pack());
+    writer.writeVarLong(placement.epoch());
+    writer.writeVarLong(placement.session());
+    writer.writeVarLong(placement.loop());
+    FieldCodec.writeIntegers(writer, placement.unfencedSessions());
+  }
+
+  private static TaskPlacement readTask(ByteReader reader) {
+    return new TaskPlacement(
+        reader.readVarInt(),
+        TaskId.unpack(reader.readVarInt()),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        FieldCodec.readIntegers(reader));
+  }
+}

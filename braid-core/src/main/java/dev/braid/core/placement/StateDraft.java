@@ -1,0 +1,140 @@
+package dev.braid.core.placement;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the edits that one compare-and-swap is to store. */
+public final class StateDraft {
+  private final ClusterState base;
+  private final List<WorkerSession> sessions = new ArrayList<>();
+  private final List<Integer> fencedSessions = new ArrayList<>();
+  private final List<JobDefinition> jobs = new ArrayList<>();
+  private final List<Integer> removedJobs = new ArrayList<>();
+  private final Map<Long, TaskPlacement> tasks = new LinkedHashMap<>();
+  private List<CoordinatorRecord> coordinators = List.of();
+  private long clusterId;
+  private int coordinatorCount;
+  private int lastSessionId;
+  private int lastJobId;
+  private int expectedWorkerCount;
+  private boolean isEmpty = true;
+  private @Nullable ClusterState editedState;
+
+  public StateDraft(ClusterState base) {
+    this.base = base;
+    ClusterHeader header = base.getHeader();
+    clusterId = header.clusterId();
+    coordinatorCount = header.coordinatorCount();
+    lastSessionId = header.lastSessionId();
+    lastJobId = header.lastJobId();
+    expectedWorkerCount = header.expectedWorkerCount();
+    editedState = base;
+  }
+
+  public boolean isEmpty() {
+    return isEmpty;
+  }
+
+  public int countTaskUpdates() {
+    return tasks.size();
+  }
+
+  /** Returns the base state with the edits so far. */
+  public ClusterState getState() {
+    if (editedState == null) {
+      editedState = base.applyChange(createChange());
+    }
+    return editedState;
+  }
+
+  public void createCluster(long newClusterId, int newCoordinatorCount) {
+    clusterId = newClusterId;
+    coordinatorCount = newCoordinatorCount;
+    markEdited();
+  }
+
+  public void setCoordinators(List<CoordinatorRecord> records) {
+    coordinators = List.copyOf(records);
+    markEdited();
+  }
+
+  public void setExpectedWorkerCount(int workerCount) {
+    if (workerCount != expectedWorkerCount) {
+      expectedWorkerCount = workerCount;
+      markEdited();
+    }
+  }
+
+  public void addSession(WorkerRegistration registration) {
+    sessions.add(new WorkerSession(++lastSessionId, registration, false));
+    markEdited();
+  }
+
+  /** Revokes sessions and unassigns their tasks, which then wait for them to be fenced (R6). */
+  public void revokeSessions(List<WorkerSession> revokedSessions) {
+    if (revokedSessions.isEmpty()) {
+      return;
+    }
+    Set<Integer> sessionIds = new HashSet<>();
+    for (WorkerSession session : revokedSessions) {
+      sessionIds.add(session.id());
+      sessions.add(new WorkerSession(session.id(), session.registration(), true));
+    }
+    for (TaskPlacement placement : getState().listPlacements()) {
+      if (sessionIds.contains(placement.session())) {
+        putTask(placement.unassignRevoked());
+      }
+    }
+    markEdited();
+  }
+
+  /** Records that a majority has confirmed the revocation of a session (R12). */
+  public void fenceSession(int sessionId) {
+    fencedSessions.add(sessionId);
+    markEdited();
+  }
+
+  public int allocateJobId() {
+    markEdited();
+    return ++lastJobId;
+  }
+
+  public void putJob(JobDefinition definition) {
+    jobs.add(definition);
+    markEdited();
+  }
+
+  public void removeJob(int jobId) {
+    removedJobs.add(jobId);
+    markEdited();
+  }
+
+  public void putTask(TaskPlacement placement) {
+    tasks.put(placement.getKey(), placement);
+    markEdited();
+  }
+
+  public StateChange createChange() {
+    return new StateChange(
+        base.getVersion(),
+        base.getVersion() + 1,
+        new ClusterHeader(
+            clusterId, coordinatorCount, lastSessionId, lastJobId, expectedWorkerCount),
+        coordinators,
+        List.copyOf(sessions),
+        List.copyOf(fencedSessions),
+        List.copyOf(jobs),
+        List.copyOf(removedJobs),
+        List.copyOf(tasks.values()));
+  }
+
+  private void markEdited() {
+    isEmpty = false;
+    editedState = null;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.braid.core.placement;
+
+import dev.braid.core.job.TaskId;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The current epoch of one task.
+ *
+ * @param session where the epoch runs, or {@link WorkerSession#NONE} if it has ended and the task
+ *     has no next epoch yet
+ * @param unfencedSessions the revoked sessions that may still run an earlier epoch (R6)
+ */
+public record TaskPlacement(
+    int jobId, TaskId task, int epoch, int session, int loop, List<Integer> unfencedSessions) {
+
+  /** Returns a key that is unique among the tasks of all jobs. */
+  public static long packKey(int jobId, TaskId task) {
+    return (long) jobId << Integer.SIZE | Integer.toUnsignedLong(task.pack());
+  }
+
+  public long getKey() {
+    return packKey(jobId, task);
+  }
+
+  public boolean isAssigned() {
+    return session != WorkerSession.NONE;
+  }
+
+  public boolean isFenced() {
+    return unfencedSessions.isEmpty();
+  }
+
+  /** Returns the next epoch. The current one must have stopped, or have been unassigned. */
+  public TaskPlacement startNextEpoch(int newSession, int newLoop) {
+    return new TaskPlacement(jobId, task, epoch + 1, newSession, newLoop, unfencedSessions);
+  }
+
+  /** Returns this task without a worker, after its worker has reported that the epoch ended. */
+  public TaskPlacement unassignStopped() {
+    return new TaskPlacement(jobId, task, epoch, WorkerSession.NONE, 0, unfencedSessions);
+  }
+
+  /** Returns this task without a worker, after its session has been revoked. */
+  public TaskPlacement unassignRevoked() {
+    List<Integer> sessions = Stream.concat(unfencedSessions.stream(), Stream.of(session)).toList();
+    return new TaskPlacement(jobId, task, epoch, WorkerSession.NONE, 0, sessions);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.braid.core.worker;
+
+import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.host.TaskAssignment;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.TaskPlacement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The task epochs that are placed on one session, and their numbered reports. */
+final class SessionTasks {
+  private static final int MAX_CAUSE_LENGTH = 1000;
+
+  private final int sessionId;
+  private final Map<Long, LocalTask> tasks = new TreeMap<>();
+
+  /** The last report of each task, by its number. */
+  private final TreeMap<Long, TaskReport> reports = new TreeMap<>();
+
+  private long lastSequence;
+
+  private static final class LocalTask {
+    final TaskPlacement placement;
+    long reportSequence;
+    boolean isStarted;
+
+    /** Set once the job is seen cancelled. The epoch never returns to an assignment (R6). */
+    boolean isWithdrawn;
+
+    LocalTask(TaskPlacement placement) {
+      this.placement = placement;
+    }
+  }
+
+  SessionTasks(int sessionId) {
+    this.sessionId = sessionId;
+  }
+
+  /** Takes note of the tasks that a change has placed here, or elsewhere. */
+  void applyPlacements(List<TaskPlacement> placements) {
+    for (TaskPlacement placement : placements) {
+      LocalTask task = tasks.get(placement.getKey());
+      boolean isLocal = placement.session() == sessionId;
+      if (task != null && isLocal && task.placement.epoch() == placement.epoch()) {
+        continue;
+      }
+      if (task != null) {
+        removeTask(task);
+      }
+      if (isLocal) {
+        tasks.put(placement.getKey(), new LocalTask(placement));
+      }
+    }
+  }
+
+  /** Returns what each event loop is to run in {@code state}, and withdraws all other tasks. */
+  List<List<TaskAssignment>> assignTasks(ClusterState state, int loopCount) {
+    List<List<TaskAssignment>> loops =
+        Stream.<List<TaskAssignment>>generate(ArrayList::new).limit(loopCount).toList();
+    for (LocalTask task : List.copyOf(tasks.values())) {
+      JobState job = state.findJob(task.placement.jobId());
+      if (job == null) {
+        removeTask(task);
+      } else if (!job.isRunning()) {
+        withdrawTask(task);
+      } else if (!task.isWithdrawn) {
+        TaskPlacement current = job.getPlacement(task.placement.task());
+        task.isStarted = true;
+        loops
+            .get(current.loop())
+            .add(
+                new TaskAssignment(
+                    current.jobId(), current.task(), current.epoch(), current.isFenced()));
+      }
+    }
+    return loops;
+  }
+
+  /** Records a report, unless it concerns an epoch that is not placed here any more. */
+  void recordReport(TaskReport report) {
+    LocalTask task = tasks.get(TaskPlacement.packKey(report.jobId(), report.task()));
+    if (task != null && task.placement.epoch() == report.epoch()) {
+      reports.remove(task.reportSequence);
+      task.reportSequence = ++lastSequence;
+      reports.put(lastSequence, truncateCause(report));
+    }
+  }
+
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  TaskReports collectReports(long afterSequence) {
+    return new TaskReports(
+        sessionId,
+        afterSequence,
+        lastSequence,
+        List.copyOf(reports.tailMap(afterSequence, false).values()));
+  }
+
+  private void withdrawTask(LocalTask task) {
+    if (!task.isWithdrawn && !task.isStarted) {
+      TaskPlacement placement = task.placement;
+      recordReport(
+          new TaskReport(
+              placement.jobId(), placement.task(), placement.epoch(), TaskState.STOPPED, 0, null));
+    }
+    task.isWithdrawn = true;
+  }
+
+  private void removeTask(LocalTask task) {
+    tasks.remove(task.placement.getKey());
+    reports.remove(task.reportSequence);
+  }
+
+  private static TaskReport truncateCause(TaskReport report) {
+    String cause = report.cause();
+    if (cause == null || cause.length() <= MAX_CAUSE_LENGTH) {
+      return report;
+    }
+    return new TaskReport(
+        report.jobId(),
+        report.task(),
+        report.epoch(),
+        report.state(),
+        report.restoredBytes(),
+        cause.substring(0, MAX_CAUSE_LENGTH));
+  }
+}

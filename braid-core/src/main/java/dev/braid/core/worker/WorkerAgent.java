@@ -1,0 +1,270 @@
+package dev.braid.core.worker;
+
+import dev.braid.core.control.ControlEnvironment;
+import dev.braid.core.control.ControlMessage;
+import dev.braid.core.control.ControlMessage.BrokenLinks;
+import dev.braid.core.control.ControlMessage.Grant;
+import dev.braid.core.control.ControlMessage.Heartbeat;
+import dev.braid.core.control.ControlMessage.JoinRequest;
+import dev.braid.core.control.ControlMessage.PartitionCount;
+import dev.braid.core.control.ControlMessage.StateRequest;
+import dev.braid.core.control.ControlMessage.StateUpdate;
+import dev.braid.core.control.ControlMessage.VersionNotice;
+import dev.braid.core.control.Envelope;
+import dev.braid.core.control.Messenger;
+import dev.braid.core.host.HostAssignment;
+import dev.braid.core.host.TaskAssignment;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.lease.MajorityLease;
+import dev.braid.core.lease.SendTime;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.WorkerRegistration;
+import dev.braid.core.placement.WorkerSession;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a worker's session and lease (R12), applies the cluster's state changes in order, and tells
+ * each event loop what to run (R6).
+ *
+ * <p>All methods run on the worker's heartbeat thread, except where noted. Call {@link #step} after
+ * any of them.
+ */
+public final class WorkerAgent {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerAgent.class);
+  private static final int MAX_BROKEN_LINK_COUNT = 64;
+
+  private final ControlEnvironment environment;
+  private final AssignmentListener listener;
+  private final Messenger messenger;
+  private final List<String> configuredAddresses;
+  private final Set<String> coordinatorAddresses;
+  private final Set<String> brokenLinks = new TreeSet<>();
+  private final Map<Integer, Integer> partitionCounts = new TreeMap<>();
+  private WorkerRegistration registration;
+  private volatile ClusterState state = ClusterState.EMPTY;
+  private volatile @Nullable Session session;
+  private boolean hasNewAssignments;
+  private long sentReportSequence;
+  private long nextHeartbeatNanos;
+  private long nextStateRequestNanos;
+
+  private record Session(int id, MajorityLease lease, SessionTasks tasks) {}
+
+  public WorkerAgent(
+      ControlEnvironment environment,
+      NodeInfo node,
+      int loopCount,
+      List<String> coordinatorAddresses,
+      AssignmentListener listener) {
+    JobDefinition.initializeCodec();
+    this.environment = environment;
+    this.listener = listener;
+    this.configuredAddresses = List.copyOf(coordinatorAddresses);
+    this.coordinatorAddresses = new LinkedHashSet<>(coordinatorAddresses);
+    messenger = new Messenger(environment.transport(), node.address());
+    registration = createRegistration(environment, node, loopCount);
+  }
+
+  /** Returns the newest state that this worker knows. Safe to call from any thread. */
+  public ClusterState getClusterState() {
+    return state;
+  }
+
+  /** Returns whether the worker has a session with a valid lease. Safe to call from any thread. */
+  public boolean isReady() {
+    Session current = session;
+    return current != null && current.lease().isValid();
+  }
+
+  /** Handles a coordinator's message, or throws {@link FormatException}. */
+  public void handleMessage(byte[] bytes) {
+    Envelope envelope = messenger.decodeMessage(bytes);
+    if (envelope == null) {
+      return;
+    }
+    String sender = envelope.senderAddress();
+    if (envelope.message() instanceof Grant grant) {
+      handleGrant(sender, grant);
+    } else if (envelope.message() instanceof VersionNotice notice) {
+      maybeRequestState(sender, notice.stateVersion());
+    } else if (envelope.message() instanceof StateUpdate update) {
+      update.changes().forEach(change -> handleChange(sender, change));
+    }
+  }
+
+  public void handleTaskReport(TaskReport report) {
+    Session current = session;
+    if (current != null) {
+      current.tasks().recordReport(report);
+    }
+  }
+
+  /**
+   * Passes on, with the next heartbeat, that a job's input has {@code partitionCount} partitions.
+   */
+  public void handlePartitionCount(int jobId, int partitionCount) {
+    partitionCounts.merge(jobId, partitionCount, Math::max);
+  }
+
+  /** Call at least once a second while packets to {@code peerAddress} cannot be delivered. */
+  public void handleBrokenLink(String peerAddress) {
+    if (brokenLinks.size() < MAX_BROKEN_LINK_COUNT) {
+      brokenLinks.add(peerAddress);
+    }
+  }
+
+  /** Hands out new assignments, sends what is due, and returns the next deadline on the clock. */
+  public long step() {
+    Session current = session;
+    if (current != null) {
+      maybePublishAssignments(current);
+      maybeSendReports(current);
+    }
+    long now = environment.clock().getNanos();
+    if (now >= nextHeartbeatNanos) {
+      nextHeartbeatNanos = now + environment.settings().heartbeatIntervalNanos();
+      if (current == null) {
+        broadcastMessage(new JoinRequest(registration));
+      } else {
+        SendTime sendTime = SendTime.readClock(environment.clock());
+        broadcastMessage(new Heartbeat(current.id(), sendTime, sentReportSequence));
+        sendObservations(current);
+      }
+    }
+    return nextHeartbeatNanos;
+  }
+
+  private void handleGrant(String sender, Grant grant) {
+    Session current = session;
+    Heartbeat heartbeat = grant.heartbeat();
+    if (current == null || heartbeat.session() != current.id()) {
+      return;
+    }
+    current.lease().recordGrant(grant.slot(), grant.generations(), heartbeat.sendTime());
+    if (grant.receivedReportSequence() < heartbeat.reportSequence()) {
+      messenger.sendMessage(sender, current.tasks().collectReports(grant.receivedReportSequence()));
+    }
+    maybeRequestState(sender, grant.stateVersion());
+  }
+
+  /** Asks for missing changes, one coordinator at a time, since the reply may be a snapshot. */
+  private void maybeRequestState(String coordinatorAddress, long availableVersion) {
+    long now = environment.clock().getNanos();
+    if (availableVersion > state.getVersion() && now >= nextStateRequestNanos) {
+      nextStateRequestNanos = now + environment.settings().leaseNanos() / 2;
+      messenger.sendMessage(coordinatorAddress, new StateRequest(state.getVersion()));
+    }
+  }
+
+  private void handleChange(String sender, StateChange change) {
+    if (!state.canApply(change)) {
+      maybeRequestState(sender, change.version());
+      return;
+    }
+    WorkerSession joinedSession = session == null ? findOwnSession(change) : null;
+    if (state.getVersion() == 0 && joinedSession == null) {
+      // Only the nonce proves that a state belongs to the cluster that this worker asked to join.
+      return;
+    }
+    state = state.applyChange(change);
+    messenger.setClusterId(state.getClusterId());
+    hasNewAssignments = true;
+    nextStateRequestNanos = 0;
+    if (!change.coordinators().isEmpty()) {
+      coordinatorAddresses.retainAll(configuredAddresses);
+      state.listCoordinatorNodes().forEach(node -> coordinatorAddresses.add(node.address()));
+    }
+    if (joinedSession != null) {
+      startSession(joinedSession.id());
+    }
+    Session current = session;
+    if (current != null && state.isSessionActive(current.id())) {
+      current.tasks().applyPlacements(change.tasks());
+    } else if (current != null) {
+      endSession(current);
+    }
+  }
+
+  private @Nullable WorkerSession findOwnSession(StateChange change) {
+    return change.sessions().stream()
+        .filter(candidate -> candidate.registration().equals(registration))
+        .reduce((older, newer) -> newer)
+        .orElse(null);
+  }
+
+  private void startSession(int sessionId) {
+    LOG.info("Worker {} joined as session {}", registration.node().id(), sessionId);
+    MajorityLease lease =
+        new MajorityLease(
+            environment.clock(), registration.leaseNanos(), state.getHeader().coordinatorCount());
+    session = new Session(sessionId, lease, new SessionTasks(sessionId));
+    sentReportSequence = 0;
+    nextHeartbeatNanos = 0;
+  }
+
+  private void endSession(Session revoked) {
+    LOG.warn(
+        "Session {} of worker {} was revoked; dropping its tasks and joining again",
+        revoked.id(),
+        registration.node().id());
+    revoked.lease().endLease();
+    session = null;
+    HostAssignment empty = new HostAssignment(revoked.lease(), state.listRunningJobs(), List.of());
+    for (int loop = 0; loop < registration.loopCount(); loop++) {
+      listener.applyAssignment(loop, empty);
+    }
+    registration = createRegistration(environment, registration.node(), registration.loopCount());
+    nextHeartbeatNanos = 0;
+  }
+
+  private void maybePublishAssignments(Session current) {
+    if (!hasNewAssignments) {
+      return;
+    }
+    hasNewAssignments = false;
+    List<JobPlacement> jobs = state.listRunningJobs();
+    List<List<TaskAssignment>> loops = current.tasks().assignTasks(state, registration.loopCount());
+    for (int loop = 0; loop < loops.size(); loop++) {
+      listener.applyAssignment(loop, new HostAssignment(current.lease(), jobs, loops.get(loop)));
+    }
+  }
+
+  private void maybeSendReports(Session current) {
+    if (current.tasks().getLastSequence() > sentReportSequence) {
+      broadcastMessage(current.tasks().collectReports(sentReportSequence));
+      sentReportSequence = current.tasks().getLastSequence();
+    }
+  }
+
+  /** Sends each observation once. Its origin repeats it for as long as it is true. */
+  private void sendObservations(Session current) {
+    partitionCounts.forEach((jobId, count) -> broadcastMessage(new PartitionCount(jobId, count)));
+    partitionCounts.clear();
+    if (!brokenLinks.isEmpty()) {
+      broadcastMessage(new BrokenLinks(current.id(), List.copyOf(brokenLinks)));
+      brokenLinks.clear();
+    }
+  }
+
+  private void broadcastMessage(ControlMessage message) {
+    messenger.broadcastMessage(coordinatorAddresses, message);
+  }
+
+  private static WorkerRegistration createRegistration(
+      ControlEnvironment environment, NodeInfo node, int loopCount) {
+    return new WorkerRegistration(
+        node, loopCount, environment.settings().leaseNanos(), environment.random().nextLong());
+  }
+}
