@@ -1,0 +1,103 @@
+package dev.braid.state.format;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
+import dev.braid.state.table.KeyHash;
+import java.util.Arrays;
+
+/**
+ * Iterates over entries, the common encoding of rows. An entry holds either a key's whole value or
+ * a delta that is merged with the key's entries in older runs.
+ *
+ * <pre>
+ * varint  key length * 2, plus 1 for a delta
+ * bytes   key
+ * varint  value length in bytes
+ * bytes   the row's words as zigzag varints, without trailing zeros
+ * </pre>
+ */
+public final class EntryCursor {
+  private final ByteReader reader;
+  private int entryOffset;
+  private int keyOffset;
+  private int keyLength;
+  private int valueOffset;
+  private boolean isDelta;
+
+  /** Creates a cursor that is positioned before the first entry of the range. */
+  public EntryCursor(byte[] bytes, int offset, int length) {
+    reader = new ByteReader(bytes, offset, length);
+  }
+
+  /** Moves to the next entry, or returns false at the end. */
+  public boolean advanceEntry() {
+    if (!reader.hasRemaining()) {
+      return false;
+    }
+    entryOffset = reader.getPosition();
+    int tag = reader.readVarInt();
+    isDelta = (tag & 1) != 0;
+    keyLength = tag >>> 1;
+    keyOffset = reader.skipBytes(keyLength);
+    valueOffset = reader.skipBytes(reader.readVarInt());
+    return true;
+  }
+
+  /** Moves forward to the entry of {@code key}, or returns false if there is none. */
+  public boolean seekKey(byte[] key) {
+    while (advanceEntry()) {
+      if (keyLength == key.length
+          && Arrays.equals(getArray(), keyOffset, keyOffset + keyLength, key, 0, keyLength)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the array that holds the key. */
+  public byte[] getArray() {
+    return reader.getArray();
+  }
+
+  public int getKeyOffset() {
+    return keyOffset;
+  }
+
+  public int getKeyLength() {
+    return keyLength;
+  }
+
+  public long hashKey() {
+    return KeyHash.hashKey(getArray(), keyOffset, keyLength);
+  }
+
+  public boolean isDelta() {
+    return isDelta;
+  }
+
+  /** Decodes the value into the {@code width} words of {@code target} from {@code offset} on. */
+  public void readValue(long[] target, int offset, int width) {
+    ByteReader value = new ByteReader(getArray(), valueOffset, reader.getPosition() - valueOffset);
+    for (int word = 0; word < width; word++) {
+      target[offset + word] = value.hasRemaining() ? value.readSignedVarLong() : 0;
+    }
+    if (value.hasRemaining()) {
+      throw new FormatException("entry has more than " + width + " words");
+    }
+  }
+
+  int compareKeys(EntryCursor other) {
+    return Arrays.compareUnsigned(
+        getArray(),
+        keyOffset,
+        keyOffset + keyLength,
+        other.getArray(),
+        other.keyOffset,
+        other.keyOffset + other.keyLength);
+  }
+
+  void copyEntry(ByteWriter target) {
+    target.writeBytes(getArray(), entryOffset, reader.getPosition() - entryOffset);
+  }
+}

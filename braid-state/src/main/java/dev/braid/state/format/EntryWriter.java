@@ -1,0 +1,29 @@
+package dev.braid.state.format;
+
+import dev.braid.base.bytes.ByteWriter;
+
+/** Appends entries in the encoding that {@link EntryCursor} reads. */
+final class EntryWriter {
+  private final ByteWriter target;
+  private final ByteWriter value = new ByteWriter();
+
+  EntryWriter(ByteWriter target) {
+    this.target = target;
+  }
+
+  /** Starts an entry, which {@link #writeValue} completes. */
+  void writeKey(byte[] key, int offset, int length, boolean isDelta) {
+    target.writeVarLong(2L * length + (isDelta ? 1 : 0));
+    target.writeBytes(key, offset, length);
+  }
+
+  void writeValue(long[] words, int offset, int width) {
+    int wordCount = width;
+    while (wordCount > 0 && words[offset + wordCount - 1] == 0) {
+      wordCount--;
+    }
+    value.clear();
+    value.writeWords(words, offset, wordCount);
+    target.writeSizedBytes(value.getArray(), 0, value.size());
+  }
+}

@@ -1,0 +1,82 @@
+package dev.braid.state.format;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
+import dev.braid.state.CheckpointId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Describes one checkpoint.
+ *
+ * @param runs the lazy table's runs, newest first, each with its segments in hash order
+ * @param residentSections entries of the resident table; a later section overwrites an earlier one
+ */
+public record Manifest(
+    CheckpointId id,
+    int lazyWidth,
+    int residentWidth,
+    List<List<SegmentDescriptor>> runs,
+    List<Section> residentSections,
+    byte[] metadata) {
+
+  static Manifest readFrom(ByteReader reader) {
+    CheckpointId id = new CheckpointId(reader.readVarInt(), reader.readVarLong());
+    int lazyWidth = reader.readVarInt();
+    int residentWidth = reader.readVarInt();
+    List<List<SegmentDescriptor>> runs = readList(reader, Manifest::readRun);
+    List<Section> residentSections = readList(reader, Section::readFrom);
+    return new Manifest(
+        id, lazyWidth, residentWidth, runs, residentSections, reader.readSizedBytes());
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(id.epoch());
+    writer.writeVarLong(id.sequence());
+    writer.writeVarLong(lazyWidth);
+    writer.writeVarLong(residentWidth);
+    writer.writeVarLong(runs.size());
+    for (List<SegmentDescriptor> run : runs) {
+      writer.writeVarLong(run.size());
+      run.forEach(segment -> segment.writeTo(writer));
+    }
+    writer.writeVarLong(residentSections.size());
+    residentSections.forEach(section -> section.writeTo(writer));
+    writer.writeSizedBytes(metadata, 0, metadata.length);
+  }
+
+  /** Returns the resident sections and each segment's index, which is the end of the segment. */
+  public List<Section> listSections() {
+    List<Section> sections = new ArrayList<>(residentSections);
+    runs.forEach(run -> run.forEach(segment -> sections.add(segment.index())));
+    return sections;
+  }
+
+  /** Returns all objects that a restore needs, the checkpoint object included. */
+  public Set<ObjectName> collectObjects() {
+    Set<ObjectName> objects = new HashSet<>();
+    objects.add(ObjectName.ofCheckpoint(id));
+    listSections().forEach(section -> objects.add(section.object()));
+    return objects;
+  }
+
+  private static List<SegmentDescriptor> readRun(ByteReader reader) {
+    List<SegmentDescriptor> segments = readList(reader, SegmentDescriptor::readFrom);
+    if (segments.isEmpty()) {
+      throw new FormatException("manifest has a run without segments");
+    }
+    return segments;
+  }
+
+  private static <T> List<T> readList(ByteReader reader, Function<ByteReader, T> readElement) {
+    List<T> elements = new ArrayList<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      elements.add(readElement.apply(reader));
+    }
+    return elements;
+  }
+}

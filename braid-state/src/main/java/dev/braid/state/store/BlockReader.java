@@ -1,0 +1,178 @@
+package dev.braid.state.store;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.state.format.EntryCursor;
+import dev.braid.state.format.SegmentIndex;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reads single blocks for lookups. Lookups of one block share a read. A read that misses the disk
+ * cache becomes a ranged GET within the worker's request budget, waiting readers first.
+ */
+final class BlockReader {
+  private static final int MAX_RUNNING_FETCHES = 64;
+  private static final int MAX_RUNNING_BACKGROUND_FETCHES = 48;
+  private static final int MAX_QUEUE_POLLS_PER_STEP = 4096;
+
+  /** Readers may run the request budget further into debt, so they go first across all stores. */
+  private static final long READER_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long BACKGROUND_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final StoreContext context;
+  private final SegmentCache cache;
+  private final SegmentReader segments;
+  private final Map<Segment, Int2ObjectMap<BlockRead>> pendingReads = new HashMap<>();
+  private final ArrayDeque<BlockRead> readerQueue = new ArrayDeque<>(0);
+  private final ArrayDeque<BlockRead> backgroundQueue = new ArrayDeque<>(0);
+
+  /** A block fetched ahead of the download is read twice. This caps such bytes for readers. */
+  private final long maxDuplicateBytes;
+
+  private long duplicateBytes;
+  private int runningFetchCount;
+
+  /** A read of one block, and the lookups that wait for it. */
+  static final class BlockRead {
+    private final Segment segment;
+    private final int block;
+    private final SegmentRange<byte[]> range;
+    private final List<Lookup> lookups = new ArrayList<>(1);
+    private boolean hasReader;
+    private boolean isAwaitingFetch;
+
+    private BlockRead(Segment segment, int block, SegmentRange<byte[]> range) {
+      this.segment = segment;
+      this.block = block;
+      this.range = range;
+    }
+
+    private void deliverBlock(byte[] bytes, int offset) {
+      isAwaitingFetch = false;
+      lookups.forEach(lookup -> lookup.handleBlock(new EntryCursor(bytes, offset, range.length())));
+      lookups.clear();
+    }
+  }
+
+  BlockReader(
+      StoreContext context, SegmentCache cache, SegmentReader segments, long restoredRunBytes) {
+    this.context = context;
+    this.cache = cache;
+    this.segments = segments;
+    this.maxDuplicateBytes = restoredRunBytes / 10;
+  }
+
+  /** Reads a block of a segment whose data is not in memory. */
+  BlockRead readBlock(Segment segment, SegmentIndex index, int block, Lookup lookup) {
+    Int2ObjectMap<BlockRead> reads =
+        pendingReads.computeIfAbsent(segment, absent -> new Int2ObjectOpenHashMap<>());
+    BlockRead read = reads.get(block);
+    if (read == null) {
+      BlockRead created = new BlockRead(segment, block, SegmentRange.ofBlock(index, block));
+      reads.put(block, created);
+      created.lookups.add(lookup);
+      created.hasReader = lookup.hasReader;
+      cache.readRange(
+          segment, created.range, bytes -> completeRead(created, bytes), () -> queueFetch(created));
+      return created;
+    }
+    read.lookups.add(lookup);
+    if (lookup.hasReader) {
+      prioritizeRead(read);
+    }
+    return read;
+  }
+
+  /** Declares that a reader waits for {@code read}. */
+  void prioritizeRead(BlockRead read) {
+    if (!read.hasReader && read.isAwaitingFetch) {
+      readerQueue.add(read);
+    }
+    read.hasReader = true;
+  }
+
+  /** Completes all reads of a segment from its downloaded data. */
+  void handleDownload(Segment segment, byte[] data) {
+    takeReads(segment).forEach(read -> read.deliverBlock(data, read.range.offset()));
+  }
+
+  void handleRetirement(Segment segment) {
+    for (BlockRead read : takeReads(segment)) {
+      read.lookups.forEach(Lookup::handleRetirement);
+      read.lookups.clear();
+    }
+  }
+
+  /** Starts the GETs that the budgets allow, and returns the time of the next call. */
+  long startFetches(long nowNanos) {
+    for (int polls = 0; polls < MAX_QUEUE_POLLS_PER_STEP; polls++) {
+      boolean isForReader = !readerQueue.isEmpty();
+      ArrayDeque<BlockRead> queue = isForReader ? readerQueue : backgroundQueue;
+      BlockRead read = queue.peek();
+      if (read == null
+          || runningFetchCount
+              >= (isForReader ? MAX_RUNNING_FETCHES : MAX_RUNNING_BACKGROUND_FETCHES)) {
+        return Clock.NEVER;
+      }
+      if (read.isAwaitingFetch && !isLeftToDownload(read)) {
+        if (read.lookups.stream().allMatch(lookup -> lookup.isFinished)) {
+          removeRead(read);
+        } else if (context.resources.lookupRequests.tryAcquireUnit(
+            nowNanos, isForReader ? READER_BURST_NANOS : BACKGROUND_BURST_NANOS)) {
+          startFetch(read);
+        } else {
+          return nowNanos + StoreContext.POLL_NANOS;
+        }
+      }
+      queue.remove();
+    }
+    return nowNanos;
+  }
+
+  /** Half of the duplicate bytes are reserved for readers. */
+  private boolean isLeftToDownload(BlockRead read) {
+    long limit = read.hasReader ? maxDuplicateBytes : maxDuplicateBytes / 2;
+    return read.segment.isDownloadPending && duplicateBytes + read.range.length() > limit;
+  }
+
+  private void queueFetch(BlockRead read) {
+    if (!read.lookups.isEmpty()) {
+      read.isAwaitingFetch = true;
+      (read.hasReader ? readerQueue : backgroundQueue).add(read);
+    }
+  }
+
+  private void startFetch(BlockRead read) {
+    read.isAwaitingFetch = false;
+    duplicateBytes += read.segment.isDownloadPending ? read.range.length() : 0;
+    runningFetchCount++;
+    segments.fetchRange(
+        read.segment, read.range, bytes -> completeRead(read, bytes), () -> runningFetchCount--);
+  }
+
+  private void completeRead(BlockRead read, byte[] bytes) {
+    removeRead(read);
+    read.deliverBlock(bytes, 0);
+  }
+
+  private void removeRead(BlockRead read) {
+    read.isAwaitingFetch = false;
+    Int2ObjectMap<BlockRead> reads = pendingReads.get(read.segment);
+    if (reads != null && reads.remove(read.block, read) && reads.isEmpty()) {
+      pendingReads.remove(read.segment);
+    }
+  }
+
+  private Collection<BlockRead> takeReads(Segment segment) {
+    Int2ObjectMap<BlockRead> reads = pendingReads.remove(segment);
+    return reads == null ? List.of() : reads.values();
+  }
+}

@@ -1,0 +1,193 @@
+package dev.braid.state.store;
+
+import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.state.format.CheckpointObject;
+import dev.braid.state.format.Manifest;
+import dev.braid.state.format.ObjectName;
+import dev.braid.state.format.Section;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the newest readable checkpoint of a task, and loads its manifest and resident table. */
+final class CheckpointLoader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointLoader.class);
+  private static final int MAX_REPORTED_PROBLEMS = 8;
+
+  private final StoreContext context;
+  private final ObjectListing listing;
+  private final List<ObjectName> candidates;
+  private final Consumer<Result> onLoaded;
+  private final List<String> problems = new ArrayList<>();
+
+  /** A manifest, and the content of the checkpoint object that holds it. */
+  record Checkpoint(Manifest manifest, byte[] content, boolean isNewest) {
+    byte[] copyRange(int offset, int length) {
+      return Arrays.copyOfRange(content, offset, offset + length);
+    }
+
+    boolean containsSection(Section section) {
+      return section.object().equals(ObjectName.ofCheckpoint(manifest.id()));
+    }
+  }
+
+  /** The outcome of opening. {@code checkpoint} is null for a task that has never stored one. */
+  record Result(ObjectListing listing, @Nullable Checkpoint checkpoint, ResidentRows resident) {}
+
+  private CheckpointLoader(StoreContext context, ObjectListing listing, Consumer<Result> onLoaded) {
+    this.context = context;
+    this.listing = listing;
+    this.candidates = listing.listCheckpoints();
+    this.onLoaded = onLoaded;
+  }
+
+  static void loadCheckpoint(StoreContext context, Consumer<Result> onLoaded) {
+    context.listObjects(listing -> new CheckpointLoader(context, listing, onLoaded).startLoading());
+  }
+
+  private void startLoading() {
+    if (!candidates.isEmpty()) {
+      loadCandidate(1);
+      return;
+    }
+    // Only the first checkpoint's segments can be stored before any checkpoint object.
+    Optional<ObjectName> orphan =
+        listing.sizes().keySet().stream().filter(name -> name.sequence() > 1).findFirst();
+    if (orphan.isPresent()) {
+      rejectCandidate(orphan.get() + " exists, but the checkpoint object before it does not");
+    } else {
+      onLoaded.accept(
+          new Result(listing, null, new ResidentRows(context.specification.residentWidth())));
+    }
+  }
+
+  private ObjectName getCandidate() {
+    return candidates.get(problems.size());
+  }
+
+  private void loadCandidate(int attempt) {
+    ObjectName name = getCandidate();
+    boolean isNewest = problems.isEmpty();
+    context.getObject(
+        name,
+        stored -> {
+          if (stored.isEmpty()) {
+            rejectCandidate(name + " does not exist");
+            return;
+          }
+          byte[] content = stored.get().content();
+          context.addRestoredBytes(content.length);
+          context.decodeInBackground(
+              () -> CheckpointObject.decodeManifest(name, content),
+              manifest -> checkReferences(new Checkpoint(manifest, content, isNewest), attempt),
+              corruption -> handleCorruption(name, corruption, attempt));
+        });
+  }
+
+  private void checkReferences(Checkpoint checkpoint, int attempt) {
+    checkWidth(
+        "lazy", checkpoint.manifest().lazyWidth(), context.specification.merger().getWidth());
+    checkWidth(
+        "resident", checkpoint.manifest().residentWidth(), context.specification.residentWidth());
+    for (Section section : checkpoint.manifest().listSections()) {
+      if (!listing.containsSection(section)) {
+        rejectReference(section, "is missing or truncated");
+        return;
+      }
+      if (context.resources.isKnownCorrupt(context.specification.prefix(), section)) {
+        rejectReference(section, "is corrupt");
+        return;
+      }
+    }
+    loadResidentSections(checkpoint, new ArrayList<>(), attempt);
+  }
+
+  private void checkWidth(String table, int storedWidth, int expectedWidth) {
+    if (storedWidth != expectedWidth) {
+      throw new PermanentFailureException(
+          String.format(
+              Locale.ROOT,
+              "%s has %s rows of %d words, but the job needs %d",
+              context.getFullName(getCandidate()),
+              table,
+              storedWidth,
+              expectedWidth));
+    }
+  }
+
+  /** Appends the next resident section to {@code contents}, or decodes them once all are there. */
+  private void loadResidentSections(Checkpoint checkpoint, List<byte[]> contents, int attempt) {
+    List<Section> sections = checkpoint.manifest().residentSections();
+    if (contents.size() == sections.size()) {
+      int width = context.specification.residentWidth();
+      context.decodeInBackground(
+          () -> ResidentRows.decodeRows(width, sections, contents),
+          resident -> onLoaded.accept(new Result(listing, checkpoint, resident)),
+          corruption -> handleCorruption(sections.get(0).object(), corruption, attempt));
+      return;
+    }
+    Section section = sections.get(contents.size());
+    if (checkpoint.containsSection(section)) {
+      contents.add(checkpoint.copyRange(section.offset(), section.length()));
+      loadResidentSections(checkpoint, contents, attempt);
+      return;
+    }
+    context.getRange(
+        section.object(),
+        section.offset(),
+        section.length(),
+        content -> {
+          if (content.isEmpty()) {
+            rejectReference(section, "does not exist");
+            return;
+          }
+          context.addRestoredBytes(content.get().length);
+          contents.add(content.get());
+          loadResidentSections(checkpoint, contents, attempt);
+        });
+  }
+
+  private void handleCorruption(ObjectName object, FormatException corruption, int attempt) {
+    if (attempt < SegmentReader.MAX_READ_ATTEMPTS) {
+      loadCandidate(attempt + 1);
+    } else {
+      rejectCandidate(object + " is corrupt: " + corruption.getMessage());
+    }
+  }
+
+  private void rejectReference(Section section, String problem) {
+    rejectCandidate(getCandidate() + " references " + section.object() + ", which " + problem);
+  }
+
+  /**
+   * A predecessor may still write and delete, and a listing is not atomic. So a problem counts only
+   * if the objects are still the same afterwards. Otherwise loading starts again.
+   */
+  private void rejectCandidate(String problem) {
+    context.listObjects(
+        current -> {
+          if (!current.equals(listing)) {
+            new CheckpointLoader(context, current, onLoaded).startLoading();
+            return;
+          }
+          problems.add(problem);
+          String prefix = context.specification.prefix();
+          if (problems.size() >= candidates.size()) {
+            throw new PermanentFailureException(
+                "no checkpoint under "
+                    + prefix
+                    + " is readable: "
+                    + String.join("; ", problems.stream().limit(MAX_REPORTED_PROBLEMS).toList()));
+          }
+          LOGGER.warn("falling back to an older checkpoint under {}: {}", prefix, problem);
+          loadCandidate(1);
+        });
+  }
+}

@@ -1,0 +1,120 @@
+package dev.braid.state.store;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.state.format.ObjectName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Starts a store's compactions within the worker's permits, and installs their output. */
+final class Compactor {
+  private static final int MAX_RUNNING_COMPACTIONS = 3;
+  private static final long PERMIT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final StoreContext context;
+  private final RunSet runSet;
+  private final SegmentCache cache;
+  private final SegmentReader segments;
+  private final BlockReader blocks;
+  private final CompactionPolicy policy;
+  private final List<Compaction> running = new ArrayList<>();
+
+  /** The runs for which the policy last had nothing to do, and how many were compactable. */
+  private List<Run> settledRuns = List.of();
+
+  private int settledCompactableCount;
+  private long nextAttemptNanos;
+
+  Compactor(
+      StoreContext context,
+      RunSet runSet,
+      SegmentCache cache,
+      SegmentReader segments,
+      BlockReader blocks) {
+    this.context = context;
+    this.runSet = runSet;
+    this.cache = cache;
+    this.segments = segments;
+    this.blocks = blocks;
+    this.policy = new CompactionPolicy(context.settings.segmentBytes());
+  }
+
+  /** Starts the compactions that are due, and returns the time of the next call. */
+  long startCompactions(long nowNanos) {
+    if (nowNanos < nextAttemptNanos) {
+      return nextAttemptNanos;
+    }
+    while (running.size() < MAX_RUNNING_COMPACTIONS && haveRunsChanged()) {
+      List<Run> inputs = policy.chooseInputs(runSet.getRuns(), nowNanos);
+      if (inputs.isEmpty()) {
+        settledRuns = runSet.getRuns();
+        settledCompactableCount = countCompactableRuns();
+      } else if (getPermits(inputs).tryAcquirePermit()) {
+        startCompaction(inputs);
+      } else {
+        nextAttemptNanos = nowNanos + PERMIT_POLL_NANOS;
+        return nextAttemptNanos;
+      }
+    }
+    return Clock.NEVER;
+  }
+
+  /** Returns the objects that the current runs and the running compactions use. */
+  Set<ObjectName> collectLiveObjects() {
+    return Stream.concat(
+            runSet.getRuns().stream().flatMap(run -> run.segments.stream()),
+            running.stream().flatMap(compaction -> compaction.outputSegments.stream()))
+        .map(segment -> segment.descriptor.getObject())
+        .collect(Collectors.toSet());
+  }
+
+  void close() {
+    running.forEach(compaction -> getPermits(compaction.inputs).releasePermits(1));
+  }
+
+  private boolean haveRunsChanged() {
+    return !settledRuns.equals(runSet.getRuns())
+        || settledCompactableCount != countCompactableRuns();
+  }
+
+  private int countCompactableRuns() {
+    int count = 0;
+    for (Run run : runSet.getRuns()) {
+      count += run.isCompactable ? 1 : 0;
+    }
+    return count;
+  }
+
+  private Permits getPermits(List<Run> inputs) {
+    return policy.isSmall(inputs)
+        ? context.resources.smallCompactions
+        : context.resources.largeCompactions;
+  }
+
+  private void startCompaction(List<Run> inputs) {
+    Compaction compaction =
+        new Compaction(context, runSet, cache, segments, inputs, this::installOutput);
+    inputs.forEach(run -> run.isCompactable = false);
+    running.add(compaction);
+    context.memory.addBufferBytes(compaction.getMemoryBytes());
+    compaction.start();
+  }
+
+  private void installOutput(Compaction compaction) {
+    running.remove(compaction);
+    getPermits(compaction.inputs).releasePermits(1);
+    context.memory.addBufferBytes(-compaction.getMemoryBytes());
+    Run output = compaction.buildOutputRun();
+    output.isCompactable = true;
+    runSet.replaceRuns(compaction.inputs, output);
+    for (Run input : compaction.inputs) {
+      for (Segment segment : input.segments) {
+        segments.retireSegment(segment);
+        blocks.handleRetirement(segment);
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.braid.state.store;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's local copy of stored segments. Calls block, and come from any background thread. An
+ * implementation keeps its own size within the disk budget. It may drop an entry at any time, and
+ * callers verify every byte that they read.
+ */
+public interface DiskCache {
+  /** Caches nothing. */
+  DiskCache NONE =
+      new DiskCache() {
+        @Override
+        public void write(String name, byte[] content) {}
+
+        @Override
+        public byte @Nullable [] read(String name, int offset, int length) {
+          return null;
+        }
+
+        @Override
+        public void delete(String name) {}
+      };
+
+  /** Adds or replaces an entry. Neither side modifies {@code content} afterwards. */
+  void write(String name, byte[] content) throws IOException;
+
+  /** Returns up to {@code length} bytes from {@code offset}, or null if there is no such entry. */
+  byte @Nullable [] read(String name, int offset, int length) throws IOException;
+
+  /** Deletes an entry if it exists. */
+  void delete(String name) throws IOException;
+}

@@ -1,0 +1,78 @@
+package dev.braid.state.store;
+
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.LazyTable;
+import dev.braid.state.table.KeyHash;
+import dev.braid.state.table.PagedRowTable;
+import java.util.Arrays;
+
+/** The lazy table as the task sees it: rows in memory, and loads for those that are not whole. */
+final class LazyRows implements LazyTable {
+  private final MemoryTable table;
+  private final RowLoader loader;
+  private final int width;
+
+  LazyRows(MemoryTable table, RowLoader loader, int width) {
+    this.table = table;
+    this.loader = loader;
+    this.width = width;
+  }
+
+  @Override
+  public int mergeRow(byte[] key, int offset, int length, long[] delta) {
+    int row = acquireRow(key, offset, length);
+    table.mergeDelta(row, delta);
+    return row;
+  }
+
+  @Override
+  public int acquireRow(byte[] key, int offset, int length) {
+    return table.acquireRow(KeyHash.hashKey(key, offset, length), key, offset, length);
+  }
+
+  @Override
+  public void pinRow(int row) {
+    int flags = table.rows.getFlags(row);
+    if ((flags & RowFlags.PINS) == RowFlags.PINS) {
+      throw new IllegalStateException("row " + row + " already has " + RowFlags.PINS + " pins");
+    }
+    table.rows.setFlags(row, flags + 1);
+  }
+
+  @Override
+  public void unpinRow(int row) {
+    if (!table.hasFlag(row, RowFlags.PINS)) {
+      throw new IllegalStateException("row " + row + " is not pinned");
+    }
+    table.rows.setFlags(row, table.rows.getFlags(row) - 1);
+  }
+
+  @Override
+  public boolean readRow(int row, long[] target) {
+    return table.readValue(row, target) || loadAndRead(row, target, false);
+  }
+
+  @Override
+  public boolean readKey(byte[] key, int offset, int length, long[] target) {
+    long hash = KeyHash.hashKey(key, offset, length);
+    int row = table.rows.findRow(hash, key, offset, length);
+    if (row == PagedRowTable.NO_ROW) {
+      if (table.hasAllKeys()) {
+        Arrays.fill(target, 0, width, 0);
+        return true;
+      }
+      row = table.acquireRow(hash, key, offset, length);
+    }
+    return table.readValue(row, target) || loadAndRead(row, target, true);
+  }
+
+  @Override
+  public void copyKey(int row, ByteWriter target) {
+    table.rows.copyKey(row, target);
+  }
+
+  private boolean loadAndRead(int row, long[] target, boolean hasReader) {
+    loader.loadRow(row, hasReader);
+    return table.readValue(row, target);
+  }
+}

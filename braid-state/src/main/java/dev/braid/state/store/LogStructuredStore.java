@@ -1,0 +1,122 @@
+package dev.braid.state.store;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.state.LazyTable;
+import dev.braid.state.ResidentTable;
+import dev.braid.state.RestoredCheckpoint;
+import dev.braid.state.TaskStore;
+import dev.braid.state.format.ObjectName;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The life cycle of one epoch's store: loading, restored, closed. */
+final class LogStructuredStore implements TaskStore {
+  private final StoreContext context;
+  private @Nullable RestoredStore restored;
+  private Optional<RestoredCheckpoint> restoredCheckpoint = Optional.empty();
+  private Optional<ObjectName> newestListedCheckpoint = Optional.empty();
+  private boolean isClosed;
+
+  LogStructuredStore(StoreContext context) {
+    this.context = context;
+    CheckpointLoader.loadCheckpoint(context, this::handleLoaded);
+  }
+
+  @Override
+  public long step(long nowNanos) {
+    if (isClosed) {
+      return Clock.NEVER;
+    }
+    context.runDueActions(nowNanos);
+    long deadline = restored == null ? Clock.NEVER : restored.step(nowNanos);
+    return Math.min(deadline, context.getNextDeadline());
+  }
+
+  @Override
+  public boolean isRestored() {
+    return restored != null;
+  }
+
+  @Override
+  public Optional<RestoredCheckpoint> getRestoredCheckpoint() {
+    getRestored();
+    return restoredCheckpoint;
+  }
+
+  @Override
+  public void checkNoNewerCheckpoint(Consumer<Boolean> onResult) {
+    getRestored();
+    context.listObjects(
+        listing -> onResult.accept(listing.findNewestCheckpoint().equals(newestListedCheckpoint)));
+  }
+
+  @Override
+  public LazyTable getLazyTable() {
+    return getRestored().lazyRows;
+  }
+
+  @Override
+  public ResidentTable getResidentTable() {
+    return getRestored().resident;
+  }
+
+  @Override
+  public void writeCheckpoint(byte[] metadata, Runnable onStored) {
+    getRestored().writeCheckpoint(metadata, onStored);
+  }
+
+  @Override
+  public void confirmCheckpoint() {
+    getRestored().confirmCheckpoint();
+  }
+
+  @Override
+  public boolean isCheckpointNeeded() {
+    return getRestored().isCheckpointNeeded();
+  }
+
+  @Override
+  public boolean isFull() {
+    return getRestored().isFull();
+  }
+
+  @Override
+  public long getRestoredBytes() {
+    return context.getRestoredBytes();
+  }
+
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    if (restored != null) {
+      restored.close();
+      restored = null;
+    }
+    context.close();
+  }
+
+  private void handleLoaded(CheckpointLoader.Result loaded) {
+    newestListedCheckpoint = loaded.listing().findNewestCheckpoint();
+    restoredCheckpoint =
+        Optional.ofNullable(loaded.checkpoint())
+            .map(
+                checkpoint ->
+                    new RestoredCheckpoint(
+                        checkpoint.manifest().id(),
+                        checkpoint.manifest().metadata(),
+                        checkpoint.isNewest()));
+    restored = new RestoredStore(context, loaded);
+  }
+
+  private RestoredStore getRestored() {
+    if (restored == null) {
+      throw new IllegalStateException(
+          "store " + context.specification.prefix() + (isClosed ? " is closed" : " is loading"));
+    }
+    return restored;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.braid.state.store;
+
+import dev.braid.base.runtime.BackgroundExecutor;
+import dev.braid.base.runtime.Clock;
+import dev.braid.state.StoreSpecification;
+import dev.braid.state.TaskStore;
+import dev.braid.state.TaskStoreOpener;
+import dev.braid.state.object.ObjectStore;
+import java.util.random.RandomGenerator;
+
+/** Opens the log-structured stores of one event loop. */
+public final class LogStructuredStores implements TaskStoreOpener {
+  private final StoreEnvironment environment;
+
+  public LogStructuredStores(
+      ObjectStore objects,
+      Clock clock,
+      RandomGenerator random,
+      BackgroundExecutor background,
+      StoreResources resources) {
+    this.environment = new StoreEnvironment(objects, clock, random, background, resources);
+  }
+
+  @Override
+  public TaskStore openStore(StoreSpecification specification, Runnable requestStep) {
+    return new LogStructuredStore(new StoreContext(environment, specification, requestStep));
+  }
+}

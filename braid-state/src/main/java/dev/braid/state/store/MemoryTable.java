@@ -1,0 +1,241 @@
+package dev.braid.state.store;
+
+import static dev.braid.state.store.RowFlags.AWAITED;
+import static dev.braid.state.store.RowFlags.DIRTY;
+import static dev.braid.state.store.RowFlags.DIRTY_EVEN;
+import static dev.braid.state.store.RowFlags.LOADING;
+import static dev.braid.state.store.RowFlags.PINS;
+import static dev.braid.state.store.RowFlags.REFERENCED;
+import static dev.braid.state.store.RowFlags.STORED_DELTA;
+import static dev.braid.state.store.RowFlags.WHOLE;
+
+import dev.braid.state.format.EntryCursor;
+import dev.braid.state.format.RowBatch;
+import dev.braid.state.table.PagedRowTable;
+import dev.braid.state.table.RowMerger;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of the lazy table that are in memory. A key's value is its row if that is {@link
+ * RowFlags#WHOLE}, and otherwise its row merged with its entries in the snapshot and the runs.
+ *
+ * <p>A snapshot is copy-on-write: its rows are copied over several steps, or just before they
+ * change.
+ */
+final class MemoryTable {
+  private static final int CAPTURED_ROWS_PER_STEP = 4096;
+
+  final PagedRowTable rows;
+  private final RowMerger merger;
+  private final int width;
+  private final MemoryAccount memory;
+  private final Int2ObjectMap<Lookup> lookups = new Int2ObjectOpenHashMap<>(0);
+
+  /** The rows with {@link #dirtyFlag}, and the former numbers of those that have moved. */
+  private IntArrayList dirtyRows = new IntArrayList();
+
+  private int dirtyFlag = DIRTY_EVEN;
+  private IntArrayList uncapturedRows = new IntArrayList();
+  private int nextUncapturedIndex;
+  private @Nullable RowBatch snapshot;
+
+  /** Whether every stored key has a row, so that a key without one is new. */
+  private boolean hasAllKeys;
+
+  private boolean hasEvicted;
+
+  MemoryTable(RowMerger merger, MemoryAccount memory, boolean hasAllKeys) {
+    this.merger = merger;
+    this.width = merger.getWidth();
+    this.memory = memory;
+    this.hasAllKeys = hasAllKeys;
+    this.rows = new PagedRowTable(width);
+  }
+
+  int acquireRow(long hash, byte[] key, int offset, int length) {
+    int row = rows.findRow(hash, key, offset, length);
+    if (row == PagedRowTable.NO_ROW) {
+      row = rows.insertRow(hash, key, offset, length);
+      rows.setFlags(row, hasAllKeys ? WHOLE : 0);
+    }
+    return row;
+  }
+
+  void mergeDelta(int row, long[] delta) {
+    int flags = rows.getFlags(row);
+    if ((flags & dirtyFlag) == 0) {
+      if ((flags & DIRTY) != 0) {
+        captureRow(row);
+        flags = rows.getFlags(row);
+      }
+      dirtyRows.add(row);
+    }
+    rows.setFlags(row, flags | dirtyFlag | REFERENCED);
+    merger.merge(rows.getPage(row), rows.getValueOffset(row), delta, 0);
+  }
+
+  /** Copies the row's value if it is known. */
+  boolean readValue(int row, long[] target) {
+    int flags = rows.getFlags(row);
+    if (!isWhole(flags)) {
+      return false;
+    }
+    rows.setFlags(row, (flags | REFERENCED) & ~AWAITED);
+    System.arraycopy(rows.getPage(row), rows.getValueOffset(row), target, 0, width);
+    return true;
+  }
+
+  boolean hasAllKeys() {
+    return hasAllKeys;
+  }
+
+  boolean hasFlag(int row, int flag) {
+    return (rows.getFlags(row) & flag) != 0;
+  }
+
+  /** Returns an estimate of the memory that a checkpoint would make evictable. */
+  long getDirtyBytes() {
+    return rows.getMemoryBytes() * dirtyRows.size() / Math.max(1, rows.getRowCount());
+  }
+
+  @Nullable Lookup getLookup(int row) {
+    return lookups.get(row);
+  }
+
+  void addLookup(Lookup lookup) {
+    lookups.put(lookup.row, lookup);
+    memory.addBufferBytes(lookup.getMemoryBytes());
+    rows.setFlags(lookup.row, rows.getFlags(lookup.row) | LOADING);
+  }
+
+  /**
+   * Merges the key's stored value into its row and ends its lookup. If that value came from several
+   * entries, the row becomes dirty, so that the next run holds it whole.
+   */
+  void completeRow(int row, long[] storedValue, boolean includesDelta) {
+    int flags = rows.getFlags(row);
+    merger.merge(rows.getPage(row), rows.getValueOffset(row), storedValue, 0);
+    if ((flags & LOADING) != 0) {
+      Lookup lookup = lookups.remove(row);
+      lookup.isFinished = true;
+      memory.addBufferBytes(-lookup.getMemoryBytes());
+    }
+    if ((includesDelta || (flags & STORED_DELTA) != 0) && (flags & DIRTY) == 0) {
+      dirtyRows.add(row);
+      flags |= dirtyFlag;
+    }
+    rows.setFlags(row, (flags | WHOLE) & ~(LOADING | STORED_DELTA));
+  }
+
+  /**
+   * Returns whether {@link #preloadEntry} may be called. After an eviction, a missing row no longer
+   * shows that no newer run has the key.
+   */
+  boolean canPreload() {
+    return !hasEvicted;
+  }
+
+  /** Loads an entry of a restored run. All entries of newer runs must have been passed before. */
+  void preloadEntry(EntryCursor entry, long[] scratch) {
+    int row =
+        acquireRow(entry.hashKey(), entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+    int flags = rows.getFlags(row);
+    if ((flags & (WHOLE | STORED_DELTA)) != 0) {
+      return;
+    }
+    if (entry.isDelta()) {
+      rows.setFlags(row, flags | STORED_DELTA);
+    } else {
+      entry.readValue(scratch, 0, width);
+      completeRow(row, scratch, false);
+    }
+  }
+
+  /** Declares that every entry of the restored runs was passed to {@link #preloadEntry}. */
+  void finishPreload() {
+    hasAllKeys = !hasEvicted;
+  }
+
+  /** Returns whether the row's number may be taken away. */
+  boolean isMovable(int row) {
+    return !hasFlag(row, PINS | LOADING | AWAITED);
+  }
+
+  void evictRow(int row) {
+    hasEvicted = true;
+    hasAllKeys = false;
+    rows.removeRow(row);
+  }
+
+  /** Moves the row to a lower number if that helps to free a page. Needs no snapshot to be open. */
+  boolean compactRow(int row) {
+    int target = rows.compactRow(row);
+    if (target != row && hasFlag(target, DIRTY)) {
+      dirtyRows.add(target);
+    }
+    return target != row;
+  }
+
+  /** Returns the batch that {@link #captureRows} fills with the dirty rows as they are now. */
+  RowBatch beginSnapshot() {
+    uncapturedRows = dirtyRows;
+    nextUncapturedIndex = 0;
+    dirtyRows = new IntArrayList();
+    dirtyFlag ^= DIRTY;
+    RowBatch batch = new RowBatch(width, uncapturedRows.size());
+    snapshot = batch;
+    return batch;
+  }
+
+  /** Copies some more rows to the snapshot, and returns whether it is complete. */
+  boolean captureRows() {
+    int end = Math.min(uncapturedRows.size(), nextUncapturedIndex + CAPTURED_ROWS_PER_STEP);
+    for (; nextUncapturedIndex < end; nextUncapturedIndex++) {
+      int row = uncapturedRows.getInt(nextUncapturedIndex);
+      if (rows.containsRow(row) && hasFlag(row, dirtyFlag ^ DIRTY)) {
+        captureRow(row);
+      }
+    }
+    return end == uncapturedRows.size();
+  }
+
+  /** Declares that the snapshot's rows are in the newest run. */
+  void endSnapshot() {
+    snapshot = null;
+    uncapturedRows = new IntArrayList();
+  }
+
+  /** Returns whether some values are in a snapshot but in no run yet. */
+  boolean hasOpenSnapshot() {
+    return snapshot != null;
+  }
+
+  private void captureRow(int row) {
+    RowBatch batch = Objects.requireNonNull(snapshot);
+    long[] page = rows.getPage(row);
+    int offset = rows.getValueOffset(row);
+    int flags = rows.getFlags(row) & ~DIRTY;
+    boolean isDelta = !isWhole(flags);
+    rows.copyKey(row, batch.getKeyWriter());
+    batch.addRow(page, offset, isDelta);
+    if (isDelta) {
+      if ((flags & LOADING) != 0) {
+        merger.merge(lookups.get(row).value, 0, page, offset);
+      }
+      Arrays.fill(page, offset, offset + width, 0);
+      rows.setFlags(row, flags | STORED_DELTA);
+    } else {
+      rows.setFlags(row, flags | WHOLE);
+    }
+  }
+
+  /** A row that the complete preload did not reach belongs to a new key. */
+  private boolean isWhole(int flags) {
+    return (flags & WHOLE) != 0 || (hasAllKeys && (flags & (STORED_DELTA | LOADING)) == 0);
+  }
+}

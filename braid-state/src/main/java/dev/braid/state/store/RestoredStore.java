@@ -1,0 +1,164 @@
+package dev.braid.state.store;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.state.format.Manifest;
+import dev.braid.state.format.SegmentDescriptor;
+import dev.braid.state.table.RowMerger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a store that exist once its checkpoint is loaded, and the order of their work. */
+final class RestoredStore {
+  /** Bounds the snapshot and the checkpoint's duration, however much memory is free. */
+  private static final long MAX_DIRTY_BYTES = 128L << 20;
+
+  /** Changed rows count as the cause of memory pressure from this fraction of a store's share. */
+  private static final int DIRTY_SHARE_DIVISOR = 8;
+
+  /** An idle store with a part of its share in use looks at the worker's memory this often. */
+  private static final long PRESSURE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  final LazyRows lazyRows;
+  final ResidentRows resident;
+  private final StoreContext context;
+  private final MemoryTable table;
+  private final RunSet runSet;
+  private final SegmentCache cache;
+  private final SegmentReader segments;
+  private final BlockReader blocks;
+  private final RowLoader loader;
+  private final RowEvictor evictor;
+  private final RunDownloader downloader;
+  private final Compactor compactor;
+  private final GarbageCollector collector;
+  private @Nullable CheckpointWrite runningWrite;
+  private @Nullable Manifest unconfirmedManifest;
+
+  /** Until the first checkpoint, a predecessor may own the objects (R6). */
+  private boolean mayWrite;
+
+  RestoredStore(StoreContext context, CheckpointLoader.Result loaded) {
+    this.context = context;
+    this.resident = loaded.resident();
+    this.cache = new SegmentCache(context);
+    this.segments = new SegmentReader(context, cache);
+    CheckpointLoader.Checkpoint checkpoint = loaded.checkpoint();
+    List<Run> runs = checkpoint == null ? List.of() : restoreRuns(context, checkpoint);
+    long sequence = checkpoint == null ? 0 : checkpoint.manifest().id().sequence();
+    RowMerger merger = context.specification.merger();
+    this.runSet = new RunSet(context.specification.epoch(), sequence, runs);
+    this.table = new MemoryTable(merger, context.memory, runs.isEmpty());
+    long runBytes = runs.stream().mapToLong(run -> run.sizeBytes).sum();
+    this.blocks = new BlockReader(context, cache, segments, runBytes);
+    this.loader = new RowLoader(context, table, runSet, segments, blocks);
+    this.lazyRows = new LazyRows(table, loader, merger.getWidth());
+    this.evictor = new RowEvictor(table, context.memory, this::reportMemory);
+    this.downloader = new RunDownloader(context, table, segments, blocks, runs);
+    this.compactor = new Compactor(context, runSet, cache, segments, blocks);
+    this.collector = new GarbageCollector(context);
+  }
+
+  long step(long nowNanos) {
+    reportMemory();
+    boolean hasMoreWork = runningWrite != null && runningWrite.captureRows();
+    hasMoreWork |= downloader.advanceDownload();
+    hasMoreWork |= loader.resumeLookups(nowNanos);
+    long deadline = mayWrite ? compactor.startCompactions(nowNanos) : Clock.NEVER;
+    cache.submitReads();
+    segments.startIndexFetches(nowNanos);
+    deadline = Math.min(deadline, blocks.startFetches(nowNanos));
+    collector.startDeletes();
+    deadline = Math.min(deadline, freeMemory(nowNanos));
+    return hasMoreWork ? nowNanos : deadline;
+  }
+
+  void writeCheckpoint(byte[] metadata, Runnable onStored) {
+    if (runningWrite != null || unconfirmedManifest != null) {
+      throw new IllegalStateException(
+          "the previous checkpoint of " + context.specification.prefix() + " is not confirmed");
+    }
+    mayWrite = true;
+    Consumer<Manifest> handleStored =
+        manifest -> {
+          runningWrite = null;
+          unconfirmedManifest = manifest;
+          onStored.run();
+        };
+    runningWrite =
+        new CheckpointWrite(context, table, resident, runSet, cache, metadata, handleStored);
+    context.requestStep();
+  }
+
+  void confirmCheckpoint() {
+    Manifest manifest = unconfirmedManifest;
+    if (manifest == null) {
+      throw new IllegalStateException(
+          context.specification.prefix() + " has no stored checkpoint to confirm");
+    }
+    unconfirmedManifest = null;
+    collector.handleConfirmation(manifest, compactor.collectLiveObjects(), downloader.isFinished());
+    context.requestStep();
+  }
+
+  boolean isCheckpointNeeded() {
+    reportMemory();
+    return table.getDirtyBytes() > MAX_DIRTY_BYTES
+        || (context.memory.isUnderPressure() && hasManyDirtyRows());
+  }
+
+  /**
+   * Only memory that a checkpoint frees can stop the input. Pinned rows are released only after a
+   * catch-up, which itself needs input.
+   */
+  boolean isFull() {
+    reportMemory();
+    return context.memory.isOverBudget() && (hasManyDirtyRows() || table.hasOpenSnapshot());
+  }
+
+  void close() {
+    downloader.close();
+    compactor.close();
+  }
+
+  private boolean hasManyDirtyRows() {
+    return table.getDirtyBytes() > context.memory.getShareBytes() / DIRTY_SHARE_DIVISOR;
+  }
+
+  private long freeMemory(long nowNanos) {
+    MemoryAccount memory = context.memory;
+    reportMemory();
+    while (memory.isUnderPressure() && memory.hasExcessIndexBytes() && runSet.dropOldestIndex()) {
+      reportMemory();
+    }
+    long deadline = evictor.evictRows(nowNanos);
+    reportMemory();
+    return memory.getUsedBytes() > memory.getShareBytes() / DIRTY_SHARE_DIVISOR
+        ? Math.min(deadline, nowNanos + PRESSURE_POLL_NANOS)
+        : deadline;
+  }
+
+  private void reportMemory() {
+    context.memory.reportTableBytes(table.rows.getMemoryBytes() + resident.getMemoryBytes());
+  }
+
+  private static List<Run> restoreRuns(
+      StoreContext context, CheckpointLoader.Checkpoint checkpoint) {
+    List<Run> runs = new ArrayList<>();
+    for (List<SegmentDescriptor> descriptors : checkpoint.manifest().runs()) {
+      List<Segment> runSegments = new ArrayList<>();
+      for (SegmentDescriptor descriptor : descriptors) {
+        Segment segment = new Segment(descriptor, context);
+        if (checkpoint.containsSection(descriptor.index())) {
+          segment.setContent(
+              checkpoint.copyRange(descriptor.getOffset(), descriptor.getSizeBytes()));
+        }
+        runSegments.add(segment);
+      }
+      runs.add(new Run(runSegments, Run.UNKNOWN_NANOS, context.getNanos()));
+    }
+    return runs;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.braid.state.store;
+
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.format.EntryCursor;
+import dev.braid.state.format.SegmentIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Completes rows with their stored values, without blocking the event loop. */
+final class RowLoader {
+  private static final int RESUMED_LOOKUPS_PER_STEP = 256;
+
+  /** A loaded row is safe from eviction until it is polled, for one to two of these periods. */
+  private static final long AWAIT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final StoreContext context;
+  private final MemoryTable table;
+  private final RunSet runSet;
+  private final SegmentReader segments;
+  private final BlockReader blocks;
+  private final ArrayDeque<Lookup> resumableLookups = new ArrayDeque<>(0);
+  private final ArrayDeque<Lookup> lookupsAfterSnapshot = new ArrayDeque<>(0);
+  private final Consumer<Lookup> onResumable = resumableLookups::add;
+  private final ByteWriter keyBuffer = new ByteWriter(0);
+  private final long[] entryValue;
+  private IntArrayList awaitedRows = new IntArrayList();
+
+  RowLoader(
+      StoreContext context,
+      MemoryTable table,
+      RunSet runSet,
+      SegmentReader segments,
+      BlockReader blocks) {
+    this.context = context;
+    this.table = table;
+    this.runSet = runSet;
+    this.segments = segments;
+    this.blocks = blocks;
+    this.entryValue = new long[context.specification.merger().getWidth()];
+  }
+
+  /**
+   * Starts to load a row that is not whole. If filters and memory suffice, it is whole on return.
+   */
+  void loadRow(int row, boolean hasReader) {
+    Lookup lookup = table.getLookup(row);
+    if (lookup == null) {
+      keyBuffer.clear();
+      table.rows.copyKey(row, keyBuffer);
+      lookup = new Lookup(row, keyBuffer.toByteArray(), entryValue.length, onResumable);
+      lookup.hasReader = hasReader;
+      if (!continueSearch(lookup)) {
+        table.addLookup(lookup);
+        context.requestStep();
+      }
+    } else if (hasReader && !lookup.hasReader) {
+      lookup.hasReader = true;
+      if (lookup.awaitedRead != null) {
+        blocks.prioritizeRead(lookup.awaitedRead);
+        context.requestStep();
+      }
+    }
+  }
+
+  /** Continues the lookups whose reads have completed. Returns whether more are left. */
+  boolean resumeLookups(long nowNanos) {
+    if (!table.hasOpenSnapshot()) {
+      resumableLookups.addAll(lookupsAfterSnapshot);
+      lookupsAfterSnapshot.clear();
+    }
+    for (int count = 0; count < RESUMED_LOOKUPS_PER_STEP && !resumableLookups.isEmpty(); count++) {
+      Lookup lookup = resumableLookups.remove();
+      if (!lookup.isFinished && continueSearch(lookup)) {
+        markAwaited(lookup.row, nowNanos);
+      }
+    }
+    return !resumableLookups.isEmpty();
+  }
+
+  /** Searches until the row is complete, and returns true, or until the lookup has to wait. */
+  private boolean continueSearch(Lookup lookup) {
+    if (lookup.runs == null) {
+      if (table.hasOpenSnapshot() && table.hasFlag(lookup.row, RowFlags.STORED_DELTA)) {
+        lookupsAfterSnapshot.add(lookup);
+        return false;
+      }
+      lookup.beginSearch(runSet.getRuns());
+    }
+    List<Run> runs = Objects.requireNonNull(lookup.runs);
+    for (; lookup.runIndex < runs.size(); lookup.advanceRun()) {
+      if (lookup.block == null && !findBlock(lookup, runs.get(lookup.runIndex))) {
+        return false;
+      }
+      EntryCursor entry = lookup.block;
+      if (entry != null && entry.seekKey(lookup.key)) {
+        entry.readValue(entryValue, 0, entryValue.length);
+        context.specification.merger().merge(lookup.value, 0, entryValue, 0);
+        if (!entry.isDelta()) {
+          break;
+        }
+        lookup.hasFoundDelta = true;
+      }
+    }
+    table.completeRow(lookup.row, lookup.value, lookup.hasFoundDelta);
+    return true;
+  }
+
+  /** Sets the lookup's block unless the run lacks the key. Returns false if it has to wait. */
+  private boolean findBlock(Lookup lookup, Run run) {
+    Segment segment = run.findSegment(lookup.hash);
+    if (segment.isRetired) {
+      lookup.handleRetirement();
+      return false;
+    }
+    SegmentIndex index = lookup.index != null ? lookup.index : segment.getIndex();
+    if (index == null) {
+      segments.readIndex(segment, lookup);
+      return false;
+    }
+    int block = index.findBlock(lookup.hash);
+    if (block == SegmentIndex.NO_BLOCK) {
+      return true;
+    }
+    byte[] data = segment.getData();
+    if (data == null) {
+      lookup.awaitedRead = blocks.readBlock(segment, index, block, lookup);
+      return false;
+    }
+    lookup.block = new EntryCursor(data, index.getBlockOffset(block), index.getBlockLength(block));
+    return true;
+  }
+
+  private void markAwaited(int row, long nowNanos) {
+    if (awaitedRows.isEmpty()) {
+      context.scheduleAction(nowNanos + AWAIT_PERIOD_NANOS, this::closeAwaitPeriod);
+    }
+    awaitedRows.add(row);
+    table.rows.setFlags(row, table.rows.getFlags(row) | RowFlags.AWAITED);
+  }
+
+  private void closeAwaitPeriod() {
+    IntArrayList expiringRows = awaitedRows;
+    awaitedRows = new IntArrayList();
+    context.scheduleAction(
+        context.getNanos() + AWAIT_PERIOD_NANOS, () -> expiringRows.forEach(this::clearAwaited));
+  }
+
+  private void clearAwaited(int row) {
+    if (table.rows.containsRow(row)) {
+      table.rows.setFlags(row, table.rows.getFlags(row) & ~RowFlags.AWAITED);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.braid.state.store;
+
+import dev.braid.state.CheckpointId;
+import dev.braid.state.format.ObjectName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The current runs of a store, and the names of the objects that it adds. */
+final class RunSet {
+  private final int epoch;
+  private List<Run> runs;
+  private long lastSequence;
+  private long lastPart;
+
+  RunSet(int epoch, long restoredSequence, List<Run> restoredRuns) {
+    this.epoch = epoch;
+    this.lastSequence = restoredSequence;
+    this.runs = List.copyOf(restoredRuns);
+  }
+
+  /** Returns the runs, newest first. The list never changes. */
+  List<Run> getRuns() {
+    return runs;
+  }
+
+  void addNewestRun(Run run) {
+    runs = Stream.concat(Stream.of(run), runs.stream()).toList();
+  }
+
+  /** Replaces adjacent runs by the result of their compaction. */
+  void replaceRuns(List<Run> inputs, Run output) {
+    List<Run> updated = new ArrayList<>(runs);
+    int first = updated.indexOf(inputs.get(0));
+    updated.subList(first, first + inputs.size()).clear();
+    updated.add(first, output);
+    runs = List.copyOf(updated);
+  }
+
+  /** Returns the id of the first checkpoint whose manifest has not been built. */
+  CheckpointId getNextCheckpointId() {
+    return new CheckpointId(epoch, lastSequence + 1);
+  }
+
+  void advanceCheckpointId() {
+    lastSequence++;
+  }
+
+  ObjectName allocateSegmentName() {
+    return new ObjectName(epoch, lastSequence + 1, ++lastPart);
+  }
+
+  /** Drops one index from memory, from the oldest run that has one. Returns false if none has. */
+  boolean dropOldestIndex() {
+    for (int run = runs.size() - 1; run >= 0; run--) {
+      for (Segment segment : runs.get(run).segments) {
+        if (segment.getIndex() != null && segment.getData() == null) {
+          segment.setIndex(null);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.braid.state.store;
+
+import dev.braid.state.format.SegmentDescriptor;
+import dev.braid.state.format.SegmentIndex;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A stored segment, and the parts of it that are in memory. */
+final class Segment {
+  final SegmentDescriptor descriptor;
+  final String cacheEntryName;
+  private final MemoryAccount memory;
+  private @Nullable SegmentIndex index;
+  private byte @Nullable [] data;
+
+  /** Whether the segment was restored, and the download has not verified it yet. */
+  boolean isDownloadPending;
+
+  /** Whether a compaction has replaced the segment, so that its object may be deleted. */
+  boolean isRetired;
+
+  /** False after a miss in the disk cache, until the segment is written to it. */
+  boolean mayBeCached = true;
+
+  int cacheWriteCount;
+
+  Segment(SegmentDescriptor descriptor, StoreContext context) {
+    this.descriptor = descriptor;
+    this.cacheEntryName = context.getFullName(descriptor.getObject());
+    this.memory = context.memory;
+  }
+
+  /** Loads the index and the data from {@code content}, which holds the whole segment. */
+  void setContent(byte[] content) {
+    byte[] indexBytes = Arrays.copyOfRange(content, descriptor.dataBytes(), content.length);
+    setIndex(SegmentIndex.decodeIndex(descriptor, indexBytes));
+    setData(content);
+  }
+
+  @Nullable SegmentIndex getIndex() {
+    return index;
+  }
+
+  void setIndex(@Nullable SegmentIndex newIndex) {
+    memory.addIndexBytes(
+        (newIndex == null ? 0L : newIndex.getBytes().length)
+            - (index == null ? 0 : index.getBytes().length));
+    index = newIndex;
+  }
+
+  /** Returns an array that starts with the verified blocks, while they are in memory. */
+  byte @Nullable [] getData() {
+    return data;
+  }
+
+  void setData(byte @Nullable [] newData) {
+    memory.addBufferBytes(
+        (newData == null ? 0L : newData.length) - (data == null ? 0 : data.length));
+    data = newData;
+  }
+}

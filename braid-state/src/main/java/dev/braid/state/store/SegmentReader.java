@@ -1,0 +1,186 @@
+package dev.braid.state.store;
+
+import dev.braid.state.format.SegmentDescriptor;
+import dev.braid.state.format.SegmentIndex;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Reads the indexes and the data of segments from memory, the disk cache or the object store. */
+final class SegmentReader {
+  /** Corruption in transit is transient, so only repeated corruption is taken for the object's. */
+  static final int MAX_READ_ATTEMPTS = 3;
+
+  private static final int MAX_RUNNING_INDEX_FETCHES = 16;
+
+  private final StoreContext context;
+  private final SegmentCache cache;
+  private final Map<Segment, List<Waiter<SegmentIndex>>> indexWaiters = new HashMap<>();
+  private final ArrayDeque<Segment> queuedIndexFetches = new ArrayDeque<>(0);
+  private int runningIndexFetchCount;
+
+  /** Receives the outcome of a read. */
+  interface Waiter<T> {
+    void handleRead(T result);
+
+    /** Called in place of {@link #handleRead} if a compaction has replaced the segment. */
+    default void handleRetirement() {
+      throw new IllegalStateException("a segment was retired during its download or compaction");
+    }
+  }
+
+  SegmentReader(StoreContext context, SegmentCache cache) {
+    this.context = context;
+    this.cache = cache;
+  }
+
+  /** Loads the segment's index. {@code waiter} may be called during this call. */
+  void readIndex(Segment segment, Waiter<SegmentIndex> waiter) {
+    SegmentIndex index = segment.getIndex();
+    if (index != null) {
+      waiter.handleRead(index);
+      return;
+    }
+    List<Waiter<SegmentIndex>> waiters =
+        indexWaiters.computeIfAbsent(segment, absent -> new ArrayList<>());
+    waiters.add(waiter);
+    if (waiters.size() == 1) {
+      cache.readRange(
+          segment,
+          SegmentRange.ofIndex(segment.descriptor),
+          loaded -> completeIndexRead(segment, loaded),
+          () -> queuedIndexFetches.add(segment));
+    }
+  }
+
+  /**
+   * Loads an array that starts with all blocks of a segment that cannot be retired meanwhile. A
+   * restore's download waits for the byte budget. It is copied to the disk cache, and so is the
+   * segment that arrived with the checkpoint object.
+   */
+  void readData(Segment segment, Consumer<byte[]> onRead) {
+    readIndex(
+        segment,
+        index -> {
+          byte[] content = segment.getData();
+          if (content != null) {
+            cache.writeSegment(segment, () -> content, () -> onRead.accept(content));
+            return;
+          }
+          SegmentRange<byte[]> range = SegmentRange.ofData(segment.descriptor, index);
+          Runnable onMiss =
+              segment.isDownloadPending
+                  ? () -> downloadData(segment, index, onRead)
+                  : () -> fetchRange(segment, range, onRead, () -> {});
+          cache.readRange(segment, range, onRead, onMiss);
+        });
+  }
+
+  /** Starts the queued index fetches. They count against the byte budget but do not wait for it. */
+  void startIndexFetches(long nowNanos) {
+    while (!queuedIndexFetches.isEmpty() && runningIndexFetchCount < MAX_RUNNING_INDEX_FETCHES) {
+      Segment segment = queuedIndexFetches.remove();
+      if (segment.isRetired) {
+        continue;
+      }
+      SegmentRange<SegmentIndex> range = SegmentRange.ofIndex(segment.descriptor);
+      context.resources.restoreBytes.reserveUnits(nowNanos, range.length());
+      runningIndexFetchCount++;
+      fetchRange(
+          segment,
+          range,
+          index -> completeIndexRead(segment, index),
+          () -> runningIndexFetchCount--);
+    }
+  }
+
+  /**
+   * Reads from the object store. {@code onRead} does not run if the segment is retired and its
+   * object is gone, but {@code onFinished} does.
+   */
+  <T> void fetchRange(
+      Segment segment, SegmentRange<T> range, Consumer<T> onRead, Runnable onFinished) {
+    fetchRange(segment, range, onRead, onFinished, 1);
+  }
+
+  void retireSegment(Segment segment) {
+    segment.isRetired = true;
+    segment.setIndex(null);
+    cache.deleteSegment(segment);
+    takeIndexWaiters(segment).forEach(Waiter::handleRetirement);
+  }
+
+  private <T> void fetchRange(
+      Segment segment,
+      SegmentRange<T> range,
+      Consumer<T> onRead,
+      Runnable onFinished,
+      int attempt) {
+    SegmentDescriptor descriptor = segment.descriptor;
+    boolean isRestoring = segment.isDownloadPending;
+    context.getRange(
+        descriptor.getObject(),
+        descriptor.getOffset() + range.offset(),
+        range.length(),
+        content -> {
+          if (segment.isRetired) {
+            onFinished.run();
+            return;
+          }
+          byte[] bytes = content.orElseThrow(() -> describeFailure(segment, "does not exist"));
+          context.addRestoredBytes(isRestoring ? bytes.length : 0);
+          context.decodeInBackground(
+              () -> range.decoder().apply(bytes),
+              result -> {
+                onFinished.run();
+                onRead.accept(result);
+              },
+              corruption -> {
+                if (attempt == MAX_READ_ATTEMPTS) {
+                  context.resources.recordCorruptSection(
+                      context.specification.prefix(), descriptor.index());
+                  throw describeFailure(segment, "is corrupt: " + corruption.getMessage());
+                }
+                fetchRange(segment, range, onRead, onFinished, attempt + 1);
+              });
+        });
+  }
+
+  private void downloadData(Segment segment, SegmentIndex index, Consumer<byte[]> onRead) {
+    SegmentRange<byte[]> range = SegmentRange.ofData(segment.descriptor, index);
+    Consumer<byte[]> onFetched =
+        data ->
+            cache.writeSegment(segment, () -> joinContent(data, index), () -> onRead.accept(data));
+    context.scheduleAction(
+        context.resources.restoreBytes.reserveUnits(context.getNanos(), range.length()),
+        () -> fetchRange(segment, range, onFetched, () -> {}));
+  }
+
+  private void completeIndexRead(Segment segment, SegmentIndex index) {
+    if (!segment.isRetired) {
+      segment.setIndex(index);
+      takeIndexWaiters(segment).forEach(waiter -> waiter.handleRead(index));
+    }
+  }
+
+  private List<Waiter<SegmentIndex>> takeIndexWaiters(Segment segment) {
+    return Objects.requireNonNullElse(indexWaiters.remove(segment), List.of());
+  }
+
+  /** Not permanent: the next epoch skips the checkpoints that reference the object. */
+  private IllegalStateException describeFailure(Segment segment, String problem) {
+    return new IllegalStateException(
+        "object " + context.getFullName(segment.descriptor.getObject()) + " " + problem);
+  }
+
+  private static byte[] joinContent(byte[] data, SegmentIndex index) {
+    byte[] content = Arrays.copyOf(data, data.length + index.getBytes().length);
+    System.arraycopy(index.getBytes(), 0, content, data.length, index.getBytes().length);
+    return content;
+  }
+}

@@ -1,0 +1,211 @@
+package dev.braid.state.store;
+
+import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Clock;
+import dev.braid.state.StoreSpecification;
+import dev.braid.state.format.ObjectName;
+import dev.braid.state.object.ObjectStore;
+import dev.braid.state.object.ObjectStore.ObjectSummary;
+import dev.braid.state.object.ObjectStore.StoredObject;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the asynchronous work of one store. Every continuation passes through here, so that none
+ * runs after the store has closed or failed, and each is followed by a step.
+ */
+final class StoreContext {
+  /** The interval at which a store polls for a budget that another thread may release. */
+  static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreContext.class);
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MAX_BACKOFF_DOUBLINGS = 7;
+
+  final StoreSpecification specification;
+  final StoreResources resources;
+  final StoreSettings settings;
+  final MemoryAccount memory;
+  private final StoreEnvironment environment;
+  private final Runnable stepRequester;
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(1, Comparator.comparingLong(Timer::deadlineNanos));
+  private @Nullable RuntimeException failure;
+  private boolean isClosed;
+  private long restoredBytes;
+
+  private record Timer(long deadlineNanos, Runnable action) {}
+
+  StoreContext(
+      StoreEnvironment environment, StoreSpecification specification, Runnable stepRequester) {
+    this.environment = environment;
+    this.specification = specification;
+    this.stepRequester = stepRequester;
+    this.resources = environment.resources();
+    this.settings = resources.settings;
+    this.memory = new MemoryAccount(resources);
+  }
+
+  long getNanos() {
+    return environment.clock().getNanos();
+  }
+
+  String getFullName(ObjectName name) {
+    return specification.prefix() + name;
+  }
+
+  void requestStep() {
+    stepRequester.run();
+  }
+
+  long getRestoredBytes() {
+    return restoredBytes;
+  }
+
+  void addRestoredBytes(long byteCount) {
+    restoredBytes += byteCount;
+  }
+
+  void scheduleAction(long deadlineNanos, Runnable action) {
+    timers.add(new Timer(deadlineNanos, action));
+  }
+
+  /** Throws the store's failure if it has one, and otherwise runs the actions that are due. */
+  void runDueActions(long nowNanos) {
+    if (failure != null) {
+      throw failure;
+    }
+    while (getNextDeadline() <= nowNanos) {
+      timers.remove().action().run();
+    }
+  }
+
+  long getNextDeadline() {
+    Timer next = timers.peek();
+    return next == null ? Clock.NEVER : next.deadlineNanos();
+  }
+
+  /** Runs {@code work} off the event loop. If it throws, the store fails. */
+  <T> void runInBackground(Callable<T> work, Consumer<T> onResult) {
+    environment.background().submit(work, guardCallback(onResult, this::recordFailure));
+  }
+
+  /** Like {@link #runInBackground}, but corrupt input goes to {@code onCorrupt}. */
+  <T> void decodeInBackground(
+      Callable<T> work, Consumer<T> onResult, Consumer<FormatException> onCorrupt) {
+    Consumer<Exception> onFailure =
+        exception -> {
+          if (exception instanceof FormatException corruption) {
+            onCorrupt.accept(corruption);
+          } else {
+            recordFailure(exception);
+          }
+        };
+    environment.background().submit(work, guardCallback(onResult, onFailure));
+  }
+
+  void getObject(ObjectName name, Consumer<Optional<StoredObject>> onResult) {
+    String fullName = getFullName(name);
+    sendRequest("GET " + fullName, reply -> getObjects().get(fullName, reply), onResult, 0);
+  }
+
+  void getRange(ObjectName name, int offset, int length, Consumer<Optional<byte[]>> onResult) {
+    String fullName = getFullName(name);
+    sendRequest(
+        "GET " + fullName,
+        reply -> getObjects().getRange(fullName, offset, length, reply),
+        onResult,
+        0);
+  }
+
+  /** A retry writes the same content, so a failed attempt that lands late changes nothing. */
+  void putObject(ObjectName name, byte[] content, Runnable onStored) {
+    String fullName = getFullName(name);
+    this.<String>sendRequest(
+        "PUT " + fullName,
+        reply -> getObjects().put(fullName, content, reply),
+        tag -> onStored.run(),
+        0);
+  }
+
+  void deleteObject(ObjectName name, Runnable onDeleted) {
+    String fullName = getFullName(name);
+    this.<String>sendRequest(
+        "DELETE " + fullName,
+        reply -> getObjects().delete(fullName, reply),
+        deleted -> onDeleted.run(),
+        0);
+  }
+
+  void listObjects(Consumer<ObjectListing> onResult) {
+    String prefix = specification.prefix();
+    this.<List<ObjectSummary>>sendRequest(
+        "LIST " + prefix,
+        reply -> getObjects().list(prefix, reply),
+        summaries -> onResult.accept(ObjectListing.parseListing(prefix, summaries)),
+        0);
+  }
+
+  void close() {
+    isClosed = true;
+    timers.clear();
+    memory.close();
+  }
+
+  private ObjectStore getObjects() {
+    return environment.objects();
+  }
+
+  /** Sends a request until it succeeds, with exponential back-off and jitter. */
+  private <T> void sendRequest(
+      String description, Consumer<Callback<T>> request, Consumer<T> onResult, int failureCount) {
+    Consumer<Exception> onFailure =
+        exception -> {
+          if (failureCount >= 4 && Integer.bitCount(failureCount) == 1) {
+            LOGGER.warn("{} failed {} times: {}", description, failureCount + 1, "" + exception);
+          }
+          long limitNanos = MIN_BACKOFF_NANOS << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS);
+          scheduleAction(
+              getNanos() + environment.random().nextLong(limitNanos / 2, limitNanos),
+              () -> sendRequest(description, request, onResult, failureCount + 1));
+        };
+    request.accept(guardCallback(onResult, onFailure));
+  }
+
+  private <T> Callback<T> guardCallback(Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+    return Callback.of(
+        result -> runContinuation(() -> onSuccess.accept(result)),
+        exception -> runContinuation(() -> onFailure.accept(exception)));
+  }
+
+  /** An exception is thrown from the next step, where it stops this task and not the event loop. */
+  private void runContinuation(Runnable continuation) {
+    if (isClosed || failure != null) {
+      return;
+    }
+    try {
+      continuation.run();
+    } catch (RuntimeException exception) {
+      recordFailure(exception);
+    }
+    if (!isClosed) {
+      requestStep();
+    }
+  }
+
+  private void recordFailure(Exception cause) {
+    failure =
+        cause instanceof RuntimeException unchecked
+            ? unchecked
+            : new IllegalStateException("store " + specification.prefix() + " failed", cause);
+  }
+}

@@ -1,0 +1,72 @@
+package dev.braid.state.store;
+
+import dev.braid.state.format.Section;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+
+/** What the stores of one worker share. It is safe to use from all of the worker's threads. */
+public final class StoreResources {
+  private static final long DEFAULT_RESTORE_BYTES_PER_SECOND = 1L << 30;
+  private static final long DEFAULT_RESTORE_REQUESTS_PER_SECOND = 2_000;
+  private static final int MAX_CORRUPT_SECTIONS = 1024;
+
+  final StoreSettings settings;
+  final DiskCache diskCache;
+  final RateLimiter restoreBytes = new RateLimiter(DEFAULT_RESTORE_BYTES_PER_SECOND);
+  final RateLimiter lookupRequests = new RateLimiter(DEFAULT_RESTORE_REQUESTS_PER_SECOND);
+
+  /** Segment downloads beyond the one that every restoring store may have. */
+  final Permits extraDownloads = new Permits(16);
+
+  /** Two pools, so that long compactions cannot hold up the short ones that bound the run count. */
+  final Permits smallCompactions = new Permits(4);
+
+  final Permits largeCompactions = new Permits(2);
+  final AtomicLong usedMemoryBytes = new AtomicLong();
+  final AtomicInteger openStoreCount = new AtomicInteger();
+  private final AtomicReference<List<CorruptSection>> corruptSections =
+      new AtomicReference<>(List.of());
+
+  private record CorruptSection(String prefix, Section section) {}
+
+  public StoreResources(StoreSettings settings, DiskCache diskCache) {
+    this.settings = settings;
+    this.diskCache = diskCache;
+  }
+
+  /**
+   * Sets this worker's share of the object store for restores.
+   *
+   * @param bytesPerSecond limits the download of runs
+   * @param requestsPerSecond limits ranged GETs for single keys
+   */
+  public void setRestoreBudget(long bytesPerSecond, long requestsPerSecond) {
+    StoreSettings.checkMinimum("bytesPerSecond", bytesPerSecond, 1);
+    StoreSettings.checkMinimum("requestsPerSecond", requestsPerSecond, 1);
+    restoreBytes.setRate(bytesPerSecond);
+    lookupRequests.setRate(requestsPerSecond);
+  }
+
+  /** Returns the memory that the open stores reported in their last steps. */
+  public long getUsedMemoryBytes() {
+    return usedMemoryBytes.get();
+  }
+
+  /** Makes later epochs on this worker skip every checkpoint that references {@code section}. */
+  void recordCorruptSection(String prefix, Section section) {
+    corruptSections.updateAndGet(
+        known ->
+            Stream.concat(Stream.of(new CorruptSection(prefix, section)), known.stream())
+                .limit(MAX_CORRUPT_SECTIONS)
+                .toList());
+  }
+
+  boolean isKnownCorrupt(String prefix, Section section) {
+    return Objects.requireNonNull(corruptSections.get())
+        .contains(new CorruptSection(prefix, section));
+  }
+}

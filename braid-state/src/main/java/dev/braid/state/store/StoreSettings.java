@@ -1,0 +1,44 @@
+package dev.braid.state.store;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The settings that all stores of a worker share.
+ *
+ * @param memoryBudgetBytes the heap for rows, indexes and buffers of all stores together
+ * @param segmentBytes the size at which a run continues in another object
+ * @param blockBytes the size of the unit that a lookup reads
+ * @param deletionGraceNanos how long an object stays after it has become garbage
+ */
+public record StoreSettings(
+    long memoryBudgetBytes, int segmentBytes, int blockBytes, long deletionGraceNanos) {
+  private static final int MIN_SEGMENT_BYTES = 256 << 10;
+  private static final int MAX_SEGMENT_BYTES = 8 << 20;
+  private static final int SEGMENTS_PER_BUDGET = 256;
+  private static final int BLOCK_BYTES = 4 << 10;
+  private static final long DELETION_GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  public StoreSettings {
+    checkMinimum("memoryBudgetBytes", memoryBudgetBytes, 1);
+    checkMinimum("segmentBytes", segmentBytes, 1);
+    checkMinimum("blockBytes", blockBytes, 1);
+    checkMinimum("deletionGraceNanos", deletionGraceNanos, 0);
+  }
+
+  /** Returns the production settings, whose segments shrink with a small budget. */
+  public static StoreSettings forMemoryBudget(long memoryBudgetBytes) {
+    long segmentBytes = Math.max(MIN_SEGMENT_BYTES, memoryBudgetBytes / SEGMENTS_PER_BUDGET);
+    return new StoreSettings(
+        memoryBudgetBytes,
+        (int) Math.min(MAX_SEGMENT_BYTES, segmentBytes),
+        BLOCK_BYTES,
+        DELETION_GRACE_NANOS);
+  }
+
+  static void checkMinimum(String parameter, long value, long minimum) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(
+          parameter + " is " + value + ", but must be at least " + minimum);
+    }
+  }
+}

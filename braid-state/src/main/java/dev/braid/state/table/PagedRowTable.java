@@ -1,0 +1,225 @@
+package dev.braid.state.table;
+
+import dev.braid.base.bytes.ByteWriter;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * A hash table that supports removal and grows without copying its rows. A new row takes the lowest
+ * free number and is all zeros. Callers pass each key's {@link KeyHash}.
+ *
+ * <p>A row holds its key beside its value, so a lookup touches one bucket and one row:
+ *
+ * <pre>
+ * word 0     upper half of the hash (bits 32-63), key tag (24-31), the caller's flags (0-23)
+ * word 1, 2  a key of up to 16 bytes, or else its first cell in the pool and its length
+ * word 3...  the value
+ * </pre>
+ *
+ * The key tag is 0 in a free row, and otherwise 1 more than the key's length, capped at 17.
+ */
+public final class PagedRowTable {
+  public static final int NO_ROW = -1;
+  private static final int PAGE_SHIFT = 10;
+  private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
+  private static final int FIRST_PAGE_MIN_ROWS = 4;
+  private static final int VALUE_WORD = 3;
+  private static final int INLINE_KEY_BYTES = 16;
+  private static final int LONG_KEY_TAG = INLINE_KEY_BYTES + 2;
+  private static final int KEY_TAG_SHIFT = 24;
+  private static final int FLAG_MASK = (1 << KEY_TAG_SHIFT) - 1;
+  private static final long[] NO_PAGE = new long[0];
+
+  private final int rowWords;
+  private final ShardedIndex index = new ShardedIndex();
+  private final LongKeyPool longKeys = new LongKeyPool();
+  private final BitSet usedRows = new BitSet();
+  private long[][] pages = {NO_PAGE};
+  private int pageCount;
+  private int rowCount;
+
+  /** All rows below this one are in use. */
+  private int freeRowFloor;
+
+  public PagedRowTable(int width) {
+    this.rowWords = VALUE_WORD + width;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the bytes of the index and of the rows in use. */
+  public long getMemoryBytes() {
+    return (long) rowCount * rowWords * Long.BYTES
+        + index.getMemoryBytes()
+        + longKeys.getUsedBytes();
+  }
+
+  /** Returns whether the allocated pages have so many free rows that {@link #compactRow} pays. */
+  public boolean isSparse() {
+    return (long) pageCount * PAGE_ROWS > getDenseRowLimit() + PAGE_ROWS;
+  }
+
+  /** Returns the lowest row in use from {@code row} on, or {@link #NO_ROW}. */
+  public int findNextRow(int row) {
+    return usedRows.nextSetBit(row);
+  }
+
+  public boolean containsRow(int row) {
+    return usedRows.get(row);
+  }
+
+  /** Returns the key's row, or {@link #NO_ROW}. */
+  public int findRow(long hash, byte[] key, int offset, int length) {
+    int upperHash = (int) (hash >>> 32);
+    long[] buckets = index.getBuckets(upperHash);
+    int mask = buckets.length - 1;
+    for (int bucket = upperHash & mask; buckets[bucket] != 0; bucket = (bucket + 1) & mask) {
+      long entry = buckets[bucket];
+      if (ShardedIndex.getHash(entry) == upperHash
+          && matchesKey(ShardedIndex.getRow(entry), key, offset, length)) {
+        return ShardedIndex.getRow(entry);
+      }
+    }
+    return NO_ROW;
+  }
+
+  /** Adds a key that has no row. */
+  public int insertRow(long hash, byte[] key, int offset, int length) {
+    int row = allocateRow();
+    long[] page = getPage(row);
+    int start = getRowOffset(row);
+    page[start] = (hash & 0xFFFFFFFF00000000L) | ((long) computeKeyTag(length) << KEY_TAG_SHIFT);
+    if (length <= INLINE_KEY_BYTES) {
+      page[start + 1] = KeyWords.loadWord(key, offset, length);
+      page[start + 2] = KeyWords.loadWord(key, offset + Long.BYTES, length - Long.BYTES);
+    } else {
+      page[start + 1] = longKeys.addKey(key, offset, length);
+      page[start + 2] = length;
+    }
+    index.addRow((int) (hash >>> 32), row);
+    return row;
+  }
+
+  public void removeRow(int row) {
+    if (getKeyTag(row) == LONG_KEY_TAG) {
+      longKeys.removeKey((int) getPage(row)[getRowOffset(row) + 1]);
+    }
+    index.removeRow(getUpperHash(row), row);
+    freeRow(row);
+  }
+
+  /**
+   * Moves a row whose number is far above the row count to the lowest free number, so that its page
+   * can be freed. Returns the row's number afterwards.
+   */
+  public int compactRow(int row) {
+    if (row < getDenseRowLimit()) {
+      return row;
+    }
+    int target = allocateRow();
+    System.arraycopy(
+        getPage(row), getRowOffset(row), getPage(target), getRowOffset(target), rowWords);
+    index.replaceRow(getUpperHash(row), row, target);
+    freeRow(row);
+    return target;
+  }
+
+  /** Returns the array that holds the row's value. An insert may replace the array. */
+  public long[] getPage(int row) {
+    return pages[row >>> PAGE_SHIFT];
+  }
+
+  public int getValueOffset(int row) {
+    return getRowOffset(row) + VALUE_WORD;
+  }
+
+  /** Returns the row's 24 flag bits, whose meaning is the caller's. */
+  public int getFlags(int row) {
+    return (int) getPage(row)[getRowOffset(row)] & FLAG_MASK;
+  }
+
+  public void setFlags(int row, int flags) {
+    long[] page = getPage(row);
+    int start = getRowOffset(row);
+    page[start] = (page[start] & ~(long) FLAG_MASK) | flags;
+  }
+
+  public void copyKey(int row, ByteWriter target) {
+    long[] page = getPage(row);
+    int start = getRowOffset(row);
+    int tag = getKeyTag(row);
+    if (tag == LONG_KEY_TAG) {
+      longKeys.copyKey((int) page[start + 1], (int) page[start + 2], target);
+    } else {
+      KeyWords.writeWord(page[start + 1], tag - 1, target);
+      KeyWords.writeWord(page[start + 2], tag - 1 - Long.BYTES, target);
+    }
+  }
+
+  private boolean matchesKey(int row, byte[] key, int offset, int length) {
+    if (getKeyTag(row) != computeKeyTag(length)) {
+      return false;
+    }
+    long[] page = getPage(row);
+    int start = getRowOffset(row);
+    if (length > INLINE_KEY_BYTES) {
+      return page[start + 2] == length
+          && longKeys.matchesKey((int) page[start + 1], key, offset, length);
+    }
+    return page[start + 1] == KeyWords.loadWord(key, offset, length)
+        && page[start + 2] == KeyWords.loadWord(key, offset + Long.BYTES, length - Long.BYTES);
+  }
+
+  private int allocateRow() {
+    int row = usedRows.nextClearBit(freeRowFloor);
+    usedRows.set(row);
+    freeRowFloor = row + 1;
+    rowCount++;
+    int page = row >>> PAGE_SHIFT;
+    if (page == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * page);
+      Arrays.fill(pages, page, pages.length, NO_PAGE);
+    }
+    if (pages[page].length <= getRowOffset(row)) {
+      pageCount += pages[page].length == 0 ? 1 : 0;
+      int pageRows = page == 0 ? Math.max(FIRST_PAGE_MIN_ROWS, 2 * row) : PAGE_ROWS;
+      pages[page] = Arrays.copyOf(pages[page], pageRows * rowWords);
+    }
+    return row;
+  }
+
+  private void freeRow(int row) {
+    Arrays.fill(getPage(row), getRowOffset(row), getRowOffset(row) + rowWords, 0);
+    usedRows.clear(row);
+    freeRowFloor = Math.min(freeRowFloor, row);
+    rowCount--;
+    int page = row >>> PAGE_SHIFT;
+    int nextUsedRow = usedRows.nextSetBit(page << PAGE_SHIFT);
+    if (nextUsedRow < 0 || nextUsedRow >>> PAGE_SHIFT != page) {
+      pages[page] = NO_PAGE;
+      pageCount--;
+    }
+  }
+
+  private long getDenseRowLimit() {
+    return (long) rowCount + rowCount / 8 + PAGE_ROWS;
+  }
+
+  private int getRowOffset(int row) {
+    return (row & (PAGE_ROWS - 1)) * rowWords;
+  }
+
+  private int getUpperHash(int row) {
+    return (int) (getPage(row)[getRowOffset(row)] >>> 32);
+  }
+
+  private int getKeyTag(int row) {
+    return (int) getPage(row)[getRowOffset(row)] >>> KEY_TAG_SHIFT;
+  }
+
+  private static int computeKeyTag(int keyLength) {
+    return Math.min(keyLength + 1, LONG_KEY_TAG);
+  }
+}
