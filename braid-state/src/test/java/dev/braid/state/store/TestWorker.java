@@ -1,0 +1,42 @@
+package dev.braid.state.store;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A worker's resources, and the reference content of every checkpoint that was begun. */
+final class TestWorker {
+  static final String PREFIX = "task/";
+  static final StoreSettings SMALL_SEGMENTS =
+      new StoreSettings(1L << 30, 4096, 128, 100 * TestLoop.MILLISECOND);
+
+  final TestLoop loop;
+  final TestObjectStore objects;
+  final TestDiskCache disk;
+  final List<TestTask.Reference> checkpoints = new ArrayList<>();
+  StoreResources resources;
+  private int lastEpoch;
+
+  TestWorker(long seed, StoreSettings settings) {
+    loop = new TestLoop(seed);
+    objects = new TestObjectStore(loop);
+    disk = new TestDiskCache(loop);
+    resources = new StoreResources(settings, disk);
+  }
+
+  /** Moves to a machine with an empty disk. */
+  void replaceMachine(StoreSettings settings) {
+    disk.entries.clear();
+    resources = new StoreResources(settings, disk);
+  }
+
+  /** Starts the next epoch without waiting for its restore. */
+  TestTask openTask(String prefix) {
+    return new TestTask(this, prefix, ++lastEpoch);
+  }
+
+  TestTask restoreTask() {
+    TestTask task = openTask(PREFIX);
+    task.awaitRestore();
+    return task;
+  }
+}
