@@ -1,0 +1,40 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.placement.NodeInfo;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The cluster's members, as one coordinator sees them. */
+public record ClusterStatus(
+    long clusterId,
+    long stateVersion,
+    boolean isStoreReachable,
+    List<CoordinatorStatus> coordinators,
+    List<WorkerStatus> workers) {
+
+  /** A coordinator that has registered. */
+  public record CoordinatorStatus(NodeInfo node, boolean isReachable) {}
+
+  /** A worker's session. A revoked one is listed until it is fenced. */
+  public record WorkerStatus(
+      NodeInfo node, int session, int loopCount, WorkerState state, int taskCount) {}
+
+  /** The life cycle of a session. */
+  public enum WorkerState {
+    ACTIVE,
+    SUSPECTED,
+    REVOKED
+  }
+
+  public int countActiveWorkers() {
+    return (int) streamActiveWorkers().count();
+  }
+
+  public int countActiveLoops() {
+    return streamActiveWorkers().mapToInt(WorkerStatus::loopCount).sum();
+  }
+
+  private Stream<WorkerStatus> streamActiveWorkers() {
+    return workers.stream().filter(worker -> worker.state() == WorkerState.ACTIVE);
+  }
+}

@@ -1,0 +1,388 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlEnvironment;
+import dev.braid.core.control.ControlMessage;
+import dev.braid.core.control.ControlMessage.BrokenLinks;
+import dev.braid.core.control.ControlMessage.Grant;
+import dev.braid.core.control.ControlMessage.Heartbeat;
+import dev.braid.core.control.ControlMessage.JoinRequest;
+import dev.braid.core.control.ControlMessage.PartitionCount;
+import dev.braid.core.control.ControlMessage.PeerStatus;
+import dev.braid.core.control.ControlMessage.StateRequest;
+import dev.braid.core.control.ControlMessage.StateUpdate;
+import dev.braid.core.control.ControlMessage.StoredChange;
+import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.control.ControlMessage.VersionNotice;
+import dev.braid.core.control.ControlSettings;
+import dev.braid.core.control.Envelope;
+import dev.braid.core.control.Messenger;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.WorkerRegistration;
+import dev.braid.core.placement.WorkerSession;
+import dev.braid.state.object.ObjectStore;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator. It keeps no local state, and any coordinator may write the stored one.
+ *
+ * <p>All methods and all callbacks of the store run on one thread. Call {@link #step} after any of
+ * them. An operation's callback runs in a later step, and its failure is an {@link
+ * OperationException}.
+ */
+public final class Coordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+  private final ControlEnvironment environment;
+  private final Clock clock;
+  private final Consumer<String> onFatalError;
+  private final Messenger messenger;
+  private final PauseDetector pauses;
+  private final StoreProbe probe;
+  private final StateReplica replica;
+  private final Membership membership;
+  private final GrantLog grants = new GrantLog();
+  private final FailureDetector detector;
+  private final PeerTracker peers;
+  private final ReportTable reports;
+  private final RecoveryLog recoveries;
+  private final Planner planner;
+  private final OperationQueue operations;
+  private final StatusView statusView;
+  private @Nullable PeerStatus lastStatus;
+  private long nextTickNanos;
+  private long nextRoundNanos;
+
+  /** The read that shows, after a pause, that this process has not been replaced meanwhile. */
+  private long readBeforeGrant;
+
+  private boolean isHalted;
+
+  /**
+   * Creates a coordinator, which starts with its first step.
+   *
+   * @param identityToken must equal the token of the previous process with this node id only if
+   *     that process is certainly dead, as it is if this one holds the same lock on the same host
+   * @param onFatalError gets the reason why this process must exit; it does nothing afterwards
+   */
+  public Coordinator(
+      ControlEnvironment environment,
+      ObjectStore store,
+      NodeInfo node,
+      int coordinatorCount,
+      String identityToken,
+      Consumer<String> onFatalError) {
+    JobDefinition.initializeCodec();
+    this.environment = environment;
+    this.onFatalError = onFatalError;
+    clock = environment.clock();
+    ControlSettings settings = environment.settings();
+    messenger = new Messenger(environment.transport(), node.address());
+    pauses = new PauseDetector(clock, settings.getPauseThresholdNanos());
+    probe = new StoreProbe(store, environment, this::requestRound, this::haltProcess);
+    replica = new StateReplica(store, clock, settings, new ReplicaListener());
+    membership =
+        new Membership(environment, node, coordinatorCount, identityToken, this::haltProcess);
+    detector = new FailureDetector(clock, settings);
+    peers = new PeerTracker(clock, settings);
+    reports = new ReportTable(clock);
+    recoveries = new RecoveryLog(clock, detector, reports);
+    planner = new Planner(environment, store, detector, peers, reports, this::requestRound);
+    operations = new OperationQueue(clock, replica);
+    statusView = new StatusView(detector, peers, reports);
+  }
+
+  /** Returns whether this process holds its slot and grants leases. */
+  public boolean isReady() {
+    return !isHalted && membership.isRegistered() && replica.hasRead(readBeforeGrant);
+  }
+
+  public ClusterState getClusterState() {
+    return replica.getState();
+  }
+
+  /** Handles a worker's or coordinator's message, or throws {@link FormatException}. */
+  public void handleMessage(byte[] bytes) {
+    checkForPause();
+    Envelope envelope = messenger.decodeMessage(bytes);
+    if (envelope == null || isHalted || !membership.isRegistered()) {
+      return;
+    }
+    String sender = envelope.senderAddress();
+    ControlMessage message = envelope.message();
+    if (message instanceof Heartbeat heartbeat) {
+      handleHeartbeat(sender, heartbeat);
+    } else if (message instanceof PeerStatus status) {
+      handlePeerStatus(status);
+    } else if (message instanceof TaskReports taskReports) {
+      handleTaskReports(taskReports);
+    } else if (message instanceof StoredChange stored) {
+      replica.handlePeerChange(stored.change(), stored.tag());
+      requestRound();
+    } else if (message instanceof JoinRequest request) {
+      handleJoinRequest(sender, request.registration());
+    } else if (message instanceof StateRequest request) {
+      handleStateRequest(sender, request.knownVersion());
+    } else if (message instanceof PartitionCount count) {
+      planner.recordPartitionCount(count, getClusterState());
+    } else if (message instanceof BrokenLinks links) {
+      planner.recordBrokenLinks(links);
+    }
+  }
+
+  /** Suspects the node at {@code peerAddress} until it is heard from again. */
+  public void handleConnectionClosed(String peerAddress) {
+    checkForPause();
+    detector.recordClosedConnection(peerAddress);
+    peers.recordClosedConnection(peerAddress, getClusterState());
+    requestRound();
+  }
+
+  /** Does what is due, and returns the next deadline on the clock. */
+  public long step() {
+    checkForPause();
+    long now = clock.getNanos();
+    if (now >= nextRoundNanos) {
+      boolean isTick = now >= nextTickNanos;
+      if (isTick) {
+        nextTickNanos = now + environment.settings().heartbeatIntervalNanos();
+      }
+      long expiryNanos = grants.findNextExpiryNanos(membership.getAdmissionNanos(), now);
+      nextRoundNanos = Math.min(nextTickNanos, expiryNanos);
+      runRound(isTick);
+    }
+    return nextRoundNanos;
+  }
+
+  /** Stores a new job, or resumes a cancelled one that has the same name and plan. */
+  public void submitJob(JobSubmission submission, Callback<JobTopology> callback) {
+    addOperation(new SubmitOperation(submission, environment.random()), callback);
+  }
+
+  /** Stops a job. Completes once its tasks are fenced and, if asked for, its objects deleted. */
+  public void cancelJob(String jobName, boolean deletesState, Callback<JobTopology> callback) {
+    addOperation(new CancelOperation(jobName, deletesState), callback);
+  }
+
+  /** Gives a task that has reported {@link TaskState#FAILED} a new epoch. */
+  public void restartFailedTask(String jobName, TaskId task, Callback<JobTopology> callback) {
+    addOperation(new RestartOperation(jobName, task, reports), callback);
+  }
+
+  public ClusterStatus getClusterStatus() {
+    return statusView.describeCluster(getClusterState(), replica.isStoreReachable());
+  }
+
+  public List<JobStatus> listJobs() {
+    ClusterState state = getClusterState();
+    return state.getJobs().stream().map(job -> statusView.describeJob(state, job)).toList();
+  }
+
+  public @Nullable JobStatus findJob(String jobName) {
+    JobState job = getClusterState().findJob(jobName);
+    return job == null ? null : statusView.describeJob(getClusterState(), job);
+  }
+
+  /** Returns the job's tasks in the order of {@link JobTopology#listTasks}, or none. */
+  public List<TaskStatus> listTasks(String jobName) {
+    JobState job = getClusterState().findJob(jobName);
+    return job == null ? List.of() : statusView.describeTasks(getClusterState(), job);
+  }
+
+  /** Returns the job's recent recoveries that this process has seen, newest first. */
+  public List<Recovery> listRecoveries(String jobName) {
+    JobState job = getClusterState().findJob(jobName);
+    return job == null ? List.of() : recoveries.listRecoveries(job.getId());
+  }
+
+  /** Grants from memory, so a slow or unreachable store costs no lease. */
+  private void handleHeartbeat(String sender, Heartbeat heartbeat) {
+    ClusterState state = getClusterState();
+    int sessionId = heartbeat.session();
+    detector.recordHeartbeat(sessionId);
+    if (!isReady() || !state.isSessionActive(sessionId)) {
+      messenger.sendMessage(sender, new VersionNotice(state.getVersion()));
+      return;
+    }
+    grants.recordGrant(sessionId, clock.getNanos());
+    messenger.sendMessage(
+        sender,
+        new Grant(
+            heartbeat,
+            membership.getSlot(),
+            membership.getGenerations(),
+            state.getVersion(),
+            reports.getReceivedSequence(sessionId)));
+  }
+
+  private void handlePeerStatus(PeerStatus status) {
+    peers.recordStatus(status, getClusterState());
+    membership.handlePeerStatus(status);
+    if (status.stateVersion() > getClusterState().getVersion() && replica.isStoreReachable()) {
+      replica.requestRead();
+    }
+    if (!status.suspectedSessions().isEmpty() || !status.confirmedSessions().isEmpty()) {
+      requestRound();
+    }
+  }
+
+  private void handleTaskReports(TaskReports message) {
+    ClusterState state = getClusterState();
+    if (state.isSessionActive(message.session())) {
+      if (reports.recordReports(message, state)) {
+        requestRound();
+      }
+      recoveries.updatePhases(state);
+    }
+  }
+
+  private void handleJoinRequest(String sender, WorkerRegistration registration) {
+    detector.recordJoinRequest(registration);
+    WorkerSession session = detector.findSessionByAddress(registration.node().address());
+    if (session != null && session.registration().equals(registration)) {
+      messenger.sendMessage(sender, new VersionNotice(getClusterState().getVersion()));
+    } else if (planner.queueJoinRequest(registration)) {
+      requestRound();
+    }
+  }
+
+  private void handleStateRequest(String sender, long knownVersion) {
+    if (knownVersion < getClusterState().getVersion()) {
+      messenger.sendMessage(sender, new StateUpdate(replica.listChangesAfter(knownVersion)));
+    }
+  }
+
+  private void runRound(boolean isTick) {
+    StateDraft draft = operations.advanceOperations(isReady());
+    if (isHalted) {
+      return;
+    }
+    if (!probe.hasSucceeded()) {
+      probe.maybeStartAttempt();
+      return;
+    }
+    replica.maybeStartRead();
+    if (isReady()) {
+      publishStatus(isTick);
+    }
+    if (!replica.canWrite()) {
+      return;
+    }
+    if (!membership.isRegistered() || isReady()) {
+      membership.editDraft(draft);
+    }
+    boolean hasOwnEdits = !draft.isEmpty();
+    if (isReady()
+        ? planner.completeDraft(draft, getClusterState(), membership.getSlot())
+        : hasOwnEdits) {
+      replica.writeChange(draft.createChange());
+    }
+  }
+
+  /** Tells the peers at every tick, and at once when a suspicion or confirmation has changed. */
+  private void publishStatus(boolean isTick) {
+    ClusterState state = getClusterState();
+    PeerStatus previous = lastStatus;
+    PeerStatus status =
+        new PeerStatus(
+            membership.getSlot(),
+            membership.getGeneration(),
+            previous == null ? 1 : previous.sequence() + 1,
+            state.getVersion(),
+            replica.isStoreReachable(),
+            detector.listSuspectedSessions(),
+            grants.listConfirmedSessions(membership.getAdmissionNanos(), clock.getNanos()));
+    lastStatus = status;
+    peers.recordStatus(status, state);
+    if (isTick
+        || previous == null
+        || !status.suspectedSessions().equals(previous.suspectedSessions())
+        || !status.confirmedSessions().equals(previous.confirmedSessions())) {
+      messenger.broadcastMessage(listPeerAddresses(), status);
+    }
+  }
+
+  private List<String> listPeerAddresses() {
+    List<NodeInfo> nodes = getClusterState().listCoordinatorNodes();
+    return IntStream.range(0, nodes.size())
+        .filter(slot -> slot != membership.getSlot())
+        .mapToObj(slot -> nodes.get(slot).address())
+        .toList();
+  }
+
+  private void checkForPause() {
+    if (pauses.detectPause()) {
+      detector.restartObservation();
+      readBeforeGrant = replica.requestRead();
+      requestRound();
+    }
+  }
+
+  private void addOperation(Operation operation, Callback<JobTopology> callback) {
+    operations.addOperation(operation, callback);
+    requestRound();
+  }
+
+  private void requestRound() {
+    nextRoundNanos = 0;
+  }
+
+  private void haltProcess(String message) {
+    if (!isHalted) {
+      isHalted = true;
+      onFatalError.accept(message);
+    }
+  }
+
+  private final class ReplicaListener implements StateReplica.Listener {
+    @Override
+    public void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
+      messenger.setClusterId(current.getClusterId());
+      membership.handleState(current);
+      recoveries.handleStateChange(previous, current, change);
+      planner.handleStateChange(previous, current, change);
+      reports.handleStateChange(previous, current);
+      grants.handleState(current);
+      peers.handleState(current);
+      detector.handleState(current);
+    }
+
+    @Override
+    public void handleOwnWrite(StateChange change, String tag) {
+      messenger.broadcastMessage(listPeerAddresses(), new StoredChange(change, tag));
+      Set<String> workerAddresses = new LinkedHashSet<>();
+      getClusterState()
+          .getSessions()
+          .forEach(each -> workerAddresses.add(each.getNode().address()));
+      messenger.broadcastMessage(workerAddresses, new StateUpdate(List.of(change)));
+      change.sessions().stream()
+          .filter(WorkerSession::isRevoked)
+          .forEach(each -> LOG.info("Revoked session {} of {}", each.id(), each.getNode().id()));
+    }
+
+    @Override
+    public void handleRequestEnd() {
+      requestRound();
+    }
+
+    @Override
+    public void handleFatalError(String message) {
+      haltProcess(message);
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlSettings;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.WorkerRegistration;
+import dev.braid.core.placement.WorkerSession;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator's opinion of which workers are alive. It affects only when a session is revoked,
+ * never whether that is safe.
+ *
+ * <p>A coordinator that has just started, was paused or has heard from no worker at all blames
+ * itself: it starts a new observation, in which every worker gets extra time to reconnect.
+ */
+final class FailureDetector {
+  private static final long NO_HEARTBEAT = -1;
+
+  private final Clock clock;
+  private final ControlSettings settings;
+  private final Map<Integer, Liveness> sessions = new LinkedHashMap<>();
+  private final Map<String, Liveness> sessionsByAddress = new HashMap<>();
+  private final Map<String, Liveness> sessionsByNodeId = new HashMap<>();
+  private long observationStartNanos;
+  private long lastContactNanos;
+  private long lastRevokedHeartbeatNanos = NO_HEARTBEAT;
+
+  private static final class Liveness {
+    final WorkerSession session;
+    final long joinNanos;
+    long firstHeartbeatNanos = Clock.NEVER;
+    long lastHeartbeatNanos = NO_HEARTBEAT;
+    boolean isDisconnected;
+
+    /** Whether another process asks to join in this worker's place. */
+    boolean isSuperseded;
+
+    Liveness(WorkerSession session, long joinNanos) {
+      this.session = session;
+      this.joinNanos = joinNanos;
+    }
+  }
+
+  FailureDetector(Clock clock, ControlSettings settings) {
+    this.clock = clock;
+    this.settings = settings;
+  }
+
+  /** Tracks the active sessions of {@code state}. */
+  void handleState(ClusterState state) {
+    for (Liveness liveness : List.copyOf(sessions.values())) {
+      if (!state.isSessionActive(liveness.session.id())) {
+        sessions.remove(liveness.session.id());
+        sessionsByAddress.remove(liveness.session.getNode().address());
+        sessionsByNodeId.remove(liveness.session.getNode().id());
+        lastRevokedHeartbeatNanos =
+            Math.max(lastRevokedHeartbeatNanos, liveness.lastHeartbeatNanos);
+      }
+    }
+    for (WorkerSession session : state.listActiveSessions()) {
+      if (!sessions.containsKey(session.id())) {
+        Liveness liveness = new Liveness(session, clock.getNanos());
+        sessions.put(session.id(), liveness);
+        sessionsByAddress.put(session.getNode().address(), liveness);
+        sessionsByNodeId.put(session.getNode().id(), liveness);
+      }
+    }
+  }
+
+  void restartObservation() {
+    observationStartNanos = clock.getNanos();
+    lastContactNanos = observationStartNanos;
+    sessions.values().forEach(liveness -> liveness.isDisconnected = false);
+  }
+
+  void recordHeartbeat(int sessionId) {
+    long now = recordContact();
+    Liveness liveness = sessions.get(sessionId);
+    if (liveness != null) {
+      liveness.firstHeartbeatNanos = Math.min(liveness.firstHeartbeatNanos, now);
+      liveness.lastHeartbeatNanos = now;
+      liveness.isDisconnected = false;
+      liveness.isSuperseded = false;
+    }
+  }
+
+  /** Suspects the session that {@code registration} would succeed, until its next heartbeat. */
+  void recordJoinRequest(WorkerRegistration registration) {
+    recordContact();
+    Liveness sameAddress = sessionsByAddress.get(registration.node().address());
+    Liveness sameId = sessionsByNodeId.get(registration.node().id());
+    if (sameAddress != null) {
+      sameAddress.isSuperseded = !sameAddress.session.registration().equals(registration);
+    } else if (sameId != null && sameId.lastHeartbeatNanos < observationStartNanos) {
+      sameId.isSuperseded = true;
+    }
+  }
+
+  void recordClosedConnection(String address) {
+    Liveness liveness = sessionsByAddress.get(address);
+    if (liveness != null && liveness.lastHeartbeatNanos >= observationStartNanos) {
+      liveness.isDisconnected = true;
+    }
+  }
+
+  @Nullable WorkerSession findSessionByAddress(String address) {
+    Liveness liveness = sessionsByAddress.get(address);
+    return liveness == null ? null : liveness.session;
+  }
+
+  boolean hasSessionWithNodeId(String nodeId) {
+    return sessionsByNodeId.containsKey(nodeId);
+  }
+
+  boolean isSuperseded(int sessionId) {
+    Liveness liveness = sessions.get(sessionId);
+    return liveness != null && liveness.isSuperseded;
+  }
+
+  /** Returns when the session's last heartbeat arrived, or the current time if none did. */
+  long getLastHeartbeatNanos(int sessionId) {
+    Liveness liveness = sessions.get(sessionId);
+    return liveness == null || liveness.lastHeartbeatNanos == NO_HEARTBEAT
+        ? clock.getNanos()
+        : liveness.lastHeartbeatNanos;
+  }
+
+  /** Returns whether the session is revoked, or looks dead from this coordinator. */
+  boolean isUnreachable(int sessionId) {
+    Liveness liveness = sessions.get(sessionId);
+    return liveness == null || isUnreachable(liveness, clock.getNanos());
+  }
+
+  /** Returns the sessions that this coordinator votes to revoke. */
+  List<Integer> listSuspectedSessions() {
+    long now = clock.getNanos();
+    if (isIsolated(now)) {
+      return List.of();
+    }
+    return sessions.values().stream()
+        .filter(liveness -> isUnreachable(liveness, now))
+        .map(liveness -> liveness.session.id())
+        .toList();
+  }
+
+  /** Returns whether the session has sent a heartbeat within a lease period and may get tasks. */
+  boolean isHealthy(int sessionId) {
+    Liveness liveness = sessions.get(sessionId);
+    long now = clock.getNanos();
+    return liveness != null
+        && liveness.lastHeartbeatNanos != NO_HEARTBEAT
+        && now - liveness.lastHeartbeatNanos < settings.leaseNanos()
+        && !isUnreachable(liveness, now);
+  }
+
+  /** Returns whether the session was already alive before the last revoked one went silent. */
+  boolean isSurvivor(int sessionId) {
+    Liveness liveness = sessions.get(sessionId);
+    return liveness != null && liveness.firstHeartbeatNanos <= lastRevokedHeartbeatNanos;
+  }
+
+  /** Returns whether every healthy worker has had the time to send a heartbeat. */
+  boolean hasObservedAllWorkers() {
+    return clock.getNanos() - observationStartNanos >= 2 * settings.heartbeatIntervalNanos();
+  }
+
+  private boolean isUnreachable(Liveness liveness, long now) {
+    if (liveness.isDisconnected || liveness.isSuperseded) {
+      return true;
+    }
+    return liveness.lastHeartbeatNanos >= observationStartNanos
+        ? now - liveness.lastHeartbeatNanos >= settings.suspicionTimeoutNanos()
+        : now - Math.max(observationStartNanos, liveness.joinNanos)
+            >= Math.max(settings.suspicionTimeoutNanos(), settings.joinSettleNanos());
+  }
+
+  private boolean isIsolated(long now) {
+    return now - lastContactNanos > settings.leaseNanos();
+  }
+
+  private long recordContact() {
+    if (isIsolated(clock.getNanos())) {
+      restartObservation();
+    }
+    lastContactNanos = clock.getNanos();
+    return lastContactNanos;
+  }
+}

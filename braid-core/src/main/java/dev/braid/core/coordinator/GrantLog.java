@@ -1,0 +1,52 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.WorkerSession;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** When this coordinator last granted each session, and so when it may confirm a revocation. */
+final class GrantLog {
+  private final Map<Integer, Long> lastGrantNanos = new HashMap<>();
+  private List<WorkerSession> revokedSessions = List.of();
+
+  void handleState(ClusterState state) {
+    lastGrantNanos.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
+    revokedSessions = state.getSessions().stream().filter(WorkerSession::isRevoked).toList();
+  }
+
+  void recordGrant(int sessionId, long now) {
+    lastGrantNanos.put(sessionId, now);
+  }
+
+  /**
+   * Returns the revoked sessions to which no grant of this slot gives a lease any more.
+   *
+   * @param admissionNanos the last moment at which a predecessor may have granted
+   */
+  List<Integer> listConfirmedSessions(long admissionNanos, long now) {
+    return revokedSessions.stream()
+        .filter(session -> computeExpiryNanos(session, admissionNanos) <= now)
+        .map(WorkerSession::id)
+        .toList();
+  }
+
+  /** Returns the next time at which {@link #listConfirmedSessions} gains a session. */
+  long findNextExpiryNanos(long admissionNanos, long now) {
+    return revokedSessions.stream()
+        .mapToLong(session -> computeExpiryNanos(session, admissionNanos))
+        .filter(expiryNanos -> expiryNanos > now)
+        .min()
+        .orElse(Clock.NEVER);
+  }
+
+  private long computeExpiryNanos(WorkerSession session, long admissionNanos) {
+    if (admissionNanos == Clock.NEVER) {
+      return Clock.NEVER;
+    }
+    long grantNanos = Math.max(admissionNanos, lastGrantNanos.getOrDefault(session.id(), 0L));
+    return grantNanos + session.registration().leaseNanos();
+  }
+}

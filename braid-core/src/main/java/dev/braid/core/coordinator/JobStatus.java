@@ -1,0 +1,21 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.job.JobTopology;
+
+/** A job and a summary of its tasks. */
+public record JobStatus(JobTopology topology, State state, int taskCount, int runningTaskCount) {
+  /** The life cycle of a job. */
+  public enum State {
+    /** Some task is not running yet, and none has had a second epoch. */
+    STARTING,
+    /** Every task is running. */
+    RUNNING,
+    RECOVERING,
+    /** Some task has failed, and waits for an operator. */
+    FAILED,
+    CANCELLING,
+    /** Every task is fenced. The job's state is kept. */
+    CANCELLED,
+    DELETING
+  }
+}

@@ -1,0 +1,47 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.job.HotKeyPolicy;
+import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.plan.JobPlan;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The parts of a {@link JobTopology} that the submitter chooses. */
+public record JobSubmission(
+    String name,
+    JobPlan plan,
+    Parallelism parallelism,
+    HotKeyPolicy hotKeyPolicy,
+    InputTopic input,
+    List<ResultTopic> results) {
+  public static final int MAX_TASK_COUNT = 200_000;
+
+  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  public JobSubmission {
+    checkName(name);
+    long taskCount = JobState.countTasks(plan, parallelism, input, results);
+    if (taskCount > MAX_TASK_COUNT) {
+      throw new IllegalArgumentException(
+          "job "
+              + name
+              + " would have "
+              + taskCount
+              + " tasks, but the limit is "
+              + MAX_TASK_COUNT);
+    }
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless {@code name} can be part of an object's name.
+   */
+  public static void checkName(String name) {
+    if (!NAME_PATTERN.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "job name '" + name + "' does not match " + NAME_PATTERN.pattern());
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlEnvironment;
+import dev.braid.core.control.ControlMessage;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.CoordinatorRecord;
+import dev.braid.core.placement.CoordinatorRecord.Admission;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.StateDraft;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This process's claim to a coordinator slot: R12's rules for a restart and for a replacement.
+ *
+ * <p>A registered process may grant at once, because it has read every revocation that its
+ * predecessor could have confirmed. It may confirm only once it is admitted.
+ */
+final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+  private final ControlEnvironment environment;
+  private final NodeInfo node;
+  private final int coordinatorCount;
+  private final String identityToken;
+  private final Consumer<String> onFatalError;
+
+  /** The generation of each other slot that has shown that it knows of this process. */
+  private final Map<Integer, Integer> informedGenerations = new TreeMap<>();
+
+  private int slot = -1;
+  private int generation;
+  private List<Integer> generations = List.of();
+  private long registrationVersion;
+  private long registrationNanos;
+  private long admissionNanos = Clock.NEVER;
+
+  Membership(
+      ControlEnvironment environment,
+      NodeInfo node,
+      int coordinatorCount,
+      String identityToken,
+      Consumer<String> onFatalError) {
+    if (coordinatorCount != 1 && coordinatorCount != 3 && coordinatorCount != 5) {
+      throw new IllegalArgumentException(
+          "coordinatorCount is " + coordinatorCount + ", but must be 1, 3 or 5");
+    }
+    this.environment = environment;
+    this.node = node;
+    this.coordinatorCount = coordinatorCount;
+    this.identityToken = identityToken;
+    this.onFatalError = onFatalError;
+  }
+
+  boolean isRegistered() {
+    return slot >= 0;
+  }
+
+  int getSlot() {
+    return slot;
+  }
+
+  int getGeneration() {
+    return generation;
+  }
+
+  /** Returns the generation of every slot. */
+  List<Integer> getGenerations() {
+    return generations;
+  }
+
+  /**
+   * Returns the time after which no earlier process of this slot extends a lease, or {@link
+   * Clock#NEVER} while this process is not admitted.
+   */
+  long getAdmissionNanos() {
+    return admissionNanos;
+  }
+
+  void handleState(ClusterState state) {
+    List<CoordinatorRecord> records = state.getCoordinators();
+    if (!isRegistered()) {
+      maybeCompleteRegistration(state);
+    }
+    if (!isRegistered()) {
+      return;
+    }
+    generations =
+        IntStream.range(0, coordinatorCount)
+            .mapToObj(index -> index < records.size() ? records.get(index).generation() : 0)
+            .toList();
+    CoordinatorRecord own = records.get(slot);
+    if (own.generation() != generation) {
+      onFatalError.accept(
+          "coordinator " + node.id() + " was replaced by the process at " + own.node().address());
+    } else if (own.isAdmitted() && admissionNanos == Clock.NEVER) {
+      admissionNanos = environment.clock().getNanos();
+    }
+  }
+
+  void handlePeerStatus(ControlMessage.PeerStatus status) {
+    if (status.stateVersion() >= registrationVersion) {
+      informedGenerations.merge(status.slot(), status.generation(), Math::max);
+    }
+  }
+
+  /** Adds this process's registration or admission to {@code draft}, if either is due. */
+  void editDraft(StateDraft draft) {
+    if (!isRegistered()) {
+      addRegistration(draft);
+    } else if (admissionNanos == Clock.NEVER && isAdmissionDue(draft.getState())) {
+      List<CoordinatorRecord> records = new ArrayList<>(draft.getState().getCoordinators());
+      records.set(slot, records.get(slot).withAdmission(Admission.ADMITTED));
+      draft.setCoordinators(records);
+    }
+  }
+
+  private void maybeCompleteRegistration(ClusterState state) {
+    if (state.getHeader().coordinatorCount() != coordinatorCount) {
+      onFatalError.accept(
+          "%d coordinators are configured, but the stored cluster has %d"
+              .formatted(coordinatorCount, state.getHeader().coordinatorCount()));
+      return;
+    }
+    List<CoordinatorRecord> records = state.getCoordinators();
+    int index = findSlot(records);
+    if (index == records.size()) {
+      return;
+    }
+    CoordinatorRecord own = records.get(index);
+    if (own.identityToken().equals(identityToken) && own.node().equals(node)) {
+      slot = index;
+      generation = own.generation();
+      registrationVersion = state.getVersion();
+      registrationNanos = environment.clock().getNanos();
+      LOG.info(
+          "Coordinator {} holds slot {} in generation {} ({})",
+          node.id(),
+          slot,
+          generation,
+          own.admission());
+    }
+  }
+
+  private void addRegistration(StateDraft draft) {
+    ClusterState state = draft.getState();
+    if (state.getVersion() == 0) {
+      // Setting the lowest bit excludes the unknown cluster id.
+      draft.createCluster(environment.random().nextLong() | 1, coordinatorCount);
+    }
+    List<CoordinatorRecord> records = new ArrayList<>(state.getCoordinators());
+    int index = findSlot(records);
+    if (index == coordinatorCount) {
+      onFatalError.accept(
+          "coordinator id %s is not one of the stored cluster's: %s"
+              .formatted(node.id(), records.stream().map(other -> other.node().id()).toList()));
+      return;
+    }
+    if (index == records.size()) {
+      records.add(new CoordinatorRecord(node, identityToken, 0, Admission.ADMITTED));
+    } else {
+      records.set(index, createSuccessor(records.get(index)));
+    }
+    long unadmittedCount = records.stream().filter(other -> !other.isAdmitted()).count();
+    if (unadmittedCount > coordinatorCount / 2) {
+      records.replaceAll(
+          other -> other.isAdmitted() ? other : other.withAdmission(Admission.TAKEOVER));
+    }
+    draft.setCoordinators(records);
+  }
+
+  private CoordinatorRecord createSuccessor(CoordinatorRecord previous) {
+    return previous.identityToken().equals(identityToken)
+        ? new CoordinatorRecord(node, identityToken, previous.generation(), previous.admission())
+        : new CoordinatorRecord(node, identityToken, previous.generation() + 1, Admission.PENDING);
+  }
+
+  /**
+   * A majority that includes the predecessor also includes an informed coordinator, whose grant
+   * tells the worker not to count the predecessor. An unused slot reads the store before it grants.
+   */
+  private boolean isAdmissionDue(ClusterState state) {
+    List<CoordinatorRecord> records = state.getCoordinators();
+    int informedCount = coordinatorCount - records.size();
+    for (int index = 0; index < records.size(); index++) {
+      CoordinatorRecord other = records.get(index);
+      if (other.isAdmitted() && informedGenerations.getOrDefault(index, -1) == other.generation()) {
+        informedCount++;
+      }
+    }
+    long waitedNanos = environment.clock().getNanos() - registrationNanos;
+    return informedCount >= state.getMajorityCount()
+        || (records.get(slot).admission() == Admission.TAKEOVER
+            && waitedNanos >= environment.settings().takeoverDelayNanos());
+  }
+
+  /** Returns the index of this node's id, or the size of {@code records} if it is missing. */
+  private int findSlot(List<CoordinatorRecord> records) {
+    int index = 0;
+    while (index < records.size() && !records.get(index).node().id().equals(node.id())) {
+      index++;
+    }
+    return index;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlMessage.PeerStatus;
+import dev.braid.core.control.ControlSettings;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.CoordinatorRecord;
+import dev.braid.core.placement.WorkerSession;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The latest status of every coordinator, this one included, and what a majority of them says. */
+final class PeerTracker {
+  private static final int TIMEOUT_HEARTBEAT_COUNT = 3;
+
+  private final Clock clock;
+  private final long timeoutNanos;
+  private final Map<Integer, Peer> peers = new TreeMap<>();
+
+  /** The slots that have confirmed each revoked session. A confirmation never expires. */
+  private final Map<Integer, BitSet> confirmations = new TreeMap<>();
+
+  private record Peer(PeerStatus status, long arrivalNanos) {}
+
+  PeerTracker(Clock clock, ControlSettings settings) {
+    this.clock = clock;
+    timeoutNanos = TIMEOUT_HEARTBEAT_COUNT * settings.heartbeatIntervalNanos();
+  }
+
+  void handleState(ClusterState state) {
+    confirmations.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
+  }
+
+  void recordStatus(PeerStatus status, ClusterState state) {
+    List<CoordinatorRecord> records = state.getCoordinators();
+    int slot = status.slot();
+    if (slot >= records.size() || status.generation() < records.get(slot).generation()) {
+      return;
+    }
+    for (int sessionId : status.confirmedSessions()) {
+      if (state.findSession(sessionId) != null) {
+        confirmations.computeIfAbsent(sessionId, key -> new BitSet()).set(slot);
+      }
+    }
+    PeerStatus previous = findRecentStatus(slot);
+    if (previous == null || status.sequence() > previous.sequence()) {
+      peers.put(slot, new Peer(status, clock.getNanos()));
+    }
+  }
+
+  void recordClosedConnection(String address, ClusterState state) {
+    List<CoordinatorRecord> records = state.getCoordinators();
+    peers.keySet().removeIf(slot -> records.get(slot).node().address().equals(address));
+  }
+
+  boolean isReachable(int slot) {
+    return findRecentStatus(slot) != null;
+  }
+
+  /** Returns how many coordinators in lower slots than {@code ownSlot} appear able to write. */
+  int computeWriterRank(int ownSlot) {
+    int rank = 0;
+    for (int slot = 0; slot < ownSlot; slot++) {
+      PeerStatus status = findRecentStatus(slot);
+      if (status != null && status.isStoreReachable()) {
+        rank++;
+      }
+    }
+    return rank;
+  }
+
+  /** Returns the active sessions that a majority suspects, in ascending order of id. */
+  List<WorkerSession> listSuspectedSessions(ClusterState state) {
+    Map<Integer, Integer> votes = new TreeMap<>();
+    for (int slot : peers.keySet()) {
+      PeerStatus status = findRecentStatus(slot);
+      if (status != null) {
+        status.suspectedSessions().forEach(sessionId -> votes.merge(sessionId, 1, Integer::sum));
+      }
+    }
+    List<WorkerSession> suspected = new ArrayList<>();
+    votes.forEach(
+        (sessionId, voteCount) -> {
+          WorkerSession session = state.findSession(sessionId);
+          if (session != null && !session.isRevoked() && voteCount >= state.getMajorityCount()) {
+            suspected.add(session);
+          }
+        });
+    return suspected;
+  }
+
+  /** Returns the revoked sessions that a majority has confirmed, which fences them. */
+  List<Integer> listConfirmedSessions(ClusterState state) {
+    return confirmations.entrySet().stream()
+        .filter(entry -> entry.getValue().cardinality() >= state.getMajorityCount())
+        .map(Map.Entry::getKey)
+        .filter(sessionId -> !state.isSessionActive(sessionId))
+        .toList();
+  }
+
+  private @Nullable PeerStatus findRecentStatus(int slot) {
+    Peer peer = peers.get(slot);
+    return peer != null && clock.getNanos() - peer.arrivalNanos() < timeoutNanos
+        ? peer.status()
+        : null;
+  }
+}

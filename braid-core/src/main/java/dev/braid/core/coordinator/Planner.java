@@ -1,0 +1,79 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlEnvironment;
+import dev.braid.core.control.ControlMessage;
+import dev.braid.core.control.ControlSettings;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.WorkerRegistration;
+import dev.braid.state.object.ObjectStore;
+
+/**
+ * Plans the changes that follow from what every coordinator observes, and says when to store them.
+ */
+final class Planner {
+  private final PeerTracker peers;
+  private final BrokenLinkTracker brokenLinks;
+  private final SessionPlanner sessions;
+  private final TaskPlanner tasks;
+  private final JobCleaner cleaner;
+  private final WriteScheduler scheduler;
+
+  Planner(
+      ControlEnvironment environment,
+      ObjectStore store,
+      FailureDetector detector,
+      PeerTracker peers,
+      ReportTable reports,
+      Runnable onProgress) {
+    Clock clock = environment.clock();
+    ControlSettings settings = environment.settings();
+    this.peers = peers;
+    brokenLinks = new BrokenLinkTracker(clock, detector);
+    sessions = new SessionPlanner(clock, settings, detector, peers, brokenLinks);
+    tasks = new TaskPlanner(clock, settings, detector, brokenLinks, reports);
+    cleaner = new JobCleaner(store, clock, onProgress);
+    scheduler = new WriteScheduler(clock, settings);
+  }
+
+  /** Call it before the failure detector forgets the sessions that {@code change} revokes. */
+  void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
+    brokenLinks.handleChange(change);
+    sessions.handleStateChange(previous, current, change);
+    tasks.handleStateChange(previous, current);
+  }
+
+  /** Queues a request that has no session yet, and returns whether it is new. */
+  boolean queueJoinRequest(WorkerRegistration registration) {
+    return sessions.queueJoinRequest(registration);
+  }
+
+  void recordPartitionCount(ControlMessage.PartitionCount message, ClusterState state) {
+    tasks.recordPartitionCount(message, state);
+  }
+
+  void recordBrokenLinks(ControlMessage.BrokenLinks report) {
+    brokenLinks.recordReport(report);
+  }
+
+  /**
+   * Adds what is due to {@code draft}, whose base is {@code state}, and returns whether to store it
+   * now. Edits that the draft already has are known to this coordinator alone, and do not wait.
+   */
+  boolean completeDraft(StateDraft draft, ClusterState state, int ownSlot) {
+    boolean hasOwnEdits = !draft.isEmpty();
+    int rank = peers.computeWriterRank(ownSlot);
+    if (rank == 0) {
+      cleaner.maybeDeleteObjects(state);
+    }
+    if (!hasOwnEdits && !scheduler.isPlanningDue(rank)) {
+      return false;
+    }
+    cleaner.editDraft(draft);
+    sessions.editDraft(draft, state);
+    tasks.editDraft(draft, state);
+    return hasOwnEdits || scheduler.shouldWrite(rank, draft, state.getVersion());
+  }
+}

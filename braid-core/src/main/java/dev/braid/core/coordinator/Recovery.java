@@ -1,0 +1,28 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.job.TaskId;
+import java.util.List;
+
+/**
+ * The recovery of the tasks of one job that one worker lost at once. Each phase time counts from
+ * the start until all those tasks had completed the phase, and is {@link #INCOMPLETE} until then.
+ *
+ * @param startWallMillis the lost worker's last heartbeat, or the report that the task had stopped
+ */
+public record Recovery(
+    Cause cause,
+    String workerId,
+    List<TaskId> tasks,
+    long startWallMillis,
+    long placedAfterMillis,
+    long fencedAfterMillis,
+    long restoredAfterMillis,
+    long runningAfterMillis) {
+  public static final long INCOMPLETE = -1;
+
+  /** Why the tasks needed new epochs. */
+  public enum Cause {
+    WORKER_LOST,
+    TASK_RESTART
+  }
+}

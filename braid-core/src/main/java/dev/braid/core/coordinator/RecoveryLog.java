@@ -1,0 +1,173 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.placement.WorkerSession;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Times the phases of the last recoveries that this coordinator has seen. It is not stored. */
+final class RecoveryLog {
+  private static final int MAX_RECOVERY_COUNT = 100;
+
+  private final Clock clock;
+  private final FailureDetector detector;
+  private final ReportTable reports;
+  private final Deque<Entry> entries = new ArrayDeque<>();
+
+  private enum Phase {
+    PLACED,
+    FENCED,
+    RESTORED,
+    RUNNING
+  }
+
+  private record Origin(int jobId, int sessionId) {}
+
+  private static final class Entry {
+    final Recovery.Cause cause;
+    final String workerId;
+    final List<TaskPlacement> lostEpochs;
+    final long startNanos;
+    final long startWallMillis;
+    final Deque<Phase> remainingPhases = new ArrayDeque<>(List.of(Phase.values()));
+    final Map<Phase, Long> phaseMillis = new TreeMap<>();
+
+    /** The tasks before this index have completed the first remaining phase. */
+    int taskIndex;
+
+    Entry(
+        Recovery.Cause cause,
+        String workerId,
+        List<TaskPlacement> lostEpochs,
+        long startNanos,
+        long startWallMillis) {
+      this.cause = cause;
+      this.workerId = workerId;
+      this.lostEpochs = lostEpochs;
+      this.startNanos = startNanos;
+      this.startWallMillis = startWallMillis;
+    }
+
+    int getJobId() {
+      return lostEpochs.get(0).jobId();
+    }
+
+    Recovery createRecovery() {
+      return new Recovery(
+          cause,
+          workerId,
+          lostEpochs.stream().map(TaskPlacement::task).toList(),
+          startWallMillis,
+          phaseMillis.getOrDefault(Phase.PLACED, Recovery.INCOMPLETE),
+          phaseMillis.getOrDefault(Phase.FENCED, Recovery.INCOMPLETE),
+          phaseMillis.getOrDefault(Phase.RESTORED, Recovery.INCOMPLETE),
+          phaseMillis.getOrDefault(Phase.RUNNING, Recovery.INCOMPLETE));
+    }
+  }
+
+  RecoveryLog(Clock clock, FailureDetector detector, ReportTable reports) {
+    this.clock = clock;
+    this.detector = detector;
+    this.reports = reports;
+  }
+
+  /** Opens a recovery for the epochs that {@code change} ends. Call it before the detector. */
+  void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
+    Map<Origin, List<TaskPlacement>> lostEpochs = new LinkedHashMap<>();
+    for (TaskPlacement placement : change.tasks()) {
+      JobState job = previous.findJob(placement.jobId());
+      if (job == null || !job.isRunning()) {
+        continue;
+      }
+      TaskPlacement old = job.getPlacement(placement.task());
+      if (old.isAssigned() && (placement.epoch() > old.epoch() || !placement.isAssigned())) {
+        lostEpochs
+            .computeIfAbsent(new Origin(old.jobId(), old.session()), origin -> new ArrayList<>())
+            .add(old);
+      }
+    }
+    lostEpochs.forEach(
+        (origin, epochs) -> {
+          WorkerSession session = Objects.requireNonNull(previous.findSession(origin.sessionId()));
+          addEntry(session, !current.isSessionActive(session.id()), epochs);
+        });
+    updatePhases(current);
+  }
+
+  /** Completes the phases that {@code state} and the reports show to be over. */
+  void updatePhases(ClusterState state) {
+    for (Entry entry : entries) {
+      JobState job = state.findJob(entry.getJobId());
+      if (job == null || !job.isRunning()) {
+        entry.remainingPhases.clear();
+      } else {
+        advanceEntry(entry, job);
+      }
+    }
+  }
+
+  /** Returns the job's recoveries, newest first. */
+  List<Recovery> listRecoveries(int jobId) {
+    return entries.stream()
+        .filter(entry -> entry.getJobId() == jobId)
+        .map(Entry::createRecovery)
+        .toList();
+  }
+
+  private void addEntry(WorkerSession session, boolean isWorkerLost, List<TaskPlacement> epochs) {
+    long startNanos =
+        isWorkerLost
+            ? detector.getLastHeartbeatNanos(session.id())
+            : reports.getStopNanos(epochs.get(0));
+    entries.addFirst(
+        new Entry(
+            isWorkerLost ? Recovery.Cause.WORKER_LOST : Recovery.Cause.TASK_RESTART,
+            session.getNode().id(),
+            epochs,
+            startNanos,
+            clock.getWallMillis() - measureMillisSince(startNanos)));
+    if (entries.size() > MAX_RECOVERY_COUNT) {
+      entries.removeLast();
+    }
+  }
+
+  private void advanceEntry(Entry entry, JobState job) {
+    while (!entry.remainingPhases.isEmpty()
+        && hasCompleted(
+            entry.remainingPhases.element(), entry.lostEpochs.get(entry.taskIndex), job)) {
+      if (++entry.taskIndex == entry.lostEpochs.size()) {
+        entry.taskIndex = 0;
+        entry.phaseMillis.put(entry.remainingPhases.remove(), measureMillisSince(entry.startNanos));
+      }
+    }
+  }
+
+  private boolean hasCompleted(Phase phase, TaskPlacement lostEpoch, JobState job) {
+    TaskPlacement placement = job.getPlacement(lostEpoch.task());
+    TaskReport report = reports.findReport(placement);
+    TaskState state = report == null ? TaskState.RESTORING : report.state();
+    return switch (phase) {
+      case PLACED -> placement.epoch() > lostEpoch.epoch();
+      case FENCED -> placement.isFenced();
+      case RESTORED -> state == TaskState.CATCHING_UP || state == TaskState.RUNNING;
+      case RUNNING -> state == TaskState.RUNNING;
+    };
+  }
+
+  private long measureMillisSince(long startNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(clock.getNanos() - startNanos);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.TaskPlacement;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The last report of every task. Workers send theirs again to a coordinator that lacks some. */
+final class ReportTable {
+  private final Clock clock;
+  private final Map<Long, Entry> entries = new HashMap<>();
+
+  /** The tasks whose last report says that the epoch has ended. */
+  private final Map<Long, TaskReport> endReports = new LinkedHashMap<>();
+
+  private final Map<Integer, Long> receivedSequences = new HashMap<>();
+
+  /**
+   * One task's last report.
+   *
+   * @param lastCause the last cause that any epoch has reported
+   * @param stopNanos when the epoch was first reported as held or ended, or {@link Clock#NEVER}
+   */
+  private record Entry(
+      TaskReport report, long sequence, @Nullable String lastCause, long stopNanos) {}
+
+  ReportTable(Clock clock) {
+    this.clock = clock;
+  }
+
+  void handleStateChange(ClusterState previous, ClusterState current) {
+    receivedSequences.keySet().removeIf(sessionId -> !current.isSessionActive(sessionId));
+    if (previous.getJobs().stream().anyMatch(job -> current.findJob(job.getId()) == null)) {
+      entries.values().removeIf(entry -> isJobRemoved(entry.report().jobId(), current));
+    }
+  }
+
+  /** Returns the number up to which no report of the session is missing. */
+  long getReceivedSequence(int sessionId) {
+    return receivedSequences.getOrDefault(sessionId, 0L);
+  }
+
+  /** Records an active session's reports, and returns whether an epoch has ended. */
+  boolean recordReports(TaskReports message, ClusterState state) {
+    if (message.afterSequence() <= getReceivedSequence(message.session())) {
+      receivedSequences.merge(message.session(), message.lastSequence(), Math::max);
+    }
+    boolean hasEndReport = false;
+    for (TaskReport report : message.reports()) {
+      if (!isJobRemoved(report.jobId(), state)) {
+        recordReport(report, message.lastSequence());
+        hasEndReport |= isEndReport(report);
+      }
+    }
+    return hasEndReport;
+  }
+
+  /** Returns the last report of the task's current epoch, or null if it has none or no worker. */
+  @Nullable TaskReport findReport(TaskPlacement placement) {
+    Entry entry = findEntry(placement);
+    return entry == null ? null : entry.report();
+  }
+
+  @Nullable String findLastCause(TaskPlacement placement) {
+    Entry entry = entries.get(placement.getKey());
+    return entry == null ? null : entry.lastCause();
+  }
+
+  /** Returns when the task's epoch was reported to have stopped, or the current time. */
+  long getStopNanos(TaskPlacement placement) {
+    Entry entry = findEntry(placement);
+    return Math.min(clock.getNanos(), entry == null ? Clock.NEVER : entry.stopNanos());
+  }
+
+  /** Returns the reports that end an epoch, after dropping those that {@code state} has passed. */
+  Collection<TaskReport> listEndReports(ClusterState state) {
+    endReports.values().removeIf(report -> isOutdated(report, state));
+    return endReports.values();
+  }
+
+  private @Nullable Entry findEntry(TaskPlacement placement) {
+    Entry entry = entries.get(placement.getKey());
+    return entry != null && placement.isAssigned() && entry.report().epoch() == placement.epoch()
+        ? entry
+        : null;
+  }
+
+  private void recordReport(TaskReport report, long sequence) {
+    long key = TaskPlacement.packKey(report.jobId(), report.task());
+    Entry previous = entries.get(key);
+    String cause = report.cause();
+    boolean hasStopped = isEndReport(report) || report.state() == TaskState.HELD;
+    long stopNanos = hasStopped ? clock.getNanos() : Clock.NEVER;
+    if (previous != null) {
+      boolean isSameEpoch = report.epoch() == previous.report().epoch();
+      if (isSameEpoch
+          ? sequence < previous.sequence()
+          : report.epoch() < previous.report().epoch()) {
+        return;
+      }
+      cause = cause == null ? previous.lastCause() : cause;
+      stopNanos = isSameEpoch ? Math.min(stopNanos, previous.stopNanos()) : stopNanos;
+    }
+    entries.put(key, new Entry(report, sequence, cause, stopNanos));
+    if (isEndReport(report)) {
+      endReports.put(key, report);
+    }
+  }
+
+  private static boolean isEndReport(TaskReport report) {
+    return report.state() == TaskState.STOPPED || report.state() == TaskState.FAILED;
+  }
+
+  private static boolean isOutdated(TaskReport report, ClusterState state) {
+    JobState job = state.findJob(report.jobId());
+    if (job == null) {
+      return isJobRemoved(report.jobId(), state);
+    }
+    TaskPlacement placement = job.getPlacement(report.task());
+    return placement.epoch() > report.epoch()
+        || (placement.epoch() == report.epoch() && !placement.isAssigned());
+  }
+
+  /** A job that is missing may also be newer than {@code state}. */
+  private static boolean isJobRemoved(int jobId, ClusterState state) {
+    return jobId <= state.getHeader().lastJobId() && state.findJob(jobId) == null;
+  }
+}

@@ -1,0 +1,249 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlSettings;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.StateChange;
+import dev.braid.state.object.ObjectStore;
+import dev.braid.state.object.ObjectStore.StoredObject;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator's copy of the stored state. It only ever holds a version that has been stored, and
+ * runs at most one read and one compare-and-swap at a time.
+ */
+final class StateReplica {
+  private static final Logger LOG = LoggerFactory.getLogger(StateReplica.class);
+
+  interface Listener {
+    /** Called for each step to a newer version, whoever wrote it. */
+    void handleStateChange(ClusterState previous, ClusterState current, StateChange change);
+
+    /** Called after this replica's own write has succeeded and has been applied. */
+    void handleOwnWrite(StateChange change, String tag);
+
+    void handleRequestEnd();
+
+    void handleFatalError(String message);
+  }
+
+  private final ObjectStore store;
+  private final Clock clock;
+  private final ControlSettings settings;
+  private final Listener listener;
+  private ClusterState state = ClusterState.EMPTY;
+  private ChangeHistory history = ChangeHistory.EMPTY;
+  private @Nullable String tag;
+
+  // Reads are numbered from 1, so that a caller can wait for one that starts after its request.
+  private long startedRead;
+  private long requestedRead = 1;
+  private long succeededRead;
+
+  /** The read that must succeed before the next write, because the tag may be outdated. */
+  private long readBeforeWrite = 1;
+
+  private long readStartNanos = Clock.NEVER;
+  private long writeStartNanos = Clock.NEVER;
+  private long nextPollNanos;
+  private long nextWriteNanos;
+
+  StateReplica(ObjectStore store, Clock clock, ControlSettings settings, Listener listener) {
+    this.store = store;
+    this.clock = clock;
+    this.settings = settings;
+    this.listener = listener;
+  }
+
+  ClusterState getState() {
+    return state;
+  }
+
+  /** Returns what takes a worker from {@code knownVersion} to the current version. */
+  List<StateChange> listChangesAfter(long knownVersion) {
+    List<StateChange> changes = history.listChangesAfter(knownVersion);
+    return changes.isEmpty() ? List.of(state.createSnapshot()) : changes;
+  }
+
+  /** Asks for a read that starts after this call, and returns its number. */
+  long requestRead() {
+    requestedRead = startedRead + 1;
+    return requestedRead;
+  }
+
+  /** Returns whether the read with this number, or a later one, has succeeded. */
+  boolean hasRead(long readNumber) {
+    return succeededRead >= readNumber;
+  }
+
+  /** Returns whether the last read has succeeded and no request is overdue. */
+  boolean isStoreReachable() {
+    long lastEndedRead = readStartNanos == Clock.NEVER ? startedRead : startedRead - 1;
+    long oldestStartNanos = Math.min(readStartNanos, writeStartNanos);
+    return hasRead(Math.max(1, lastEndedRead))
+        && clock.getNanos() - oldestStartNanos < settings.getStorePollIntervalNanos();
+  }
+
+  boolean canWrite() {
+    return writeStartNanos == Clock.NEVER
+        && hasRead(readBeforeWrite)
+        && clock.getNanos() >= nextWriteNanos;
+  }
+
+  /** Applies a change that another coordinator has stored. */
+  void handlePeerChange(StateChange change, String newTag) {
+    if (succeededRead > 0 && state.canApply(change)) {
+      tag = newTag;
+      applyChange(change);
+    } else if (change.version() > state.getVersion()) {
+      requestRead();
+    }
+  }
+
+  /** Starts a read if one was requested or the poll is due. A poll fetches only the header. */
+  void maybeStartRead() {
+    long now = clock.getNanos();
+    if (readStartNanos != Clock.NEVER || (requestedRead <= startedRead && now < nextPollNanos)) {
+      return;
+    }
+    startedRead++;
+    readStartNanos = now;
+    nextPollNanos = now + settings.getStorePollIntervalNanos();
+    if (!hasRead(readBeforeWrite)) {
+      readObject();
+      return;
+    }
+    store.getRange(
+        StoredState.OBJECT_NAME,
+        0,
+        StoredState.HEADER_BYTES,
+        Callback.of(this::handleHeader, failure -> failRead(failure.toString())));
+  }
+
+  /** Tries to store {@code change}, which is based on the current version. */
+  void writeChange(StateChange change) {
+    StoredState stored =
+        new StoredState(
+            state.applyChange(change).createSnapshot(), history.appendChange(change).changes());
+    writeStartNanos = clock.getNanos();
+    store.compareAndSwap(
+        StoredState.OBJECT_NAME,
+        tag,
+        stored.encodeObject(),
+        Callback.of(newTag -> handleWriteResult(change, newTag), this::handleWriteFailure));
+  }
+
+  private void handleWriteResult(StateChange change, Optional<String> newTag) {
+    writeStartNanos = Clock.NEVER;
+    if (newTag.isPresent()) {
+      if (state.canApply(change)) {
+        tag = newTag.get();
+        applyChange(change);
+      }
+      listener.handleOwnWrite(change, newTag.get());
+    } else if (state.getVersion() == change.baseVersion()) {
+      readBeforeWrite = requestRead();
+    }
+    listener.handleRequestEnd();
+  }
+
+  /** The write may still take effect. A later read finds it, or a later write excludes it. */
+  private void handleWriteFailure(Exception failure) {
+    LOG.warn("Cannot write {}: {}", StoredState.OBJECT_NAME, failure.toString());
+    writeStartNanos = Clock.NEVER;
+    nextWriteNanos = clock.getNanos() + settings.heartbeatIntervalNanos();
+    readBeforeWrite = requestRead();
+    listener.handleRequestEnd();
+  }
+
+  private void handleHeader(Optional<byte[]> header) {
+    if (header.isPresent() && StoredState.hasStateVersion(header.get(), state.getVersion())) {
+      completeRead();
+    } else {
+      readObject();
+    }
+  }
+
+  private void readObject() {
+    long minimumVersion = state.getVersion();
+    store.get(
+        StoredState.OBJECT_NAME,
+        Callback.of(
+            object -> handleObject(object, minimumVersion),
+            failure -> failRead(failure.toString())));
+  }
+
+  private void handleObject(Optional<StoredObject> object, long minimumVersion) {
+    if (object.isEmpty()) {
+      if (minimumVersion == 0) {
+        completeRead();
+      } else {
+        failRead("it was deleted");
+      }
+      return;
+    }
+    StoredState stored;
+    try {
+      stored = StoredState.decodeObject(object.get().content());
+    } catch (FormatException failure) {
+      if (succeededRead == 0) {
+        listener.handleFatalError("cannot load the cluster's state: " + failure.getMessage());
+      }
+      failRead(failure.toString());
+      return;
+    }
+    StateChange snapshot = stored.snapshot();
+    if (minimumVersion > 0 && snapshot.header().clusterId() != state.getClusterId()) {
+      failRead("it belongs to another cluster");
+    } else if (snapshot.version() < minimumVersion) {
+      failRead("it went back from version " + minimumVersion + " to " + snapshot.version());
+    } else {
+      adoptStoredState(stored, object.get().tag());
+      completeRead();
+    }
+  }
+
+  private void adoptStoredState(StoredState stored, String storedTag) {
+    if (stored.snapshot().version() < state.getVersion()) {
+      return;
+    }
+    tag = storedTag;
+    ChangeHistory storedHistory = new ChangeHistory(stored.recentChanges());
+    storedHistory.listChangesAfter(state.getVersion()).forEach(this::applyChange);
+    if (state.canApply(stored.snapshot())) {
+      applyChange(stored.snapshot());
+      history = storedHistory;
+    }
+  }
+
+  private void applyChange(StateChange change) {
+    ClusterState previous = state;
+    state = previous.applyChange(change);
+    history = history.appendChange(change);
+    listener.handleStateChange(previous, state, change);
+  }
+
+  private void completeRead() {
+    if (succeededRead < startedRead - 1) {
+      LOG.info("{} is readable again", StoredState.OBJECT_NAME);
+    }
+    readStartNanos = Clock.NEVER;
+    succeededRead = startedRead;
+    listener.handleRequestEnd();
+  }
+
+  private void failRead(String cause) {
+    if (succeededRead == startedRead - 1) {
+      LOG.warn("Cannot read {}: {}", StoredState.OBJECT_NAME, cause);
+    }
+    readStartNanos = Clock.NEVER;
+    nextPollNanos = Math.min(nextPollNanos, clock.getNanos() + settings.heartbeatIntervalNanos());
+    listener.handleRequestEnd();
+  }
+}

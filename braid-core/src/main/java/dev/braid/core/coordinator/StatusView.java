@@ -1,0 +1,96 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.coordinator.ClusterStatus.CoordinatorStatus;
+import dev.braid.core.coordinator.ClusterStatus.WorkerState;
+import dev.braid.core.coordinator.ClusterStatus.WorkerStatus;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.placement.WorkerSession;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Joins the stored state with what this coordinator has heard from workers and peers. */
+final class StatusView {
+  private final FailureDetector detector;
+  private final PeerTracker peers;
+  private final ReportTable reports;
+
+  StatusView(FailureDetector detector, PeerTracker peers, ReportTable reports) {
+    this.detector = detector;
+    this.peers = peers;
+    this.reports = reports;
+  }
+
+  ClusterStatus describeCluster(ClusterState state, boolean isStoreReachable) {
+    List<NodeInfo> nodes = state.listCoordinatorNodes();
+    List<CoordinatorStatus> coordinators =
+        IntStream.range(0, nodes.size())
+            .mapToObj(slot -> new CoordinatorStatus(nodes.get(slot), peers.isReachable(slot)))
+            .toList();
+    Map<Integer, Integer> taskCounts = state.countTasksBySession();
+    List<WorkerStatus> workers =
+        state.getSessions().stream()
+            .map(session -> describeWorker(session, taskCounts.getOrDefault(session.id(), 0)))
+            .toList();
+    return new ClusterStatus(
+        state.getClusterId(), state.getVersion(), isStoreReachable, coordinators, workers);
+  }
+
+  JobStatus describeJob(ClusterState state, JobState job) {
+    List<TaskStatus> tasks = describeTasks(state, job);
+    int runningCount =
+        (int) tasks.stream().filter(task -> task.state() == TaskState.RUNNING).count();
+    JobStatus.State jobState =
+        switch (job.getDefinition().phase()) {
+          case RUNNING ->
+              runningCount == tasks.size() ? JobStatus.State.RUNNING : classifyIncompleteJob(tasks);
+          case CANCELLED ->
+              job.isFullyStopped() ? JobStatus.State.CANCELLED : JobStatus.State.CANCELLING;
+          case DELETING -> JobStatus.State.DELETING;
+        };
+    return new JobStatus(job.getTopology(), jobState, tasks.size(), runningCount);
+  }
+
+  List<TaskStatus> describeTasks(ClusterState state, JobState job) {
+    return job.listPlacements().stream().map(placement -> describeTask(state, placement)).toList();
+  }
+
+  private WorkerStatus describeWorker(WorkerSession session, int taskCount) {
+    WorkerState state = WorkerState.ACTIVE;
+    if (session.isRevoked()) {
+      state = WorkerState.REVOKED;
+    } else if (detector.isUnreachable(session.id())) {
+      state = WorkerState.SUSPECTED;
+    }
+    return new WorkerStatus(
+        session.getNode(), session.id(), session.registration().loopCount(), state, taskCount);
+  }
+
+  private TaskStatus describeTask(ClusterState state, TaskPlacement placement) {
+    WorkerSession session = state.findSession(placement.session());
+    TaskReport report = reports.findReport(placement);
+    TaskState reportedState = report == null ? TaskState.RESTORING : report.state();
+    return new TaskStatus(
+        placement.task(),
+        session == null ? null : session.getNode(),
+        placement.loop(),
+        placement.epoch(),
+        detector.isUnreachable(placement.session()) ? null : reportedState,
+        reports.findLastCause(placement),
+        report == null ? 0 : report.restoredBytes());
+  }
+
+  private static JobStatus.State classifyIncompleteJob(List<TaskStatus> tasks) {
+    if (tasks.stream().anyMatch(task -> task.state() == TaskState.FAILED)) {
+      return JobStatus.State.FAILED;
+    }
+    boolean hasLostEpoch =
+        tasks.stream().anyMatch(task -> task.epoch() > (task.state() == null ? 0 : 1));
+    return hasLostEpoch ? JobStatus.State.RECOVERING : JobStatus.State.STARTING;
+  }
+}

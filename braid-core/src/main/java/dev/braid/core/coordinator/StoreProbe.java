@@ -1,0 +1,127 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.control.ControlEnvironment;
+import dev.braid.state.object.ObjectStore;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks at start-up that the object store honors the conditions of conditional writes. */
+final class StoreProbe {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreProbe.class);
+
+  /** A client that repeats a write that had succeeded gets a refusal, so one is not conclusive. */
+  private static final int MAX_REFUSAL_COUNT = 3;
+
+  private final ObjectStore store;
+  private final ControlEnvironment environment;
+  private final Runnable onSuccess;
+  private final Consumer<String> onFatalError;
+  private String objectName = "";
+  private long nextAttemptNanos;
+  private int writeCount;
+  private int refusalCount;
+  private boolean hasSucceeded;
+
+  StoreProbe(
+      ObjectStore store,
+      ControlEnvironment environment,
+      Runnable onSuccess,
+      Consumer<String> onFatalError) {
+    this.store = store;
+    this.environment = environment;
+    this.onSuccess = onSuccess;
+    this.onFatalError = onFatalError;
+  }
+
+  boolean hasSucceeded() {
+    return hasSucceeded;
+  }
+
+  /** Starts an attempt if none is running. Each uses a new object, as old writes may land late. */
+  void maybeStartAttempt() {
+    if (environment.clock().getNanos() < nextAttemptNanos) {
+      return;
+    }
+    nextAttemptNanos = Clock.NEVER;
+    objectName = "cluster/probe-" + Long.toHexString(environment.random().nextLong());
+    checkCondition(
+        null,
+        "created an object that already existed",
+        tag -> checkCondition(tag, "accepted an outdated tag", newTag -> completeProbe()));
+  }
+
+  /** Writes twice with the same condition. The first must succeed and the second must not. */
+  private void checkCondition(
+      @Nullable String expectedTag, String violation, Consumer<String> onPassed) {
+    writeObject(
+        expectedTag,
+        firstTag -> {
+          if (firstTag.isEmpty()) {
+            handleRefusal();
+            return;
+          }
+          writeObject(
+              expectedTag,
+              secondTag -> {
+                if (secondTag.isPresent()) {
+                  refuseStore("a conditional write " + violation);
+                } else {
+                  onPassed.accept(firstTag.get());
+                }
+              });
+        });
+  }
+
+  private void writeObject(@Nullable String expectedTag, Consumer<Optional<String>> onResult) {
+    byte[] content = Integer.toString(++writeCount).getBytes(StandardCharsets.UTF_8);
+    store.compareAndSwap(
+        objectName, expectedTag, content, Callback.of(onResult, this::handleFailure));
+  }
+
+  private void handleRefusal() {
+    if (++refusalCount < MAX_REFUSAL_COUNT) {
+      scheduleRetry();
+    } else {
+      refuseStore("it refused " + refusalCount + " writes whose condition held");
+    }
+  }
+
+  private void handleFailure(Exception failure) {
+    if (failure instanceof PermanentFailureException) {
+      refuseStore(failure.toString());
+    } else {
+      LOG.warn("Cannot write {}, retrying: {}", objectName, failure.toString());
+      scheduleRetry();
+    }
+  }
+
+  private void scheduleRetry() {
+    deleteObject();
+    nextAttemptNanos =
+        environment.clock().getNanos() + environment.settings().getStorePollIntervalNanos();
+  }
+
+  private void completeProbe() {
+    deleteObject();
+    hasSucceeded = true;
+    onSuccess.run();
+  }
+
+  private void refuseStore(String cause) {
+    deleteObject();
+    onFatalError.accept("the object store does not support conditional writes: " + cause);
+  }
+
+  private void deleteObject() {
+    store.delete(
+        objectName,
+        Callback.of(name -> {}, failure -> LOG.debug("Cannot delete a probe object", failure)));
+  }
+}

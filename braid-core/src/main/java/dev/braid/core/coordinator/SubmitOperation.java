@@ -1,0 +1,104 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.coordinator.OperationException.Reason;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition;
+import dev.braid.core.placement.JobDefinition.Phase;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.StateDraft;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a new job, or resumes a cancelled one with the same name and plan. */
+final class SubmitOperation implements Operation {
+  private static final int MAX_JOB_COUNT = 256;
+
+  private final JobSubmission submission;
+  private final String uniqueName;
+
+  /** The unique name of the job that this operation has tried to create or to resume. */
+  private String startedUniqueName = "";
+
+  SubmitOperation(JobSubmission submission, RandomGenerator random) {
+    this.submission = submission;
+    uniqueName = submission.name() + "-" + HexFormat.of().toHexDigits(random.nextLong(), 12);
+  }
+
+  @Override
+  public String getDescription() {
+    return "submitting job " + submission.name();
+  }
+
+  @Override
+  public @Nullable JobTopology evaluateState(ClusterState state, StateDraft draft) {
+    JobState job = state.findJob(submission.name());
+    if (job == null || job.getDefinition().phase() == Phase.DELETING) {
+      createJob(state, draft);
+      return null;
+    }
+    JobTopology topology = job.getTopology();
+    if (job.isRunning()) {
+      if (topology.uniqueName().equals(startedUniqueName)) {
+        return topology;
+      }
+      throw new OperationException(
+          Reason.CONFLICT, "job " + submission.name() + " is already running");
+    }
+    if (!job.getDefinition().hasPlan(submission.plan())) {
+      throw new OperationException(
+          Reason.CONFLICT,
+          "the cancelled job "
+              + submission.name()
+              + " has the state of a different plan; use another name, or cancel it with"
+              + " delete_state first");
+    }
+    if (job.isFullyStopped()) {
+      startedUniqueName = topology.uniqueName();
+      draft.putJob(job.getDefinition().withPhase(Phase.RUNNING));
+    }
+    return null;
+  }
+
+  private void createJob(ClusterState state, StateDraft draft) {
+    if (state.getJobs().size() >= MAX_JOB_COUNT) {
+      throw new OperationException(
+          Reason.CONFLICT,
+          "the cluster has its limit of " + MAX_JOB_COUNT + " jobs; cancel one with delete_state");
+    }
+    checkResultTopics(state);
+    startedUniqueName = uniqueName;
+    JobTopology topology =
+        new JobTopology(
+            draft.allocateJobId(),
+            submission.name(),
+            uniqueName,
+            submission.plan(),
+            submission.parallelism(),
+            submission.hotKeyPolicy(),
+            submission.input(),
+            submission.results());
+    draft.putJob(JobDefinition.of(topology, Phase.RUNNING));
+  }
+
+  /** Two jobs would give one key two sequences of versions in the topic (P2). */
+  private void checkResultTopics(ClusterState state) {
+    List<String> topicIds = submission.results().stream().map(ResultTopic::topicId).toList();
+    for (JobState other : state.getJobs()) {
+      boolean hasEnded = other.getDefinition().phase() == Phase.DELETING && other.isFullyStopped();
+      for (ResultTopic result : other.getTopology().results()) {
+        int sink = topicIds.indexOf(result.topicId());
+        if (sink >= 0 && !hasEnded) {
+          throw new OperationException(
+              Reason.CONFLICT,
+              "result topic %s belongs to job %s"
+                  .formatted(
+                      submission.plan().sinks().get(sink).topic(), other.getTopology().name()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlMessage;
+import dev.braid.core.control.ControlSettings;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.placement.TaskPlacer;
+import dev.braid.core.placement.WorkerSession;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which tasks get a new epoch, and where. An epoch gets a successor only after its worker
+ * has reported its end or has been revoked, so revoked sessions are all that a successor waits for
+ * (R6).
+ */
+final class TaskPlanner {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskPlanner.class);
+
+  /** Bounds the time for which planning keeps the thread from granting. */
+  private static final int MAX_TASKS_PER_CHANGE = 2048;
+
+  private final Clock clock;
+  private final ControlSettings settings;
+  private final FailureDetector detector;
+  private final BrokenLinkTracker brokenLinks;
+  private final ReportTable reports;
+  private final Map<Integer, Integer> partitionCounts = new TreeMap<>();
+  private long lastJoinNanos;
+
+  TaskPlanner(
+      Clock clock,
+      ControlSettings settings,
+      FailureDetector detector,
+      BrokenLinkTracker brokenLinks,
+      ReportTable reports) {
+    this.clock = clock;
+    this.settings = settings;
+    this.detector = detector;
+    this.brokenLinks = brokenLinks;
+    this.reports = reports;
+  }
+
+  void handleStateChange(ClusterState previous, ClusterState current) {
+    if (current.getHeader().lastSessionId() > previous.getHeader().lastSessionId()) {
+      lastJoinNanos = clock.getNanos();
+    }
+    partitionCounts
+        .entrySet()
+        .removeIf(entry -> !isGrowth(current, entry.getKey(), entry.getValue()));
+  }
+
+  void recordPartitionCount(ControlMessage.PartitionCount message, ClusterState state) {
+    if (message.partitionCount() > JobSubmission.MAX_TASK_COUNT) {
+      LOG.warn("Ignoring {}: the limit is {} tasks", message, JobSubmission.MAX_TASK_COUNT);
+    } else if (isGrowth(state, message.jobId(), message.partitionCount())) {
+      partitionCounts.merge(message.jobId(), message.partitionCount(), Math::max);
+    }
+  }
+
+  /** Adds what is due to {@code draft}, whose base is {@code state}. */
+  void editDraft(StateDraft draft, ClusterState state) {
+    addPartitions(draft);
+    replaceEndedEpochs(draft, reports.listEndReports(state));
+    placeTasks(draft);
+  }
+
+  private static boolean isGrowth(ClusterState state, int jobId, int partitionCount) {
+    JobState job = state.findJob(jobId);
+    return job != null && job.isRunning() && partitionCount > job.getTopology().countSources();
+  }
+
+  /** Stores new partitions, which start at offset 0, before their sources exist (R1). */
+  private void addPartitions(StateDraft draft) {
+    ClusterState state = draft.getState();
+    partitionCounts.forEach(
+        (jobId, partitionCount) -> {
+          JobState job = state.findJob(jobId);
+          if (job != null && isGrowth(state, jobId, partitionCount)) {
+            JobTopology grown = growInput(job.getTopology(), partitionCount);
+            draft.putJob(JobDefinition.of(grown, JobDefinition.Phase.RUNNING));
+          }
+        });
+  }
+
+  private static JobTopology growInput(JobTopology topology, int partitionCount) {
+    List<Long> startOffsets = new ArrayList<>(topology.input().startOffsets());
+    startOffsets.addAll(Collections.nCopies(partitionCount - startOffsets.size(), 0L));
+    return new JobTopology(
+        topology.id(),
+        topology.name(),
+        topology.uniqueName(),
+        topology.plan(),
+        topology.parallelism(),
+        topology.hotKeyPolicy(),
+        new InputTopic(topology.input().topicId(), List.copyOf(startOffsets)),
+        topology.results());
+  }
+
+  /**
+   * Restarts stopped tasks in place, and takes the ended tasks of cancelled jobs off their worker.
+   */
+  private static void replaceEndedEpochs(StateDraft draft, Collection<TaskReport> endReports) {
+    ClusterState state = draft.getState();
+    for (TaskReport report : endReports) {
+      JobState job = state.findJob(report.jobId());
+      if (job == null || draft.countTaskUpdates() >= MAX_TASKS_PER_CHANGE) {
+        continue;
+      }
+      TaskPlacement placement = job.getPlacement(report.task());
+      if (!placement.isAssigned() || placement.epoch() != report.epoch()) {
+        continue;
+      }
+      if (!job.isRunning()) {
+        draft.putTask(placement.unassignStopped());
+      } else if (report.state() == TaskState.STOPPED) {
+        draft.putTask(placement.startNextEpoch(placement.session(), placement.loop()));
+      }
+    }
+  }
+
+  private void placeTasks(StateDraft draft) {
+    ClusterState state = draft.getState();
+    if (!detector.hasObservedAllWorkers()
+        || state.getJobs().stream().noneMatch(JobState::needsPlacement)) {
+      return;
+    }
+    List<WorkerSession> candidates = listCandidates(state);
+    if (candidates.isEmpty()) {
+      return;
+    }
+    TaskPlacer placer = new TaskPlacer(state, candidates);
+    boolean isColdStart =
+        !placer.hasLoadedCandidate()
+            && candidates.stream().noneMatch(session -> detector.isSurvivor(session.id()));
+    if (isColdStart && candidates.size() < state.getHeader().expectedWorkerCount()) {
+      if (clock.getNanos() - lastJoinNanos < settings.joinSettleNanos()) {
+        return;
+      }
+      draft.setExpectedWorkerCount(candidates.size());
+    }
+    placer.placeTasks(MAX_TASKS_PER_CHANGE).forEach(draft::putTask);
+  }
+
+  private List<WorkerSession> listCandidates(ClusterState state) {
+    List<WorkerSession> healthy =
+        state.listActiveSessions().stream()
+            .filter(session -> detector.isHealthy(session.id()))
+            .toList();
+    List<WorkerSession> connected =
+        healthy.stream().filter(session -> !brokenLinks.isExcluded(session)).toList();
+    return connected.isEmpty() ? healthy : connected;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlSettings;
+import dev.braid.core.placement.StateDraft;
+
+/**
+ * Keeps coordinators from racing for the same write, without electing one. All see the same work.
+ * The one with rank 0 stores it at once, and the others only after it has stayed undone.
+ */
+final class WriteScheduler {
+  private static final int DELAY_HEARTBEAT_COUNT = 2;
+
+  /** A backup also writes while others make progress, in case only it can see the work. */
+  private static final int MAX_DEFERRAL_COUNT = 3;
+
+  private final Clock clock;
+  private final long delayPerRankNanos;
+  private long lastCheckNanos;
+  private long deferredVersion;
+  private int deferralCount;
+
+  WriteScheduler(Clock clock, ControlSettings settings) {
+    this.clock = clock;
+    delayPerRankNanos = DELAY_HEARTBEAT_COUNT * settings.heartbeatIntervalNanos();
+  }
+
+  boolean isPlanningDue(int rank) {
+    return clock.getNanos() - lastCheckNanos >= rank * delayPerRankNanos;
+  }
+
+  /** Returns whether to store {@code draft}, which was planned from {@code stateVersion}. */
+  boolean shouldWrite(int rank, StateDraft draft, long stateVersion) {
+    lastCheckNanos = clock.getNanos();
+    boolean isOverdue =
+        deferralCount >= MAX_DEFERRAL_COUNT
+            || (deferralCount > 0 && stateVersion == deferredVersion);
+    if (draft.isEmpty() || rank == 0 || isOverdue) {
+      deferralCount = 0;
+      return !draft.isEmpty();
+    }
+    deferralCount++;
+    deferredVersion = stateVersion;
+    return false;
+  }
+}
