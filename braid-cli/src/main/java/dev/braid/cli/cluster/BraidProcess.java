@@ -3,6 +3,7 @@ package dev.braid.cli.cluster;
 import dev.braid.cli.Braid;
 import dev.braid.cli.Deadline;
 import dev.braid.cli.client.BraidClient;
+import dev.braid.localkafka.DetachedJvm;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

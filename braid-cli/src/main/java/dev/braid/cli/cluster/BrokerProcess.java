@@ -2,15 +2,11 @@ package dev.braid.cli.cluster;
 
 import dev.braid.localkafka.BrokerAddress;
 import dev.braid.localkafka.KafkaBroker;
+import dev.braid.localkafka.LocalKafka;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.errors.TopicExistsException;
 
 /** The cluster's own Kafka broker. It is ready once it has the input topic. */
 final class BrokerProcess implements NodeProcess {
@@ -35,12 +31,12 @@ final class BrokerProcess implements NodeProcess {
 
   @Override
   public Path getDataDirectory() {
-    return broker.getDirectory().resolve("data");
+    return broker.getDataDirectory();
   }
 
   @Override
   public Path getLogFile() {
-    return broker.getDirectory().resolve("broker.log");
+    return broker.getLogFile();
   }
 
   @Override
@@ -56,17 +52,6 @@ final class BrokerProcess implements NodeProcess {
   @Override
   public void waitUntilReady() throws IOException {
     broker.waitUntilReady();
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", layout.formatClientAddress()))) {
-      admin
-          .createTopics(List.of(new NewTopic(INPUT_TOPIC, partitionCount, (short) 1)))
-          .all()
-          .toCompletionStage()
-          .toCompletableFuture()
-          .join();
-    } catch (CompletionException e) {
-      if (!(e.getCause() instanceof TopicExistsException)) {
-        throw new IOException("cannot create the topic " + INPUT_TOPIC + ": " + e.getCause(), e);
-      }
-    }
+    new LocalKafka(List.of(broker)).createTopic(INPUT_TOPIC, partitionCount);
   }
 }

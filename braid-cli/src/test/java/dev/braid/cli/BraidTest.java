@@ -1,0 +1,87 @@
+package dev.braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cli.client.FakeNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BraidTest {
+  private final StringWriter output = new StringWriter();
+  private final StringWriter errors = new StringWriter();
+  @AutoClose private final FakeNode node = new FakeNode();
+
+  BraidTest() throws IOException {}
+
+  @Test
+  void unavailableKeyFailsGetButTheOtherRowsArePrinted() {
+    node.addResponse(
+        200,
+        "{'results':[{'key':'a','status':'ok','row':{'clicks':7}},{'key':'@b','status':'unavailable'}]}");
+
+    assertThat(executeBraid("get job view a @b --url " + node.getUrl())).isEqualTo(1);
+
+    assertThat(node.listRequests().get(0)).contains("[\"a\",\"@b\"]");
+    assertThat(output.toString().lines())
+        .containsExactly("KEY  STATUS       CLICKS", "a    ok           7", "@b   unavailable  -");
+    assertThat(errors.toString()).contains("1 of 2 keys are unavailable");
+  }
+
+  @Test
+  void jsonKeysAreSentAsValues() {
+    node.addResponse(200, "{'results':[]}");
+
+    assertThat(executeBraid("get job view --json-keys [\"a\",1] null --url " + node.getUrl()))
+        .isZero();
+
+    assertThat(node.listRequests().get(0)).contains("[[\"a\",1],null]");
+  }
+
+  @Test
+  void stateIsDeletedOnlyOnRequest() {
+    node.addResponse(200, "{}");
+    node.addResponse(200, "{}");
+
+    executeBraid("cancel job --url " + node.getUrl());
+    executeBraid("cancel job --delete-state --url " + node.getUrl());
+
+    assertThat(node.listRequests())
+        .containsExactly("DELETE /v1/jobs/job", "DELETE /v1/jobs/job?delete_state=true");
+  }
+
+  @Test
+  void errorOfANodeIsOneEscapedLineOnStandardError() {
+    node.addResponse(404, "{'error':'no job \\u001b[2J'}");
+
+    assertThat(executeBraid("tasks job --url " + node.getUrl())).isEqualTo(1);
+
+    assertThat(output.toString()).isEmpty();
+    assertThat(errors.toString().lines()).containsExactly("braid: no job \\u001b[2J");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "statsu, 2, Did you mean",
+    "cluster up, 2, --dir",
+    "restart job task --hold 5, 2, is not a duration",
+    "cluster up --dir target/unused --worker-memory 4, 2, is not a size",
+    "cluster up --dir target/unused --workers 0, 1, --workers is 0",
+    "submit target/missing.sql --url ftp://host, 1, missing.sql does not exist",
+    "status --url ftp://host, 1, must have the form http://HOST:PORT"
+  })
+  void invalidArgumentsAreRefusedWithTheirCause(String commandLine, int exitCode, String cause) {
+    assertThat(executeBraid(commandLine)).isEqualTo(exitCode);
+
+    assertThat(errors.toString()).startsWith("braid: ").contains(cause).doesNotContain("\tat ");
+  }
+
+  private int executeBraid(String commandLine) {
+    return Braid.executeBraid(
+        new PrintWriter(output), new PrintWriter(errors), commandLine.split(" "));
+  }
+}

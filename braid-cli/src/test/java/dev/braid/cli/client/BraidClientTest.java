@@ -1,0 +1,116 @@
+package dev.braid.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class BraidClientTest {
+  @AutoClose private final FakeNode first = new FakeNode();
+  @AutoClose private final FakeNode second = new FakeNode();
+  private final BraidClient client = new BraidClient(List.of(first.getUrl(), second.getUrl()));
+
+  BraidClientTest() throws IOException {}
+
+  @Test
+  void requestFailsOverFromAStoppedNode() {
+    first.close();
+    second.addResponse(202, "{'epoch':3}");
+
+    assertThat(client.restartTask("job", "source-0", Duration.ofSeconds(2))).isEqualTo(3);
+    assertThat(second.listRequests())
+        .containsExactly("POST /v1/jobs/job/tasks/source-0/restart?hold_ms=2000");
+  }
+
+  @Test
+  void requestFailsOverFromANodeThatAcceptsConnectionsButNeverAnswers() throws IOException {
+    try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      URI silentUrl = URI.create("http://127.0.0.1:" + silent.getLocalPort());
+      second.addResponse(202, "{'epoch':3}");
+
+      assertThat(
+              new BraidClient(List.of(silentUrl, second.getUrl()))
+                  .restartTask("job", "source-0", Duration.ZERO))
+          .isEqualTo(3);
+    }
+  }
+
+  @Test
+  void unavailableNodesAreRetriedAndTheOneThatAnsweredIsPreferred() {
+    first.addResponse(503, "{'error':'starting'}");
+    first.addResponse(503, "{'error':'starting'}");
+    second.addResponse(503, "{'error':'starting'}");
+    second.addResponse(200, "{'jobs':[]}");
+    second.addResponse(200, "{'jobs':[]}");
+
+    client.listJobs();
+    client.listJobs();
+
+    assertThat(first.listRequests()).hasSize(2);
+    assertThat(second.listRequests()).hasSize(3);
+  }
+
+  @Test
+  void restartWhoseResponseIsLostIsNotSentAgain() {
+    assertThatThrownBy(() -> client.restartTask("job", "source-0", Duration.ZERO))
+        .hasMessageContaining("may have taken effect");
+
+    assertThat(first.listRequests()).hasSize(1);
+    assertThat(second.listRequests()).isEmpty();
+  }
+
+  @Test
+  void errorResponseBecomesAnExceptionWithItsMessage() {
+    first.addResponse(404, "{'error':'there is no job x'}");
+
+    assertThatThrownBy(() -> client.getJob("x"))
+        .hasMessage("there is no job x")
+        .isInstanceOfSatisfying(
+            ApiException.class, e -> assertThat(e.getStatusCode()).isEqualTo(404));
+  }
+
+  @Test
+  void responseOfAnotherServiceIsAnError() {
+    first.addResponse(200, "<html>");
+
+    assertThatThrownBy(client::listJobs).hasMessageContaining(first.getUrl().toString());
+  }
+
+  @Test
+  void keyStaysOnePathSegment() {
+    first.addResponse(200, "{'owner':'aggregate-v-0','partials':[],'sink':null}");
+
+    assertThat(client.getPath("job", "v", "a/b c+?ü"))
+        .isEqualTo(new KeyPath("aggregate-v-0", List.of(), null));
+    assertThat(first.listRequests())
+        .containsExactly("GET /v1/jobs/job/views/v/paths/a%2Fb%20c%2B%3F%C3%BC");
+  }
+
+  @Test
+  void keysBeyondTheBatchLimitGoIntoAnotherRequest() {
+    first.addResponse(200, "{'results':[]}");
+    first.addResponse(200, "{'results':[]}");
+
+    client.getRows("job", "v", Collections.nCopies(10_001, "k"), Duration.ZERO);
+
+    assertThat(first.listRequests()).hasSize(2).last().asString().contains("\"keys\":[\"k\"]");
+  }
+
+  @Test
+  void waitEndsWithTheCauseWhenATaskHasFailed() {
+    first.addResponse(200, "{'state':'starting'}");
+    first.addResponse(
+        200, "{'state':'failed','failures':[{'task':'source-0','cause':'offsets deleted'}]}");
+
+    assertThatThrownBy(() -> client.waitUntilRunning("job", Duration.ofMinutes(1)))
+        .hasMessageContaining("source-0: offsets deleted");
+  }
+}

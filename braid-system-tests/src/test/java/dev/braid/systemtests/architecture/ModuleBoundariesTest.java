@@ -1,0 +1,66 @@
+package dev.braid.systemtests.architecture;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ModuleBoundariesTest {
+  @Test
+  void dependenciesPointDownward() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .ensureAllClassesAreContainedInArchitecture()
+        .layer("base")
+        .definedBy("dev.braid.base..")
+        .layer("state")
+        .definedBy("dev.braid.state..")
+        .layer("core")
+        .definedBy("dev.braid.core..")
+        .layer("sql")
+        .definedBy("dev.braid.sql..")
+        .layer("connectors")
+        .definedBy("dev.braid.connectors..")
+        .layer("local-kafka")
+        .definedBy("dev.braid.localkafka..")
+        .layer("server")
+        .definedBy("dev.braid.server..")
+        .layer("cli")
+        .definedBy("dev.braid.cli..")
+        .whereLayer("base")
+        .mayNotAccessAnyLayer()
+        .whereLayer("state")
+        .mayOnlyAccessLayers("base")
+        .whereLayer("core")
+        .mayOnlyAccessLayers("base", "state")
+        .whereLayer("sql")
+        .mayOnlyAccessLayers("base", "core")
+        .whereLayer("connectors")
+        .mayOnlyAccessLayers("base", "state", "core")
+        .whereLayer("local-kafka")
+        .mayOnlyAccessLayers("base")
+        .whereLayer("server")
+        .mayOnlyAccessLayers("base", "state", "core", "sql", "connectors")
+        .check(ProductClasses.ALL);
+  }
+
+  @ParameterizedTest(name = "{0} is used only in {1}")
+  @CsvSource({
+    "io.netty.., dev.braid.server..",
+    "net.sf.jsqlparser.., dev.braid.sql..",
+    "picocli.., dev.braid.cli..",
+    "software.amazon.., dev.braid.connectors..",
+    "org.apache.kafka.., dev.braid.connectors.. dev.braid.localkafka.. dev.braid.cli.."
+  })
+  void libraryStaysInItsModules(String library, String allowedPackages) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(allowedPackages.split(" "))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(library)
+        .check(ProductClasses.ALL);
+  }
+}
