@@ -1,12 +1,14 @@
 package dev.braid.connectors.kafka.client;
 
 import dev.braid.base.runtime.Callback;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,16 +66,18 @@ public final class Futures {
         .thenApply(ignored -> futures.stream().map(CompletableFuture::join).toList());
   }
 
-  /** Returns the first result. It fails, with the last failure, only if every future does. */
+  /** Returns the first result. If every future fails, a final failure outranks a retriable one. */
   public static <T> CompletableFuture<T> selectFirstSuccess(List<CompletableFuture<T>> futures) {
     CompletableFuture<T> first = new CompletableFuture<>();
+    List<Exception> failures = new ArrayList<>();
     for (CompletableFuture<T> future : futures) {
       handleOutcome(
           future,
           first::complete,
           failure -> {
-            if (futures.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {
-              first.completeExceptionally(failure);
+            failures.add(failure instanceof RetriableException ? failures.size() : 0, failure);
+            if (failures.size() == futures.size()) {
+              first.completeExceptionally(failures.get(0));
             }
           });
     }

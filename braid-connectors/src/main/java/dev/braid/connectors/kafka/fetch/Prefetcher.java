@@ -98,8 +98,9 @@ final class Prefetcher {
     }
     isPaused = isFull();
     if (!isPaused) {
-      long delayNanos =
-          records.hasBacklog() ? 0 : startNanos + FETCH_INTERVAL_NANOS - System.nanoTime();
+      // All readers fetch at the same multiples of the interval, so that threads wake once for all.
+      long nextNanos = (Math.floorDiv(startNanos, FETCH_INTERVAL_NANOS) + 1) * FETCH_INTERVAL_NANOS;
+      long delayNanos = records.hasBacklog() ? 0 : nextNanos - System.nanoTime();
       thread.scheduleAction(delayNanos, this::fetchNextRange);
     }
   }

@@ -169,13 +169,12 @@ public final class KafkaResultWriter implements ResultWriter {
 
   /** Fails if metadata that is at most a few seconds old shows another id or partition count. */
   private CompletableFuture<TopicSettings> checkTopic() {
-    return repeatWhileOpen(
-        () ->
-            client
-                .metadata()
-                .refreshLeaders()
-                .thenRun(this::checkPartitionCount)
-                .thenCompose(ignored -> client.metadata().requestSettings()));
+    return repeatWhileOpen(client.metadata()::refreshLeadersAndSettings)
+        .thenApply(
+            settings -> {
+              checkPartitionCount();
+              return settings;
+            });
   }
 
   private void checkPartitionCount() {

@@ -64,7 +64,7 @@ public final class OffsetResolver {
     nextBatch = new HashMap<>();
     lastBatchNanos = System.nanoTime();
     Futures.handleOutcome(
-        metadata.refreshLeaders().thenCompose(ignored -> metadata.requestSettings()),
+        metadata.refreshLeadersAndSettings(),
         settings -> startRounds(batch, settings),
         failure -> batch.values().forEach(result -> result.completeExceptionally(failure)));
   }

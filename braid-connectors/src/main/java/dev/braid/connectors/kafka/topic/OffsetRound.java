@@ -106,6 +106,9 @@ final class OffsetRound {
     }
   }
 
+  /**
+   * A replica that fails to answer, or does not know the topic, only withholds its confirmation.
+   */
   private CompletableFuture<List<Void>> queryReplicas() {
     return Futures.collectResults(
         queries.values().stream()
@@ -114,7 +117,10 @@ final class OffsetRound {
             .distinct()
             .map(
                 id ->
-                    metadata.requestPartitionsFrom(id).thenAccept(states -> addReport(id, states)))
+                    metadata
+                        .requestPartitionsFrom(id)
+                        .exceptionally(failure -> Map.of())
+                        .thenAccept(states -> addReport(id, states)))
             .toList());
   }
 

@@ -69,6 +69,12 @@ public final class TopicMetadata {
     leaders.invalidateResult();
   }
 
+  /** Like {@link #refreshLeaders}, whose failure takes precedence, and returns recent settings. */
+  public CompletableFuture<TopicSettings> refreshLeadersAndSettings() {
+    CompletableFuture<TopicSettings> recentSettings = requestSettings();
+    return refreshLeaders().thenCompose(ignored -> recentSettings);
+  }
+
   public CompletableFuture<TopicSettings> requestSettings() {
     return settings.requestResult();
   }

@@ -1,0 +1,173 @@
+package dev.braid.connectors.kafka.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.UnsupportedForMessageFormatException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.Crc32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FetchedRecordsTest {
+  private static final int CHECKSUM_POSITION = 17;
+
+  @ParameterizedTest
+  @EnumSource(CompressionType.class)
+  void yieldsTheKeysAndValuesThatKafkaEncoded(CompressionType compression) {
+    Random random = new Random(1);
+    SimpleRecord[] expected = new SimpleRecord[500];
+    for (int index = 0; index < expected.length; index++) {
+      Header[] headers = new Header[random.nextInt(3)];
+      Arrays.setAll(headers, ignored -> new RecordHeader("name", generateBytes(random)));
+      long timestamp = random.nextLong(Long.MAX_VALUE);
+      expected[index] =
+          new SimpleRecord(timestamp, generateBytes(random), generateBytes(random), headers);
+    }
+    long baseOffset = 1L << 40;
+    MemoryRecords records =
+        MemoryRecords.withRecords(baseOffset, Compression.of(compression).build(), expected);
+
+    RecordCursor cursor = openCursor(parseBatches(baseOffset + 3, records));
+
+    for (int index = 3; index < expected.length; index++) {
+      assertThat(cursor.advanceRecord()).isTrue();
+      assertThat(cursor.getOffset()).isEqualTo(baseOffset + index);
+      assertThat(cursor.copyKey()).isEqualTo(toBytes(expected[index].key()));
+      assertThat(cursor.copyValue()).isEqualTo(toBytes(expected[index].value()));
+    }
+    assertThat(cursor.advanceRecord()).isFalse();
+  }
+
+  @Test
+  void noticesOffsetsThatCompactionRemoved() {
+    assertThat(parseBatches(1, createBatch(0, 1), createBatch(2)).hasMissingOffsets()).isFalse();
+    assertThat(parseBatches(0, createBatch(1, 2)).hasMissingOffsets()).isTrue();
+    assertThat(parseBatches(0, createBatch(0, 1), createBatch(3)).hasMissingOffsets()).isTrue();
+
+    FetchedRecords compacted = parseBatches(0, createBatch(0, 2), createBatch(7));
+    assertThat(parseBatches(0, createBatch(0, 2)).hasMissingOffsets()).isTrue();
+    assertThat(listOffsets(compacted)).containsExactly(0L, 2L, 7L);
+  }
+
+  @Test
+  void endsBeforeABatchThatTheSizeLimitCutOff() {
+    MemoryRecords second = createBatch(2, 3);
+    MemoryRecords incomplete =
+        MemoryRecords.readableRecords(second.buffer().limit(second.sizeInBytes() - 1));
+
+    FetchedRecords records = parseBatches(0, createBatch(0, 1), incomplete);
+
+    assertThat(records.toOffset()).isEqualTo(2);
+    assertThat(listOffsets(records)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void refusesAWrongChecksum() {
+    MemoryRecords records = createBatch(0);
+    records.buffer().put(records.sizeInBytes() - 2, (byte) 0x55);
+
+    assertThatThrownBy(() -> parseBatches(0, records)).isInstanceOf(CorruptRecordException.class);
+  }
+
+  @Test
+  void refusesAMessageFormatBeforeVersion2() {
+    MemoryRecords records =
+        MemoryRecords.withRecords(
+            RecordBatch.MAGIC_VALUE_V1, Compression.NONE, new SimpleRecord(new byte[1]));
+
+    assertThatThrownBy(() -> parseBatches(0, records))
+        .isInstanceOf(UnsupportedForMessageFormatException.class);
+  }
+
+  @Test
+  void staysInsideABatchWhoseRecordsAreMalformed() {
+    Random random = new Random(2);
+    int refusalCount = 0;
+    for (int attempt = 0; attempt < 2000; attempt++) {
+      ByteBuffer bytes = createBatch(0, 1, 2).buffer();
+      bytes.put(
+          random.nextInt(DefaultRecordBatch.RECORD_BATCH_OVERHEAD, bytes.limit()),
+          (byte) random.nextInt());
+      int checkedStart = CHECKSUM_POSITION + Integer.BYTES;
+      bytes.putInt(
+          CHECKSUM_POSITION,
+          (int) Crc32C.compute(bytes, checkedStart, bytes.limit() - checkedStart));
+      RecordCursor cursor = openCursor(parseBatches(0, MemoryRecords.readableRecords(bytes)));
+      try {
+        while (cursor.advanceRecord()) {
+          assertThat(cursor.getValueStart() + cursor.getValueLength())
+              .isLessThanOrEqualTo(cursor.getArray().length);
+        }
+      } catch (InvalidRecordException refusal) {
+        refusalCount++;
+      }
+    }
+    assertThat(refusalCount).isPositive();
+  }
+
+  private static byte[] generateBytes(Random random) {
+    if (random.nextInt(10) == 0) {
+      return null;
+    }
+    byte[] bytes = new byte[random.nextInt(1 << random.nextInt(15))];
+    Arrays.fill(bytes, (byte) random.nextInt());
+    return bytes;
+  }
+
+  private static byte[] toBytes(ByteBuffer field) {
+    return field == null ? new byte[0] : Utils.toArray(field);
+  }
+
+  private static MemoryRecords createBatch(long... offsets) {
+    MemoryRecordsBuilder builder =
+        MemoryRecords.builder(
+            ByteBuffer.allocate(1024), Compression.NONE, TimestampType.CREATE_TIME, offsets[0]);
+    for (long offset : offsets) {
+      builder.appendWithOffset(offset, 0, new byte[2], new byte[3]);
+    }
+    return builder.build();
+  }
+
+  /** Places the batches after a prefix, as in a response. */
+  private static FetchedRecords parseBatches(long fromOffset, MemoryRecords... batches) {
+    int prefixBytes = 11;
+    int sizeBytes = Arrays.stream(batches).mapToInt(MemoryRecords::sizeInBytes).sum();
+    ByteBuffer buffer = ByteBuffer.allocate(prefixBytes + sizeBytes).position(prefixBytes).slice();
+    Arrays.stream(batches).forEach(batch -> buffer.put(batch.buffer()));
+    return FetchedRecords.parseResponse(
+        new PartitionData().setRecords(MemoryRecords.readableRecords(buffer.flip())), fromOffset);
+  }
+
+  private static RecordCursor openCursor(FetchedRecords records) {
+    return new RecordCursor(records, BufferSupplier.NO_CACHING);
+  }
+
+  private static List<Long> listOffsets(FetchedRecords records) {
+    List<Long> offsets = new ArrayList<>();
+    for (RecordCursor cursor = openCursor(records); cursor.advanceRecord(); ) {
+      offsets.add(cursor.getOffset());
+    }
+    return offsets;
+  }
+}
