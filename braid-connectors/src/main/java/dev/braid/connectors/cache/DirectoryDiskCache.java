@@ -1,0 +1,157 @@
+package dev.braid.connectors.cache;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.braid.state.store.DiskCache;
+import java.io.FileNotFoundException;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each entry in a file, and deletes the least recently used ones to stay within a budget.
+ * Nothing is synced, since readers verify what they read. Files of an earlier process are reused,
+ * and files with other names are left alone.
+ */
+public final class DirectoryDiskCache implements DiskCache {
+  private static final String ENTRY_SUFFIX = ".segment";
+  private static final String TEMPORARY_SUFFIX = ".partial";
+  private static final Pattern OWN_FILE_NAME =
+      Pattern.compile("[0-9a-f]{32}(\\.segment|-[0-9]+\\.partial)");
+
+  /** Every file is charged whole file system blocks, which also bounds the number of files. */
+  private static final long FILE_BLOCK_BYTES = 4096;
+
+  private final Path directory;
+  private final long budgetBytes;
+  private final AtomicLong writeCount = new AtomicLong();
+
+  /** The charged bytes by file name, least recently used first. Guarded by {@code this}. */
+  private final Map<String, Long> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The bytes of the entries and of the writes in progress. Guarded by {@code this}. */
+  private long usedBytes;
+
+  /** Creates {@code directory} if necessary. Only one cache at a time may use it. */
+  public DirectoryDiskCache(Path directory, long budgetBytes) throws IOException {
+    if (budgetBytes < 0) {
+      throw new IllegalArgumentException("budgetBytes is " + budgetBytes + ", which is negative");
+    }
+    this.directory = Files.createDirectories(directory);
+    this.budgetBytes = budgetBytes;
+    adoptFiles();
+    reserveBytes(0);
+  }
+
+  @Override
+  public void write(String name, byte[] content) throws IOException {
+    long chargedBytes = computeChargedBytes(content.length);
+    String stem = hashName(name);
+    Path temporary =
+        directory.resolve(stem + "-" + writeCount.incrementAndGet() + TEMPORARY_SUFFIX);
+    reserveBytes(chargedBytes);
+    try {
+      try (FileOutputStream output = new FileOutputStream(temporary.toFile())) {
+        output.write(content);
+      }
+      commitFile(temporary, stem + ENTRY_SUFFIX, chargedBytes);
+    } catch (IOException failure) {
+      releaseBytes(chargedBytes);
+      Files.deleteIfExists(temporary);
+      throw failure;
+    }
+  }
+
+  @Override
+  public byte @Nullable [] read(String name, int offset, int length) throws IOException {
+    String fileName = hashName(name) + ENTRY_SUFFIX;
+    if (!touchEntry(fileName)) {
+      return null;
+    }
+    try (RandomAccessFile file = new RandomAccessFile(directory.resolve(fileName).toFile(), "r")) {
+      byte[] bytes = new byte[(int) Math.max(0, Math.min(length, file.length() - offset))];
+      file.seek(offset);
+      file.readFully(bytes);
+      return bytes;
+    } catch (FileNotFoundException deleted) {
+      return null;
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    deleteEntry(hashName(name) + ENTRY_SUFFIX);
+  }
+
+  private synchronized void adoptFiles() throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        String fileName = file.getFileName().toString();
+        if (!OWN_FILE_NAME.matcher(fileName).matches()) {
+          continue;
+        }
+        if (fileName.endsWith(TEMPORARY_SUFFIX)) {
+          Files.delete(file);
+        } else {
+          long chargedBytes = computeChargedBytes(Files.size(file));
+          entries.put(fileName, chargedBytes);
+          usedBytes += chargedBytes;
+        }
+      }
+    }
+  }
+
+  private synchronized void reserveBytes(long byteCount) throws IOException {
+    while (byteCount <= budgetBytes && usedBytes + byteCount > budgetBytes && !entries.isEmpty()) {
+      deleteEntry(entries.keySet().iterator().next());
+    }
+    if (usedBytes + byteCount > budgetBytes) {
+      throw new IOException(
+          "an entry of " + byteCount + " bytes does not fit the disk budget of " + budgetBytes);
+    }
+    usedBytes += byteCount;
+  }
+
+  private synchronized void releaseBytes(long byteCount) {
+    usedBytes -= byteCount;
+  }
+
+  private synchronized void commitFile(Path temporary, String fileName, long chargedBytes)
+      throws IOException {
+    Files.move(temporary, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+    usedBytes -= Objects.requireNonNullElse(entries.put(fileName, chargedBytes), 0L);
+  }
+
+  private synchronized boolean touchEntry(String fileName) {
+    return entries.get(fileName) != null;
+  }
+
+  private synchronized void deleteEntry(String fileName) throws IOException {
+    Long chargedBytes = entries.remove(fileName);
+    if (chargedBytes != null) {
+      usedBytes -= chargedBytes;
+      Files.deleteIfExists(directory.resolve(fileName));
+    }
+  }
+
+  private static long computeChargedBytes(long sizeBytes) {
+    return Math.max(1, (sizeBytes + FILE_BLOCK_BYTES - 1) / FILE_BLOCK_BYTES) * FILE_BLOCK_BYTES;
+  }
+
+  /** An entry's name may hold any text, so it is never part of a path. */
+  private static String hashName(String name) {
+    byte[] encoded = name.getBytes(StandardCharsets.UTF_8);
+    return HexFormat.of().formatHex(Hashing.xxh3_128().hashBytesTo128Bits(encoded).toByteArray());
+  }
+}

@@ -1,0 +1,2 @@
+/** The worker's cache of stored segments on its local disk. */
+package dev.braid.connectors.cache;

@@ -1,0 +1,93 @@
+package dev.braid.connectors.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.state.store.DiskCache;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectoryDiskCacheTest {
+  private static final int ENTRY_BYTES = 4096;
+
+  @TempDir Path directory;
+
+  @Test
+  void readsRangesUntilTheEntryIsDeleted() throws IOException {
+    DiskCache cache = new DirectoryDiskCache(directory, ENTRY_BYTES);
+    cache.write("task/a", new byte[] {1, 2, 3, 4});
+
+    assertThat(cache.read("task/a", 1, 2)).containsExactly(2, 3);
+    assertThat(cache.read("task/a", 3, 9)).containsExactly(4);
+    assertThat(cache.read("task/a", 9, 9)).isEmpty();
+    cache.delete("task/a");
+    assertThat(cache.read("task/a", 0, 1)).isNull();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void evictsTheLeastRecentlyUsedEntry() throws IOException {
+    DiskCache cache = new DirectoryDiskCache(directory, 2 * ENTRY_BYTES);
+    cache.write("a", new byte[ENTRY_BYTES]);
+    cache.write("b", new byte[ENTRY_BYTES]);
+    assertThat(cache.read("a", 0, 1)).isNotNull();
+
+    cache.write("c", new byte[ENTRY_BYTES]);
+
+    assertThat(cache.read("b", 0, 1)).isNull();
+    assertThat(cache.read("a", 0, 1)).isNotNull();
+    assertThat(listFiles()).hasSize(2);
+  }
+
+  @Test
+  void refusesAnEntryAboveTheBudgetAndKeepsTheOthers() throws IOException {
+    DiskCache cache = new DirectoryDiskCache(directory, ENTRY_BYTES);
+    cache.write("a", new byte[1]);
+
+    assertThatThrownBy(() -> cache.write("b", new byte[ENTRY_BYTES + 1]))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("disk budget of 4096");
+    assertThat(cache.read("a", 0, 1)).isNotNull();
+  }
+
+  @Test
+  void reusesItsFilesAfterARestartAndLeavesOthersAlone() throws IOException {
+    new DirectoryDiskCache(directory, ENTRY_BYTES).write("a", new byte[] {7});
+    Path foreign = Files.writeString(directory.resolve("notes.segment"), "text");
+    Files.writeString(directory.resolve("0".repeat(32) + "-1.partial"), "interrupted write");
+
+    assertThat(new DirectoryDiskCache(directory, ENTRY_BYTES).read("a", 0, 1)).containsExactly(7);
+    assertThat(new DirectoryDiskCache(directory, 0).read("a", 0, 1)).isNull();
+    assertThat(listFiles()).containsExactly(foreign);
+  }
+
+  @Test
+  void neverUsesANameAsAPath() throws IOException {
+    new DirectoryDiskCache(directory.resolve("cache"), ENTRY_BYTES).write("../a", new byte[1]);
+
+    assertThat(listFiles()).containsExactly(directory.resolve("cache"));
+  }
+
+  @Test
+  void aFailedWriteReturnsItsShareOfTheBudget() throws IOException {
+    DiskCache cache = new DirectoryDiskCache(directory, ENTRY_BYTES);
+    Files.delete(directory);
+    assertThatThrownBy(() -> cache.write("a", new byte[1])).isInstanceOf(IOException.class);
+    Files.createDirectory(directory);
+
+    cache.write("a", new byte[] {7});
+
+    assertThat(cache.read("a", 0, 1)).containsExactly(7);
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+}
