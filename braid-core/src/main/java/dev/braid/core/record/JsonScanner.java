@@ -1,113 +1,206 @@
 package dev.braid.core.record;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import dev.braid.base.bytes.ByteWriter;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Validates a record with Jackson's streaming parser, and finds the declared fields. */
+/**
+ * Validates a whole record against RFC 8259 in one pass, and locates the declared fields. An
+ * accepted record causes no allocation. journal/record-decoding.md compares it with libraries.
+ *
+ * <p>Each scan method takes the position of a token, and returns the position after it, or {@link
+ * #FAILED} once the reason is set.
+ */
 final class JsonScanner {
-  private static final String INVALID = "invalid JSON";
+  private static final int FAILED = -1;
+  private static final int END_OF_RECORD = -1;
+  private static final byte[] BYTE_ORDER_MARK = JsonText.encodeUtf8("\uFEFF");
 
-  private final JsonFactory factory =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(RecordLimits.MAX_NESTING_DEPTH)
-                  .maxNameLength(RecordLimits.MAX_RECORD_BYTES)
-                  .maxNumberLength(RecordLimits.MAX_RECORD_BYTES)
-                  .maxStringLength(RecordLimits.MAX_RECORD_BYTES)
-                  .build())
-          .build();
-  private final CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
-  private final Map<String, Field> fieldsByName = new HashMap<>();
-  private final ByteWriter texts = new ByteWriter();
-  private CharBuffer characters = CharBuffer.allocate(0);
+  private final FieldIndex fields;
+  private final JsonStrings strings = new JsonStrings();
+
+  private int recordStart;
+  private int end;
+  private @Nullable String reason;
 
   JsonScanner(Field[] fields) {
-    for (Field field : fields) {
-      fieldsByName.put(field.column.name(), field);
-    }
+    this.fields = new FieldIndex(fields);
   }
 
   /** Sets the fields that the record has. Returns null, or the reason for the rejection. */
   @Nullable String scanRecord(byte[] bytes, int offset, int length) {
-    if (characters.capacity() < length) {
-      characters = CharBuffer.allocate(length);
+    recordStart = offset;
+    end = offset + length;
+    reason = null;
+    strings.clear();
+    boolean hasMark = bytes[offset] != '{' && startsWith(bytes, offset, BYTE_ORDER_MARK);
+    int position = skipWhitespace(bytes, offset + (hasMark ? BYTE_ORDER_MARK.length : 0));
+    if (peekByte(bytes, position) != '{') {
+      return "the record is not a JSON object";
     }
-    if (utf8.reset()
-        .decode(ByteBuffer.wrap(bytes, offset, length), characters.clear(), true)
-        .isError()) {
-      return "invalid UTF-8";
+    position = scanObject(bytes, position, 1);
+    if (position != FAILED && skipWhitespace(bytes, position) != end) {
+      failAt(position, "more content after the JSON object");
     }
-    texts.clear();
-    int start = characters.get(0) == 0xFEFF ? 1 : 0;
-    try (JsonParser parser =
-        factory.createParser(characters.array(), start, characters.position() - start)) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
-        return "not a JSON object";
+    return reason;
+  }
+
+  private int scanObject(byte[] bytes, int start, int depth) {
+    int position = skipWhitespace(bytes, start + 1);
+    if (peekByte(bytes, position) == '}') {
+      return position + 1;
+    }
+    while (true) {
+      if (peekByte(bytes, position) != '"') {
+        return failAt(position, "invalid JSON: expected a field name");
       }
-      for (String name; (name = parser.nextFieldName()) != null; ) {
-        checkSurrogates(parser);
-        JsonToken token = parser.nextToken();
-        checkSurrogates(parser);
-        Field field = fieldsByName.get(name);
-        if (field != null) {
-          setField(field, token, parser);
-        }
-        for (int depth = token.isStructStart() ? 1 : 0; depth > 0; ) {
-          token = parser.nextToken();
-          checkSurrogates(parser);
-          depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-        }
+      int nameEnd = scanString(bytes, position);
+      if (nameEnd == FAILED) {
+        return FAILED;
       }
-      return parser.nextToken() == null ? null : INVALID;
-    } catch (IOException exception) {
-      return INVALID;
+      Field field = depth == 1 ? findField(bytes, position + 1, nameEnd - 1) : null;
+      position = skipWhitespace(bytes, nameEnd);
+      if (peekByte(bytes, position) != ':') {
+        return failAt(position, "invalid JSON: expected ':'");
+      }
+      position = scanValue(bytes, skipWhitespace(bytes, position + 1), depth, field);
+      if (position == FAILED) {
+        return FAILED;
+      }
+      position = skipWhitespace(bytes, position);
+      int separator = peekByte(bytes, position);
+      if (separator != ',') {
+        return separator == '}'
+            ? position + 1
+            : failAt(position, "invalid JSON: expected ',' or '}'");
+      }
+      position = skipWhitespace(bytes, position + 1);
     }
   }
 
-  private static void checkSurrogates(JsonParser parser) throws IOException {
-    char[] text = parser.getTextCharacters();
-    int end = parser.getTextOffset() + parser.getTextLength();
-    for (int index = parser.getTextOffset(); index < end; index++) {
-      if (Character.isSurrogate(text[index])
-          && (++index == end || !Character.isSurrogatePair(text[index - 1], text[index]))) {
-        throw new IOException("unpaired surrogate");
+  private int scanArray(byte[] bytes, int start, int depth) {
+    int position = skipWhitespace(bytes, start + 1);
+    if (peekByte(bytes, position) == ']') {
+      return position + 1;
+    }
+    while (true) {
+      position = scanValue(bytes, position, depth, null);
+      if (position == FAILED) {
+        return FAILED;
       }
+      position = skipWhitespace(bytes, position);
+      int separator = peekByte(bytes, position);
+      if (separator != ',') {
+        return separator == ']'
+            ? position + 1
+            : failAt(position, "invalid JSON: expected ',' or ']'");
+      }
+      position = skipWhitespace(bytes, position + 1);
     }
   }
 
-  private void setField(Field field, JsonToken token, JsonParser parser) throws IOException {
-    field.jsonType =
-        switch (token) {
-          case VALUE_STRING -> JsonType.STRING;
-          case VALUE_NUMBER_INT -> JsonType.INTEGER;
-          case VALUE_NUMBER_FLOAT -> JsonType.DECIMAL;
-          case VALUE_TRUE, VALUE_FALSE -> JsonType.BOOLEAN;
-          case START_ARRAY -> JsonType.ARRAY;
-          case START_OBJECT -> JsonType.OBJECT;
-          default -> JsonType.NULL;
-        };
-    field.value.setBoolean(token == JsonToken.VALUE_TRUE);
-    int start = texts.size();
-    char[] text = parser.getTextCharacters();
-    int end = parser.getTextOffset() + parser.getTextLength();
-    for (int index = parser.getTextOffset(); index < end; ) {
-      int codePoint = Character.codePointAt(text, index, end);
-      index += Character.charCount(codePoint);
-      JsonText.writeCodePoint(codePoint, texts);
+  /** Scans a value inside a container at {@code depth}, and stores it in {@code field} if any. */
+  private int scanValue(byte[] bytes, int start, int depth, @Nullable Field field) {
+    int first = peekByte(bytes, start);
+    if (first == '"') {
+      int position = scanString(bytes, start);
+      if (field != null && position != FAILED) {
+        field.jsonType = JsonType.STRING;
+        strings.extractText(bytes, start + 1, position - 1, field.value);
+      }
+      return position;
     }
-    field.value.setText(texts.getArray(), start, texts.size() - start);
+    if (first == '-' || JsonText.isDigit(first)) {
+      return scanNumber(bytes, start, field);
+    }
+    return first == '{' || first == '['
+        ? scanContainer(bytes, start, depth + 1, field)
+        : scanKeyword(bytes, start, field);
+  }
+
+  private int scanContainer(byte[] bytes, int start, int depth, @Nullable Field field) {
+    if (depth > RecordLimits.MAX_NESTING_DEPTH) {
+      return failAt(start, "nesting beyond " + RecordLimits.MAX_NESTING_DEPTH + " levels");
+    }
+    boolean isObject = bytes[start] == '{';
+    if (field != null) {
+      field.jsonType = isObject ? JsonType.OBJECT : JsonType.ARRAY;
+    }
+    return isObject ? scanObject(bytes, start, depth) : scanArray(bytes, start, depth);
+  }
+
+  private int scanKeyword(byte[] bytes, int start, @Nullable Field field) {
+    int first = peekByte(bytes, start);
+    byte[] keyword = first == 't' ? JsonText.TRUE : first == 'f' ? JsonText.FALSE : JsonText.NULL;
+    if (!startsWith(bytes, start, keyword)) {
+      return failAt(start, "invalid JSON: expected a value");
+    }
+    if (field != null) {
+      field.jsonType = first == 'n' ? JsonType.NULL : JsonType.BOOLEAN;
+      field.value.setBoolean(first == 't');
+    }
+    return start + keyword.length;
+  }
+
+  private int scanNumber(byte[] bytes, int start, @Nullable Field field) {
+    int digits = bytes[start] == '-' ? start + 1 : start;
+    int integerEnd = peekByte(bytes, digits) == '0' ? digits + 1 : scanDigits(bytes, digits);
+    int position = integerEnd;
+    if (position != FAILED && peekByte(bytes, position) == '.') {
+      position = scanDigits(bytes, position + 1);
+    }
+    if (position != FAILED && (peekByte(bytes, position) | 0x20) == 'e') {
+      int sign = peekByte(bytes, position + 1);
+      position = scanDigits(bytes, position + (sign == '+' || sign == '-' ? 2 : 1));
+    }
+    if (field != null) {
+      field.jsonType = position == integerEnd ? JsonType.INTEGER : JsonType.DECIMAL;
+      field.value.setText(bytes, start, position - start);
+    }
+    return position;
+  }
+
+  private int scanDigits(byte[] bytes, int start) {
+    int position = start;
+    while (JsonText.isDigit(peekByte(bytes, position))) {
+      position++;
+    }
+    return position > start ? position : failAt(start, "invalid JSON: expected a digit");
+  }
+
+  private int scanString(byte[] bytes, int start) {
+    int stop = strings.scanContent(bytes, start + 1, end);
+    return peekByte(bytes, stop) == '"'
+        ? stop + 1
+        : failAt(stop, JsonStrings.describeError(bytes, stop, end));
+  }
+
+  private @Nullable Field findField(byte[] bytes, int start, int nameEnd) {
+    if (!strings.hasEscapes()) {
+      return fields.findField(bytes, start, nameEnd - start);
+    }
+    Value name = strings.extractName(bytes, start, nameEnd);
+    return fields.findField(name.bytes, name.offset, name.length);
+  }
+
+  private int skipWhitespace(byte[] bytes, int start) {
+    int position = start;
+    while (position < end && bytes[position] <= ' ' && JsonText.isWhitespace(bytes[position])) {
+      position++;
+    }
+    return position;
+  }
+
+  private int peekByte(byte[] bytes, int position) {
+    return position < end ? bytes[position] : END_OF_RECORD;
+  }
+
+  private boolean startsWith(byte[] bytes, int start, byte[] prefix) {
+    return end - start >= prefix.length
+        && Arrays.equals(bytes, start, start + prefix.length, prefix, 0, prefix.length);
+  }
+
+  private int failAt(int position, String cause) {
+    reason = cause + " at byte " + (position - recordStart);
+    return FAILED;
   }
 }

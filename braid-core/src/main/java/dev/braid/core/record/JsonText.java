@@ -1,6 +1,9 @@
 package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
 /** Converts between JSON scalars and bytes without allocation. */
@@ -9,11 +12,29 @@ final class JsonText {
   static final byte[] TRUE = encodeUtf8("true");
   static final byte[] FALSE = encodeUtf8("false");
   private static final byte[] CONTROL_ESCAPE = encodeUtf8("\\u00");
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private JsonText() {}
 
   static byte[] encodeUtf8(String text) {
     return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Returns eight bytes in little-endian order, with zeros beyond the end of the array. */
+  static long readWord(byte[] bytes, int position) {
+    if (position <= bytes.length - Long.BYTES) {
+      return (long) LONG.get(bytes, position);
+    }
+    long word = 0;
+    for (int index = bytes.length - 1; index >= position; index--) {
+      word = word << Byte.SIZE | (bytes[index] & 0xFF);
+    }
+    return word;
+  }
+
+  static boolean isWhitespace(int character) {
+    return character == ' ' || character == '\t' || character == '\r' || character == '\n';
   }
 
   static boolean isDigit(int character) {

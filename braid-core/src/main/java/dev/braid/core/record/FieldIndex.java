@@ -1,0 +1,60 @@
+package dev.braid.core.record;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a declared field by the bytes of its name: a hash table with linear probing. */
+final class FieldIndex {
+  private static final int BUCKETS_PER_FIELD = 16;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /** A name of up to 16 bytes is identified by its length and its first and last eight bytes. */
+  private record Entry(Field field, long head, long tail, int length) {}
+
+  private final @Nullable Entry[] buckets;
+
+  FieldIndex(Field[] fields) {
+    buckets = new Entry[Integer.highestOneBit(BUCKETS_PER_FIELD * (fields.length + 1))];
+    for (Field field : fields) {
+      int length = field.name.length;
+      long head = readHead(field.name, 0, length);
+      long tail = readTail(field.name, 0, length);
+      int bucket = computeBucket(head, tail);
+      while (buckets[bucket] != null) {
+        bucket = (bucket + 1) & (buckets.length - 1);
+      }
+      buckets[bucket] = new Entry(field, head, tail, length);
+    }
+  }
+
+  @Nullable Field findField(byte[] name, int offset, int length) {
+    long head = readHead(name, offset, length);
+    long tail = readTail(name, offset, length);
+    for (int bucket = computeBucket(head, tail); ; bucket = (bucket + 1) & (buckets.length - 1)) {
+      Entry entry = buckets[bucket];
+      if (entry == null) {
+        return null;
+      }
+      if (entry.head == head
+          && entry.tail == tail
+          && entry.length == length
+          && (length <= 2 * Long.BYTES
+              || Arrays.equals(entry.field.name, 0, length, name, offset, offset + length))) {
+        return entry.field;
+      }
+    }
+  }
+
+  private int computeBucket(long head, long tail) {
+    return (int) (((head + 31 * tail) * HASH_MULTIPLIER) >>> 48) & (buckets.length - 1);
+  }
+
+  private static long readHead(byte[] name, int offset, int length) {
+    long word = JsonText.readWord(name, offset);
+    return length >= Long.BYTES ? word : word & ((1L << (Byte.SIZE * length)) - 1);
+  }
+
+  private static long readTail(byte[] name, int offset, int length) {
+    return length > Long.BYTES ? JsonText.readWord(name, offset + length - Long.BYTES) : 0;
+  }
+}
