@@ -1,0 +1,55 @@
+package dev.braid.core.record;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.plan.SamplePlans;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowFormatterTest {
+  @Test
+  void fieldsFollowTheSelectListAndEndWithTheVersion() {
+    String row = formatRow("s\"\t", 1000, 850, 120, 30, Long.MIN_VALUE, 0);
+
+    assertThat(row)
+        .isEqualTo(
+            "{\"seller_id\":\"s\\\"\\u0009\",\"clicks\":850,\"carts\":120,\"payments\":30,"
+                + "\"revenue_cents\":-9223372036854775808,\"version\":1000}");
+    assertThat(RowFormatter.parseVersion(row.getBytes(UTF_8))).isEqualTo(1000);
+  }
+
+  @Test
+  void sumBeyondSixtyFourBitsIsExact() {
+    assertThat(formatRow("s", 2, 0, 0, 2, -2, 1)).contains(":18446744073709551614,");
+    assertThat(formatRow("s", 2, 0, 0, 2, 0, -1)).contains(":-18446744073709551616,");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "{",
+        "}",
+        "{}",
+        "{7}",
+        "{\"version\":}",
+        "{\"version\":-7}",
+        "{\"version\":7",
+        "{\"a\\\"version\":7}",
+        "{\"version\":99999999999999999999}"
+      })
+  void otherContentHasNoVersion(String json) {
+    assertThat(RowFormatter.parseVersion(json.getBytes(UTF_8))).isEqualTo(-1);
+  }
+
+  private static String formatRow(String key, long... row) {
+    byte[] paddedKey = ("__" + key + "__").getBytes(UTF_8);
+    ByteWriter json = new ByteWriter();
+    new RowFormatter(SamplePlans.createMainJob().views().get(0))
+        .writeFields(paddedKey, 2, paddedKey.length - 4, row, json);
+    return "{" + new String(json.toByteArray(), UTF_8) + "}";
+  }
+}
