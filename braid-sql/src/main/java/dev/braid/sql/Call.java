@@ -96,8 +96,14 @@ record Call(String name, List<Syntax> arguments, @Nullable Syntax filter) {
 
     private void skipExpression(Expression expression) throws JobFileException {
       Node node = getNode(expression);
-      checkNextToken(current.next.equals(node.jjtGetFirstToken()));
-      current = node.jjtGetLastToken();
+      if (current.next.equals(node.jjtGetFirstToken())) {
+        current = node.jjtGetLastToken();
+      } else {
+        // The parser drops the parentheses around a sole argument.
+        skipKeywords("(");
+        skipExpression(expression);
+        skipKeywords(")");
+      }
     }
 
     private void checkNextToken(boolean isExpected) throws JobFileException {

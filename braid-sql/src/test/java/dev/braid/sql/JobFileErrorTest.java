@@ -1,0 +1,193 @@
+package dev.braid.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** In each case, {@code ^} precedes the position that the error must report. */
+class JobFileErrorTest {
+  private static final String SOURCE =
+      """
+      CREATE SOURCE s (k VARCHAR, n BIGINT, t TIMESTAMP, b BOOLEAN)\r
+      WITH (bootstrap_servers = 'h:1', topic = 'in');
+      """;
+  private static final String VIEW = "CREATE MATERIALIZED VIEW v AS SELECT k FROM s GROUP BY k;\n";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT ^DISTINCT k FROM s GROUP BY k | DISTINCT is not supported
+          SELECT k FROM s GROUP BY k ^HAVING COUNT(*) > 1 | HAVING is not supported
+          SELECT k FROM s GROUP BY k ^LIMIT 1 | LIMIT is not supported
+          SELECT k FROM s GROUP BY k ^ORDER BY k | ORDER BY is not supported
+          SELECT k FROM s GROUP BY k ^WITH ROLLUP | WITH is not supported
+          SELECT k FROM s GROUP BY k ^UNION SELECT 1 | UNION is not supported
+          SELECT k FROM s GROUP BY k ^EMIT CHANGES | expected ';', but found 'EMIT'
+          SELECT k FROM s ^LEFT JOIN s r ON TRUE GROUP BY k | JOIN is not supported
+          SELECT k FROM s^, s r GROUP BY k | expected GROUP BY
+          SELECT k FROM ^(SELECT k FROM s) GROUP BY k | a subquery is not supported
+          SELECT k FROM ^other GROUP BY k | selects from the source s
+          SELECT k FROM s GROUP BY ^ROLLUP (k) | function 'ROLLUP' is not supported
+          SELECT k FROM s GROUP BY ^2 | position 2 is not in the select list
+          SELECT k FROM s GROUP BY k, ^1 | in GROUP BY twice
+          SELECT COUNT(*) FROM s^; | expected GROUP BY
+          SELECT k, ^FROM s GROUP BY k | expected an expression
+          SELECT ^* FROM s GROUP BY k | the expression '*' is not supported
+          SELECT k, ^n FROM s GROUP BY k | must be in GROUP BY
+          SELECT k, COUNT(^DISTINCT n) FROM s GROUP BY k | 'DISTINCT' is not supported
+          SELECT k, SUM(^DISTINCT n) FILTER (WHERE b) FROM s GROUP BY k | 'DISTINCT' is not
+          SELECT k, SUM(n ^ORDER BY t) FROM s GROUP BY k | 'ORDER' is not supported
+          SELECT k, SUM(n) ^OVER () FROM s GROUP BY k | 'OVER' is not supported
+          SELECT k, SUM(n) FILTER (WHERE b) ^OVER () FROM s GROUP BY k | 'OVER' is not supported
+          SELECT k, SUM(n^, n) FILTER (WHERE b) FROM s GROUP BY k | ',' is not supported
+          SELECT k, ^SUM(n, n) FROM s GROUP BY k | SUM takes one argument
+          SELECT k, ^COUNT() FROM s GROUP BY k | COUNT takes one argument
+          SELECT k, ^AVG(n) FROM s GROUP BY k | function 'AVG' is not supported
+          SELECT k, SUM(^k) FROM s GROUP BY k | expected a value of type BIGINT, but 'k' is VARCHAR
+          SELECT k, SUM(^n + 1) FROM s GROUP BY k | 'n + 1' is not supported
+          SELECT k, SUM(^SUM(n)) FROM s GROUP BY k | SUM is allowed only as a whole output column
+          SELECT k, SUM(^CASE WHEN b THEN 1 END) FROM s GROUP BY k | use FILTER
+          SELECT k, COALESCE(SUM(n), ^n) FROM s GROUP BY k | expected an integer literal
+          SELECT k, COUNT(*) AS ^version FROM s GROUP BY k | 'version' is reserved
+          SELECT k, COUNT(*) AS ^"view" FROM s GROUP BY k | 'view' is reserved
+          SELECT k ^complete_through FROM s GROUP BY k | 'complete_through' is reserved
+          SELECT k, COUNT(*) AS ^K FROM s GROUP BY k | 'K' is used twice
+          SELECT ^COALESCE(k, '') FROM s GROUP BY 1 | needs a name
+          """)
+  void unsupportedOrWrongQueryIsRefused(String query, String reason) {
+    assertError(SOURCE + "CREATE MATERIALIZED VIEW v AS\n" + query, reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ^missing = 1 | source s has no column 'missing'
+          k = ^"click" | source s has no column 'click'
+          ^k.field = 1 | nested fields are not supported
+          k^[1] = 1 | subscripts are not supported
+          ^n | expected a value of type BOOLEAN
+          k = ^1 | expected a value of type VARCHAR
+          n = ^'x' | 'x' is not a 64-bit integer
+          n = ^9223372036854775808 | is not a 64-bit integer
+          n = ^1.5 | '1.5' is not supported
+          t > ^'yesterday' | is not an ISO 8601 timestamp
+          t > ^CURRENT_TIMESTAMP | is not supported
+          k = ^E'x' | expected a string in single quotes
+          ^k LIKE 'x%' | is not supported
+          ^n = PRIOR n | is not supported
+          ^b && b | is not supported
+          ^n IN (SELECT 1) | IN takes a list
+          b = ^NOT b | needs parentheses
+          ^n BETWEEN SYMMETRIC 2 AND 1 | is not supported
+          n = ^= 1 | syntax error at '='
+          (n = 1 ^GROUP BY k | syntax error at 'GROUP'
+          n ^// 2 | '//' is not SQL
+          k = ^'open | never closed
+          k = ^§ | unexpected character
+          n > ^${minimum} | a parameter must be inside quotes
+          k = ^'${unset}' | pass --set unset=VALUE
+          k = ^'${}' | a parameter has the form
+          """)
+  void unsupportedOrWrongConditionIsRefused(String condition, String reason) {
+    assertError(createJobWithCondition(condition), reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ^ | a job needs a CREATE SOURCE
+          ^DROP SOURCE s | expected CREATE
+          CREATE ^TABLE s (k VARCHAR) | expected SOURCE, MATERIALIZED VIEW or SINK
+          ^CREATE SINK o FROM v | the first statement must be CREATE SOURCE
+          CREATE SOURCE s (k ^DOUBLE) | expected a type
+          CREATE SOURCE s (k VARCHAR^(5)) | takes no length
+          CREATE SOURCE s (k VARCHAR ^n BIGINT) | expected ',' or ')'
+          CREATE SOURCE s (k VARCHAR, ^K BIGINT) | declared twice
+          CREATE SOURCE s (k VARCHAR) ^WITH (topic = 'x') | option bootstrap_servers is missing
+          CREATE SOURCE s (k VARCHAR) WITH (^topics = 'x') | expected an option
+          CREATE SOURCE s (k VARCHAR) WITH (topic = 'x', ^topic = 'y') | set twice
+          CREATE SOURCE s (k VARCHAR) WITH (format = ^'avro') | must be 'json', but is 'avro'
+          CREATE SOURCE s (k VARCHAR) WITH (strict_types = ^'yes') | must be 'false' or 'true'
+          """)
+  void wrongSourceIsRefused(String job, String reason) {
+    assertError(job, reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ^CREATE SOURCE other (k VARCHAR) | a job has one source
+          CREATE MATERIALIZED VIEW ^V AS | already in use
+          CREATE MATERIALIZED VIEW ^"../x" AS | ASCII letters, digits or underscores
+          CREATE SINK ^größe FROM v | ASCII letters, digits or underscores
+          CREATE SINK p FROM ^w | no view 'w'
+          CREATE SINK p FROM v WITH (topic = ^'in') | is the job's input
+          CREATE SINK p FROM v WITH (topic = ^'out') | sink o already writes
+          CREATE SINK p FROM v WITH (topic = ^'a b') | option topic must be
+          CREATE SINK p FROM v WITH (topic = 'x', commit_interval_ms = ^0) | from 1 to 60000
+          """)
+  void wrongLaterStatementIsRefused(String statement, String reason) {
+    String sink = "CREATE SINK o FROM v WITH (bootstrap_servers = 'h:1', topic = 'out');\n";
+
+    assertError(SOURCE + VIEW + sink + statement, reason);
+  }
+
+  @Test
+  void sixtyFifthViewOrSinkIsRefused() {
+    String sink = "CREATE SINK o# FROM v WITH (bootstrap_servers = 'h:1', topic = 't#');\n";
+
+    assertError(SOURCE + repeatStatement(VIEW.replace(" v ", " v# ")) + "^" + VIEW, "64 views");
+    assertError(SOURCE + VIEW + repeatStatement(sink) + "^CREATE SINK p", "at most 64 sinks");
+  }
+
+  @Test
+  void inputBeyondTheLimitsIsRefused() {
+    assertError("^" + " ".repeat(JobLexer.MAX_TEXT_LENGTH + 1), "exceeds the limit");
+    assertError(createJobWithCondition("(".repeat(16) + "^(b"), "deeper than 16 levels");
+    assertThatExceptionOfType(JobFileException.class)
+        .isThrownBy(
+            () ->
+                JobCompiler.compileJob(
+                    createJobWithCondition("n + ".repeat(100_000) + "n = 1"), Map.of()))
+        .withMessageContaining("too complex");
+  }
+
+  private static String repeatStatement(String template) {
+    return IntStream.range(0, 64)
+        .mapToObj(index -> template.replace("#", Integer.toString(index)))
+        .collect(Collectors.joining());
+  }
+
+  private static String createJobWithCondition(String condition) {
+    return SOURCE + VIEW.replace("GROUP BY", "WHERE " + condition + " GROUP BY");
+  }
+
+  private static void assertError(String markedJob, String reason) {
+    String prefix = markedJob.substring(0, markedJob.indexOf('^'));
+    int line = prefix.split("\n", -1).length;
+    int column = prefix.length() - prefix.lastIndexOf('\n');
+
+    assertThatExceptionOfType(JobFileException.class)
+        .isThrownBy(() -> JobCompiler.compileJob(markedJob.replace("^", ""), Map.of()))
+        .withMessageStartingWith("line %s, column %s: ", line, column)
+        .satisfies(exception -> assertThat(exception.getReason()).contains(reason));
+  }
+}
