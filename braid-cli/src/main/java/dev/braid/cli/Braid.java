@@ -10,6 +10,7 @@ import dev.braid.cli.job.SubmitCommand;
 import dev.braid.cli.job.TasksCommand;
 import dev.braid.cli.load.LoadCommand;
 import dev.braid.cli.output.TerminalText;
+import dev.braid.cli.run.RunCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -33,6 +34,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = Braid.VersionProvider.class,
     subcommands = {
       DemoCommand.class,
+      RunCommand.class,
       ClusterCommand.class,
       SubmitCommand.class,
       StatusCommand.class,

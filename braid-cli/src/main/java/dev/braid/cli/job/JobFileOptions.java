@@ -57,9 +57,22 @@ public final class JobFileOptions {
     try {
       return JobCompiler.compileJob(getText(), mergeParameters(defaultParameters));
     } catch (JobFileException e) {
-      throw new CommandException(
-          "%s:%d:%d: %s".formatted(path, e.getLine(), e.getColumn(), e.getReason()), e);
+      throw describeMistake(e);
     }
+  }
+
+  /** Compiles the file to run without Kafka, so that the Kafka options need no values. */
+  public JobPlan compileLocalJob() {
+    try {
+      return JobCompiler.compileLocalJob(getText(), parameters);
+    } catch (JobFileException e) {
+      throw describeMistake(e);
+    }
+  }
+
+  private CommandException describeMistake(JobFileException e) {
+    return new CommandException(
+        "%s:%d:%d: %s".formatted(path, e.getLine(), e.getColumn(), e.getReason()), e);
   }
 
   private String readText() {

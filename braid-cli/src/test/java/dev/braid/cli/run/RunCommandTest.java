@@ -1,0 +1,128 @@
+package dev.braid.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cli.Braid;
+import dev.braid.core.record.RecordLimits;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RunCommandTest {
+  private static final String JOB =
+      """
+      CREATE SOURCE s (k VARCHAR NOT NULL, n BIGINT)
+      WITH (bootstrap_servers = '${kafka}', topic = '${topic}');
+      CREATE MATERIALIZED VIEW v AS SELECT k, SUM(n) FROM s GROUP BY k;
+      """;
+
+  @TempDir private Path directory;
+  private final StringWriter output = new StringWriter();
+  private final StringWriter errors = new StringWriter();
+
+  @Test
+  void exampleJobPrintsItsRowsByViewAndKey() {
+    assertThat(runCommand("../examples/rides.sql", "../examples/rides.jsonl")).isZero();
+
+    assertThat(output.toString().replace('"', '\''))
+        .isEqualTo(
+            """
+            {'view':'city_products','city':'Lisbon','product_name':'standard','requests':3,\
+            'lost_requests':0,'shared_trips':0,'version':3}
+            {'view':'city_products','city':'Lisbon','product_name':'van','requests':1,\
+            'lost_requests':1,'shared_trips':0,'version':1}
+            {'view':'city_products','city':'Zürich','product_name':'van','requests':1,\
+            'lost_requests':0,'shared_trips':1,'version':1}
+            {'view':'drivers','driver_id':17,'fare_cents':2080,'tipped_trips':1,'tip_cents':200,\
+            'version':2}
+            {'view':'drivers','driver_id':4,'fare_cents':4890,'tipped_trips':0,'tip_cents':null,\
+            'version':1}
+            """);
+    assertThat(errors.toString().lines()).containsExactly("rejected 0 of 5 records");
+  }
+
+  @Test
+  void byteOrderMarkCrlfBlankLinesAndAMissingFinalNewlineAreAccepted() throws IOException {
+    assertThat(runJob("\uFEFF{\"k\":1,\"n\":2}\r\n\r\n \t\n{}\r\n{\"k\":\"1\",\"n\":3}")).isZero();
+
+    assertThat(output.toString().lines()).containsExactly(formatRow("1", 5, 2));
+    assertThat(errors.toString().lines())
+        .containsExactly(
+            "line 4: column k is NOT NULL, but its field is missing", "rejected 1 of 3 records");
+  }
+
+  @Test
+  void inputOfManyChunksGivesExactRowsAndTheFirstRejectionsInOrder() throws IOException {
+    Random random = new Random(1);
+    StringBuilder input = new StringBuilder();
+    TreeMap<String, long[]> totals = new TreeMap<>();
+    List<String> expectedErrors = new ArrayList<>();
+    for (int line = 1; line <= 150_000; line++) {
+      if (line % 10_000 == 0) {
+        input.append("oops\n");
+        expectedErrors.add("line " + line + ": the record is not a JSON object");
+        continue;
+      }
+      String key = "k" + random.nextInt(1 << random.nextInt(16));
+      int amount = random.nextInt();
+      input.append("{\"k\":\"" + key + "\",\"n\":" + amount + "}\n");
+      long[] total = totals.computeIfAbsent(key, unused -> new long[2]);
+      total[0] += amount;
+      total[1]++;
+    }
+    List<String> expectedRows = new ArrayList<>();
+    totals.forEach((key, total) -> expectedRows.add(formatRow(key, total[0], total[1])));
+
+    assertThat(runJob(input.toString())).isZero();
+
+    assertThat(output.toString().lines().toList()).isEqualTo(expectedRows);
+    assertThat(errors.toString().lines().limit(10)).isEqualTo(expectedErrors.subList(0, 10));
+    assertThat(errors.toString().lines().skip(10)).containsExactly("rejected 15 of 150000 records");
+  }
+
+  @Test
+  void oversizedLineIsOneRejectedRecord() throws IOException {
+    String record = "{\"k\":1,\"n\":1}";
+
+    assertThat(runJob(record + " ".repeat(2 * RecordLimits.MAX_RECORD_BYTES) + "\n" + record))
+        .isZero();
+
+    assertThat(output.toString().lines()).containsExactly(formatRow("1", 1, 1));
+    assertThat(errors.toString()).contains("line 1: the record exceeds", "rejected 1 of 2");
+  }
+
+  @Test
+  void missingOrUtf16InputIsAnErrorThatNamesTheCause() throws IOException {
+    Path input = Files.writeString(directory.resolve("a.jsonl"), "{}", StandardCharsets.UTF_16);
+
+    assertThat(runCommand("../examples/rides.sql", input.toString())).isOne();
+    assertThat(runCommand("../examples/rides.sql", "absent.jsonl")).isOne();
+
+    assertThat(errors.toString()).contains("encoded as UTF-16", "read the input absent.jsonl");
+    assertThat(output.toString()).isEmpty();
+  }
+
+  private static String formatRow(String key, long sum, long version) {
+    return "{\"view\":\"v\",\"k\":\"" + key + "\",\"sum\":" + sum + ",\"version\":" + version + "}";
+  }
+
+  private int runJob(String input) throws IOException {
+    return runCommand(
+        Files.writeString(directory.resolve("job.sql"), JOB).toString(),
+        Files.writeString(directory.resolve("input.jsonl"), input).toString());
+  }
+
+  private int runCommand(String jobPath, String inputPath) {
+    return Braid.executeBraid(
+        new PrintWriter(output), new PrintWriter(errors), "run", jobPath, "--input", inputPath);
+  }
+}
