@@ -1,6 +1,7 @@
 package dev.braid.connectors.kafka;
 
 import static dev.braid.connectors.kafka.KafkaFixture.commitValues;
+import static dev.braid.connectors.kafka.KafkaFixture.generateTopicName;
 import static dev.braid.connectors.kafka.KafkaFixture.generateValues;
 import static dev.braid.connectors.kafka.KafkaFixture.retryUntilResult;
 import static dev.braid.connectors.kafka.KafkaFixture.waitForResult;
@@ -32,7 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three brokers, three replicas and {@code min.insync.replicas=2}. */
+/** Three brokers, three replicas and by default {@code min.insync.replicas=2}. */
 class ReplicatedKafkaIT {
   @TempDir Path directory;
   private KafkaFixture fixture;
@@ -73,6 +74,21 @@ class ReplicatedKafkaIT {
 
       sendSignal("CONT", majority);
       assertThat(retryUntilResult(partition::requestOffsets).endOffset()).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void confirmsLeadersByTheInSyncSetWhenOneReplicaCanCommitAndABrokerIsDown() throws Exception {
+    String topic = generateTopicName();
+    fixture.kafka.createTopic(topic, 3, Map.of("min.insync.replicas", "1"));
+    fixture.produceValues(topic, generateValues("before", 10));
+    JobTopology job = fixture.createInputJob(topic);
+    fixture.kafka.getBrokers().get(0).stop();
+
+    for (int partition = 0; partition < 3; partition++) {
+      assertThat(
+              retryUntilResult(fixture.openPartition(job, partition)::requestOffsets).endOffset())
+          .isEqualTo(partition == 0 ? 10 : 0);
     }
   }
 

@@ -102,12 +102,21 @@ public final class ClientThread implements Executor, AutoCloseable {
       try {
         runDueActions();
         connections.pollConnectingRequests();
-        network.poll(computePollMillis(), Time.SYSTEM.milliseconds());
+        pollNetwork();
       } catch (RuntimeException failure) {
         LOG.error("Unexpected failure on the Kafka client thread", failure);
       }
     }
     network.close();
+  }
+
+  private void pollNetwork() {
+    try {
+      network.poll(computePollMillis(), Time.SYSTEM.milliseconds());
+    } catch (RuntimeException failure) {
+      LOG.warn("Resetting the Kafka connections after an invalid response", failure);
+      connections.resetConnections(failure);
+    }
   }
 
   private void runDueActions() {

@@ -3,8 +3,10 @@ package dev.braid.connectors.kafka.client;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.ClientResponse;
@@ -46,6 +48,7 @@ final class ConnectionPool {
   private final NetworkClient network;
   private final Map<String, BrokerConnections> brokersByAddress = new HashMap<>();
   private List<Request> connectingRequests = new ArrayList<>();
+  private final Set<Request> sentRequests = new HashSet<>();
   private int nextConnectionId;
 
   ConnectionPool(NetworkClient network) {
@@ -100,6 +103,18 @@ final class ConnectionPool {
     }
   }
 
+  /** Fails every request in progress, because a poll that throws loses its other responses. */
+  void resetConnections(RuntimeException cause) {
+    connectingRequests.forEach(request -> network.disconnect(request.connection().idString()));
+    List<Request> requests = List.copyOf(sentRequests);
+    sentRequests.clear();
+    requests.forEach(request -> network.disconnect(request.connection().idString()));
+    for (Request request : requests) {
+      failRequest(
+          request, new DisconnectException("A Kafka broker sent an invalid response", cause));
+    }
+  }
+
   private void transmitRequest(Request request) {
     long nowMillis = Time.SYSTEM.milliseconds();
     try {
@@ -112,12 +127,16 @@ final class ConnectionPool {
               request.timeoutMillis(),
               response -> handleResponse(request, response)),
           nowMillis);
+      sentRequests.add(request);
     } catch (RuntimeException invalidRequest) {
       failRequest(request, invalidRequest);
     }
   }
 
-  private static void handleResponse(Request request, ClientResponse response) {
+  private void handleResponse(Request request, ClientResponse response) {
+    if (!sentRequests.remove(request)) {
+      return;
+    }
     if (response.hasResponse()) {
       request.broker().idleConnections.addLast(request.connection());
       request.response().complete(response.responseBody());

@@ -17,6 +17,7 @@ final class LeaderConfirmation {
   private final Set<Integer> inSyncIds = new HashSet<>();
   private @Nullable PartitionState leaderState;
   private boolean isDeposed;
+  private boolean isWaiting = true;
 
   LeaderConfirmation(int leaderId, int leaderEpoch, int minInSyncReplicas) {
     this.leaderId = leaderId;
@@ -44,6 +45,11 @@ final class LeaderConfirmation {
     return isDeposed;
   }
 
+  /** Call it when the replicas that have not reported are unreachable or late. */
+  void stopWaiting() {
+    isWaiting = false;
+  }
+
   boolean isConfirmed() {
     if (isDeposed || leaderState == null) {
       return false;
@@ -55,8 +61,10 @@ final class LeaderConfirmation {
     if (unconfirmedCount < commitQuorum) {
       return true;
     }
-    // While the in-sync set has at least commitQuorum members, only they can be elected.
-    return leaderState.inSyncReplicaIds().size() >= commitQuorum
+    // While the in-sync set has at least commitQuorum members, only they can be elected. The
+    // leader's metadata may lack a member that has just joined, so the others get time to object.
+    return !isWaiting
+        && leaderState.inSyncReplicaIds().size() >= commitQuorum
         && confirmingIds.containsAll(inSyncIds);
   }
 }

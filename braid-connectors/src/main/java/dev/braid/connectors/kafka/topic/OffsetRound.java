@@ -9,6 +9,7 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTA
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.core.connector.PartitionOffsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,9 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
  * leader with their replicas. The second step also shows that the topic was not recreated.
  */
 final class OffsetRound {
+  /** How long a silent replica outside the in-sync set can delay the offsets. */
+  private static final long REPLICA_WAIT_NANOS = Duration.ofMillis(200).toNanos();
+
   private static final class Query {
     final PartitionState state;
     final LeaderConfirmation confirmation;
@@ -109,39 +113,55 @@ final class OffsetRound {
   /**
    * A replica that fails to answer, or does not know the topic, only withholds its confirmation.
    */
-  private CompletableFuture<List<Void>> queryReplicas() {
+  private CompletableFuture<Void> queryReplicas() {
+    client.scheduleAction(REPLICA_WAIT_NANOS, this::stopWaiting);
     return Futures.collectResults(
-        queries.values().stream()
-            .filter(query -> !query.result.isDone())
-            .flatMap(query -> query.state.replicaIds().stream())
-            .distinct()
-            .map(
-                id ->
-                    metadata
-                        .requestPartitionsFrom(id)
-                        .exceptionally(failure -> Map.of())
-                        .thenAccept(states -> addReport(id, states)))
-            .toList());
+            queries.values().stream()
+                .filter(query -> !query.result.isDone())
+                .flatMap(query -> query.state.replicaIds().stream())
+                .distinct()
+                .map(
+                    id ->
+                        metadata
+                            .requestPartitionsFrom(id)
+                            .exceptionally(failure -> Map.of())
+                            .thenAccept(states -> addReport(id, states)))
+                .toList())
+        .thenRun(this::stopWaiting);
   }
 
   private void addReport(int brokerId, Map<Integer, PartitionState> states) {
     queries.forEach(
         (partition, query) -> {
           PartitionState state = states.get(partition);
-          if (state == null || query.result.isDone()) {
-            return;
-          }
-          query.confirmation.addReport(brokerId, state);
-          if (query.confirmation.isConfirmed()) {
-            List<Long> offsets = query.offsets;
-            query.result.complete(
-                new PartitionOffsets(
-                    offsets.get(0), offsets.get(1), offsets.get(2), metadata.getPartitionCount()));
-          } else if (query.confirmation.isDeposed()) {
-            query.result.completeExceptionally(
-                new FencedLeaderEpochException(describeLeader(partition) + " was deposed"));
+          if (state != null) {
+            query.confirmation.addReport(brokerId, state);
+            maybeCompleteQuery(partition, query);
           }
         });
+  }
+
+  private void stopWaiting() {
+    queries.forEach(
+        (partition, query) -> {
+          query.confirmation.stopWaiting();
+          maybeCompleteQuery(partition, query);
+        });
+  }
+
+  private void maybeCompleteQuery(int partition, Query query) {
+    if (query.result.isDone()) {
+      return;
+    }
+    if (query.confirmation.isConfirmed()) {
+      List<Long> offsets = query.offsets;
+      query.result.complete(
+          new PartitionOffsets(
+              offsets.get(0), offsets.get(1), offsets.get(2), metadata.getPartitionCount()));
+    } else if (query.confirmation.isDeposed()) {
+      query.result.completeExceptionally(
+          new FencedLeaderEpochException(describeLeader(partition) + " was deposed"));
+    }
   }
 
   private void failUnconfirmedQuery(int partition, Query query) {

@@ -41,6 +41,14 @@ class LeaderConfirmationTest {
   }
 
   @Test
+  void replicasOutsideTheInSyncSetGetTimeToObject() {
+    LeaderConfirmation confirmation = new LeaderConfirmation(0, EPOCH, 1);
+    confirmation.addReport(0, new PartitionState(0, EPOCH, REPLICAS, List.of(0)));
+
+    assertThat(confirmation.isConfirmed()).isFalse();
+  }
+
+  @Test
   void aMemberOfAnyReportedInSyncSetMustReport() {
     LeaderConfirmation confirmation = collectReports(1, List.of(0, 1), 0);
     confirmation.addReport(1, new PartitionState(0, EPOCH, REPLICAS, REPLICAS));
@@ -71,6 +79,7 @@ class LeaderConfirmationTest {
     for (int brokerId : reportingIds) {
       confirmation.addReport(brokerId, new PartitionState(0, EPOCH, REPLICAS, inSyncIds));
     }
+    confirmation.stopWaiting();
     return confirmation;
   }
 }

@@ -1,0 +1,72 @@
+package dev.braid.connectors.kafka.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ClientThreadTest {
+  private ClientThread client;
+  private ServerSocket server;
+
+  @BeforeEach
+  void startClientAndServer() throws IOException {
+    client = ClientThread.startThread(Map.of());
+    server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  }
+
+  @AfterEach
+  void stopClientAndServer() throws IOException {
+    client.close();
+    server.close();
+  }
+
+  @Test
+  void failsARequestToASilentServer() {
+    assertRetriableFailure(sendRequest());
+  }
+
+  @Test
+  void failsARequestWhoseConnectionIsClosed() throws IOException {
+    CompletableFuture<?> response = sendRequest();
+    server.accept().close();
+
+    assertRetriableFailure(response);
+  }
+
+  @Test
+  void failsARequestWhoseResponseCannotBeParsed() throws IOException {
+    CompletableFuture<?> response = sendRequest();
+    try (Socket connection = server.accept()) {
+      connection.getInputStream().read();
+      connection.getOutputStream().write(new byte[] {0, 0, 0, 1, 7});
+
+      assertRetriableFailure(response);
+    }
+  }
+
+  private CompletableFuture<?> sendRequest() {
+    Node node = new Node(0, server.getInetAddress().getHostAddress(), server.getLocalPort());
+    return client.submitOperation(
+        () ->
+            client.sendRequest(
+                node, MetadataRequest.Builder.allTopics(), MetadataResponse.class, 1000));
+  }
+
+  private static void assertRetriableFailure(CompletableFuture<?> response) {
+    assertThatThrownBy(() -> response.get(60, SECONDS))
+        .hasCauseInstanceOf(RetriableException.class);
+  }
+}

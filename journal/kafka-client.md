@@ -1,0 +1,50 @@
+# Requests on kafka-clients' network client, instead of its consumer and producer
+
+## Problem
+
+The connector must never deliver a record of a recreated topic, must notice every missing offset, must ask chosen
+brokers for their leader epoch ([end offsets](kafka-end-offsets.md)), and must open a reader or a writer within a
+recovery budget of 0.5 s. Work for each record limits events per CPU-second.
+
+## Options
+
+| | `KafkaConsumer` and `KafkaProducer` | `NetworkClient` with Kafka's request and batch classes |
+| --- | --- | --- |
+| Recreated topic | The consumer follows the name to the new topic. | A fetch names the job's topic id. |
+| Compaction | A gap looks like a marker or an aborted record. | Raw batches are contiguous unless records were removed. |
+| A chosen broker | Not possible. | Any request can go to any broker. |
+| Opening a reader | A new client, or a pooled one whose long poll may be in flight. | A request on an idle connection. |
+| Threads | One for each reader and each producer. | Three for each worker. |
+| For each input record | Several objects. | Four array entries that point into the response. |
+| API stability | Public. | Internal: an upgrade of kafka-clients can break the build. |
+
+The first three rows are about correctness, and decided it. The stock clients were not built as a connector, and no
+speed comparison has been run.
+
+Kafka's classes still do the framing, version negotiation, TLS and SASL, checksums, decompression and batch encoding.
+Braid's own protocol code is the record parser, the filter for aborted transactions, and the sequence `InitProducerId`,
+`Produce`, `EndTxn`. That sequence is short for two reasons. With `transaction.version=2` the leader adds a partition
+to the transaction by itself, and each commit raises the producer epoch, so sequence numbers restart at zero. And R10
+discards everything after an error, so the writer needs no abort and no recovery states. The tests compare both
+directions with the stock clients.
+
+## Details
+
+- **A connection for each request in flight.** A broker serves one request of a connection at a time, so a shared
+  connection would put a backfill behind a 500 ms long poll.
+- **A fetch for each partition.** One fetch for all of a worker's partitions on a broker would mean fewer requests, but
+  a reader that opens or resumes would have to wait for it. Readers without a backlog fetch at the same multiples of
+  20 ms instead, which bounds the rate and shares the thread wake-ups.
+- **Decoding on the event loop.** The client thread verifies checksums and batch headers. The reader's thread
+  decompresses and indexes, so read-ahead stays compressed and that work scales with the loops.
+- **Retry delays grow with the time already spent,** from 1 ms. `InitProducerId` answers `CONCURRENT_TRANSACTIONS`
+  until the predecessor's markers are written, and a fixed back-off would be added to every sink recovery. For the same
+  reason, its success shows that the end offset lies after those markers.
+- **Truncation.** Each fetch carries the leader epoch of the last batch read. The test that kills the broker, cuts its
+  segment and writes new records at the same offsets stops the reader before it delivers one of them.
+
+## What failed
+
+An exception inside `NetworkClient.poll`, such as a response that cannot be parsed, discards the other responses of that
+poll without calling their handlers. The first version only logged it, which would have left requests pending forever.
+The pool now fails every request in progress and reconnects.

@@ -1,0 +1,71 @@
+# End offsets that a deposed broker cannot supply
+
+## Problem
+
+A restarted source uses Kafka's end offset as its head (R7), and a restarted sink scans its result partition up to
+the end offset (R10). An offset that is too low lets a row cover less than an earlier one.
+
+A partition leader has no lease. `ReplicatedKafkaIT` shows the consequence on three Kafka 4.4 brokers: pause the
+leader at offset 10, wait for its successor, write 10 more records, pause the other two brokers, and resume the old
+leader. `KafkaConsumer.endOffsets` returns 10, without an error.
+
+Every source asks twice a second, so the answer must be cheap, and it should need only topic permissions.
+
+## Options
+
+These come from reading Kafka 4.4's `Partition`, `KafkaApis`, `BrokerMetadataPublisher` and
+`PartitionChangeBuilder`. Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Trust KIP-207 | It makes a *new* leader refuse the latest offset until its high watermark has reached the start of its epoch. That is needed, but says nothing about an old leader. |
+| Send the leader epoch with `ListOffsets` | It helps only a client that has already learned the new epoch. A fresh client may bootstrap from the deposed broker. |
+| Compare with an epoch in the source's checkpoint | The predecessor may have read from a later leader after that checkpoint. |
+| A request that the broker forwards to the controller | `DescribeQuorum` and `ListPartitionReassignments` need cluster permissions, and a validate-only `CreatePartitions` needs `Alter`. None returns the leader epoch, so a broker that reaches the controller but applies metadata late still passes. It also puts every worker's polling on the controller. |
+| Write a record with `acks=all` | Sound, but Braid must not write to its input. |
+| Ask the replicas | Chosen. |
+
+## The check
+
+The client reads the offsets from leader `L` with its epoch `e`. Then it sends `Metadata` to every replica, `L`
+included. A broker publishes new metadata to its cache before it changes a partition's role, so a replica that reports
+an epoch of at most `e` has neither led nor followed in a later one. Let `m` be `min.insync.replicas`, capped at the
+number of replicas. If no replica reports a later epoch, either condition is enough:
+
+1. **Fewer than `m` replicas are unconfirmed.** A leader does not raise the high watermark while its in-sync set is
+   smaller than `m`. So a later leader has committed nothing unless `m` replicas know its epoch.
+2. **The in-sync set has at least `m` members, and all confirmed.** The next leader is elected from that set, and none
+   of them has taken over.
+
+With three replicas and `m = 2`, the first condition needs the leader and the quicker follower, so one lost broker
+costs nothing. The second exists for Kafka's default of `m = 1`, where the first would need every replica, and one dead
+broker would block recoveries.
+
+The leader's own `Metadata` answer comes after its offsets, and carries the topic id. That excludes offsets of a
+recreated topic, since `ListOffsets` names the topic.
+
+## Wrong guesses
+
+- Condition 2 first had no lower bound on the set's size. Below `m`, Kafka keeps former members as eligible leader
+  replicas, and elects one of them, so an in-sync set of only `L` proves nothing.
+- Condition 2 was first accepted as soon as it held. But the leader's metadata can lack a member that it has just
+  added. Now the other replicas get 200 ms to object, or until they have all answered or failed.
+- One replica's "unknown topic" could first fail the request permanently. It now only withholds that confirmation.
+
+## Assumptions
+
+- No unclean election, which loses acknowledged records anyway.
+- An advertised address reaches the broker that advertises it.
+- Nobody lowers `min.insync.replicas` (cached for 5 s) or moves the partition to other brokers while the old leader is
+  isolated.
+- For condition 2 only: it is not the case that a replica joins the in-sync set, the leader is isolated before its
+  metadata shows that, the new member is elected, and the worker reaches the old leader but not the new one.
+
+## Cost
+
+A batch costs three `ListOffsets` for each leader, and one `Metadata` for each replica, in four round trips. A source's
+first request is sent at once. Later ones share a batch, at most one every 100 ms for a worker and topic. `Metadata`
+describes all partitions of the topic, so its size matters with 1,000 partitions; that was not measured.
+`OffsetsForLeaderEpoch` would be smaller, but carries neither the topic id nor the partition count.
+
+In the test above, `requestOffsets` fails while the deposed leader is alone, and returns 20 once the others resume.
