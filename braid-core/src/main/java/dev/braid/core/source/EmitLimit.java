@@ -14,6 +14,7 @@ final class EmitLimit {
   private final TaskSettings settings;
   private long confirmedLimit = NONE;
   private long capturedLimit = NONE;
+  private boolean hasWaitedAtLimit;
   private long strideOffsets;
   private long capturedPosition;
   private long capturedNanos;
@@ -54,14 +55,20 @@ final class EmitLimit {
     double offsetsPerNano =
         (double) (position - capturedPosition) / Math.max(1, nowNanos - capturedNanos);
     long measuredStride = (long) (2 * offsetsPerNano * settings.minCheckpointIntervalNanos());
-    strideOffsets = Math.max(getMinStrideOffsets(), Math.min(measuredStride, 4 * strideOffsets));
+    long minStride = hasWaitedAtLimit ? 2 * strideOffsets : getMinStrideOffsets();
+    strideOffsets = Math.max(minStride, Math.min(measuredStride, 4 * strideOffsets));
     capturedPosition = position;
     capturedNanos = nowNanos;
     capturedLimit = isLagging(head, stableOffset) ? head + strideOffsets : NONE;
     return capturedLimit;
   }
 
-  void confirmLimit() {
+  /**
+   * Waiting at the limit lowers the measured rate, which would keep the stride small if storage is
+   * slow. So the stride doubles whenever the source has had to wait.
+   */
+  void confirmLimit(long position) {
+    hasWaitedAtLimit = position >= getLimit();
     confirmedLimit = capturedLimit;
   }
 

@@ -206,7 +206,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   public void handleConfirmation() {
     retainedPosition = confirmedPosition;
     confirmedPosition = capturedPosition;
-    emitLimit.confirmLimit();
+    emitLimit.confirmLimit(builder.getPosition());
   }
 
   /** Adds at most one block of records to the open batch, and returns whether there may be more. */

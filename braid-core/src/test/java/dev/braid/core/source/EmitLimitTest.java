@@ -24,12 +24,12 @@ class EmitLimitTest {
   void lowerLimitBindsAtOnceAndHigherOneAfterConfirmation() {
     long first = limit.captureLimit(0, 500, BACKLOG_END, SECOND);
     assertThat(limit.getLimit()).isEqualTo(first).isGreaterThan(500);
-    limit.confirmLimit();
+    limit.confirmLimit(0);
 
     assertThat(limit.needsCheckpoint(first - 1, first - 1, BACKLOG_END)).isTrue();
     long second = limit.captureLimit(first - 1, first - 1, BACKLOG_END, 2 * SECOND);
     assertThat(limit.getLimit()).isEqualTo(first);
-    limit.confirmLimit();
+    limit.confirmLimit(0);
 
     assertThat(limit.getLimit()).isEqualTo(second).isGreaterThan(first);
   }
@@ -45,5 +45,20 @@ class EmitLimitTest {
 
   private static RestoredCheckpoint createCheckpoint(int epoch, boolean isNewest) {
     return new RestoredCheckpoint(new CheckpointId(epoch, 1), new byte[0], isNewest);
+  }
+
+  @Test
+  void strideDoublesWhileSlowCheckpointsKeepTheSourceWaiting() {
+    EmitLimit slowLimit = new EmitLimit(TaskSettings.DEFAULT, 0, 0);
+    long position = 0;
+    long strideOffsets = 0;
+    for (int minute = 1; minute <= 5; minute++) {
+      long captured =
+          slowLimit.captureLimit(position, position, 1L << 40, minute * 60_000_000_000L);
+      strideOffsets = captured - position;
+      slowLimit.confirmLimit(position);
+      position = captured;
+    }
+    assertThat(strideOffsets).isEqualTo(4 * TaskSettings.DEFAULT.backlogThresholdOffsets());
   }
 }
