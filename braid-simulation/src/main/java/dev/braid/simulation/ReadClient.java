@@ -1,0 +1,123 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+
+import dev.braid.core.read.ReadRequest;
+import dev.braid.core.read.ReadResult;
+import dev.braid.simulation.checker.Observation;
+import dev.braid.simulation.cluster.WorkerLoop;
+import dev.braid.simulation.cluster.WorkerProcess;
+import dev.braid.simulation.runtime.SeededRandom;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.workload.DecodedRow;
+import dev.braid.simulation.workload.IdentityJob;
+import dev.braid.simulation.workload.KeyHistory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Reads keys through workers, as the HTTP routes do, and shows the replies to the checkers. */
+public final class ReadClient {
+  private static final DecodedRow NO_ROW = new DecodedRow(0, new BitSet(), new BitSet());
+
+  private final Simulation simulation;
+  private final SimulationContext context;
+  private final SeededRandom random;
+  private final IdentityJob job;
+
+  ReadClient(Simulation simulation, IdentityJob job) {
+    this.simulation = simulation;
+    this.context = simulation.getContext();
+    this.random = context.random().split();
+    this.job = job;
+  }
+
+  /** Sends one request for keys of one view. It gets no reply if the worker crashes. */
+  public void sendRead(
+      WorkerLoop loop,
+      List<KeyHistory> keys,
+      long minimumVersion,
+      long timeoutNanos,
+      Consumer<Observation.Read> onReply) {
+    int view = keys.get(0).getView();
+    ReadRequest request =
+        new ReadRequest(
+            simulation.getTopology().id(),
+            view,
+            keys.stream().map(KeyHistory::encodeKey).toList(),
+            minimumVersion,
+            timeoutNanos);
+    long requestNanos = context.getNanos();
+    WorkerProcess worker = loop.getWorker();
+    Consumer<List<ReadResult>> onResults =
+        results -> {
+          for (int index = 0; index < keys.size() && worker.getProcess().isAlive(); index++) {
+            ReadResult result = results.get(index);
+            boolean hasRow = result.status() == ReadResult.Status.OK;
+            Observation.Read read =
+                new Observation.Read(
+                    keys.get(index),
+                    worker.getMachine(),
+                    requestNanos,
+                    minimumVersion,
+                    result,
+                    hasRow ? job.decodeWords(view, result.row()) : NO_ROW);
+            context.coverage().countPath("read " + result.status());
+            simulation.getCheckers().checkObservation(read);
+            onReply.accept(read);
+          }
+        };
+    loop.callHost(host -> host.read(request, onResults));
+  }
+
+  /** Reads every key through one worker, and returns the replies that arrive within 3 s. */
+  public List<Observation.Read> readAllKeys() {
+    List<KeyHistory> keys = List.copyOf(simulation.getProducer().getKeys());
+    List<Observation.Read> reads = new ArrayList<>();
+    WorkerLoop loop = drawLoop();
+    for (int view = 0; view < job.getPlan().views().size(); view++) {
+      List<KeyHistory> viewKeys = selectKeys(keys, view);
+      if (!viewKeys.isEmpty()) {
+        sendRead(loop, viewKeys, 0, 2 * SECOND, reads::add);
+      }
+    }
+    context.scheduler().runUntil(() -> reads.size() == keys.size(), 3 * SECOND);
+    return reads;
+  }
+
+  /** Starts to read random keys through random workers, paused and cut-off ones too. */
+  public void startReading() {
+    List<KeyHistory> keys = simulation.getProducer().getKeys();
+    if (!keys.isEmpty()) {
+      List<KeyHistory> drawn = Stream.generate(() -> drawKey(keys)).limit(4).toList();
+      KeyHistory first = drawn.get(0);
+      long timeoutNanos = random.chooseInt(50, 50, 300, 2500) * MILLISECOND;
+      if (random.drawChance(0.1)) {
+        long version = simulation.getCheckers().getForwardOnly().getHighestVersion(first);
+        sendRead(drawLoop(), List.of(first), version + random.nextInt(2), timeoutNanos, read -> {});
+      } else {
+        sendRead(drawLoop(), selectKeys(drawn, first.getView()), 0, timeoutNanos, read -> {});
+      }
+    }
+    context.scheduler().schedule(random.nextLong(50 * MILLISECOND), this::startReading);
+  }
+
+  /** Prefers keys with many events, since those change the most often. */
+  private KeyHistory drawKey(List<KeyHistory> keys) {
+    KeyHistory first = random.chooseElement(keys);
+    KeyHistory second = random.chooseElement(keys);
+    return first.getEvents().size() >= second.getEvents().size() ? first : second;
+  }
+
+  private WorkerLoop drawLoop() {
+    return random.chooseElement(
+        random.chooseElement(simulation.getCluster().listWorkers()).getLoops());
+  }
+
+  private static List<KeyHistory> selectKeys(List<KeyHistory> keys, int view) {
+    return keys.stream().filter(key -> key.getView() == view).toList();
+  }
+}

@@ -1,0 +1,127 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+
+import dev.braid.core.control.ControlSettings;
+import dev.braid.core.job.HotKeyPolicy;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.task.TaskSettings;
+import dev.braid.simulation.cluster.ClusterShape;
+import dev.braid.simulation.cluster.NodeLimits;
+import dev.braid.simulation.runtime.SeededRandom;
+import dev.braid.state.store.StoreSettings;
+
+/**
+ * Everything about a run that is fixed before it starts.
+ *
+ * @param storeLatencyNanos the longest one-way delay of a healthy object store
+ * @param maxFetchOffsetCount the most offsets in one fetch from the input topic
+ */
+public record Scenario(
+    ClusterShape cluster,
+    JobShape job,
+    NodeLimits limits,
+    long storeLatencyNanos,
+    int maxFetchOffsetCount) {
+  private static final int MIN_STORE_MEMORY_BYTES = 4 << 10;
+
+  /**
+   * Draws a scenario whose limits are small enough for a few hundred events to reach them.
+   *
+   * @param isTimed whether the cluster must be able to keep P3's 2 s, which excludes the limits
+   *     that throttle even a healthy job, and gives it three coordinators or more
+   */
+  static Scenario drawScenario(SeededRandom random, boolean isTimed) {
+    int workerCount = random.chooseInt(2, 3, 3, 4, 6);
+    ClusterShape cluster =
+        new ClusterShape(
+            workerCount,
+            random.chooseInt(1, 1, 2),
+            1 + random.nextInt(workerCount),
+            isTimed ? random.chooseInt(3, 3, 3, 5) : random.chooseInt(1, 3, 3, 3, 3, 5),
+            random.chooseDouble(0, 0, 0.001, 0.02));
+    NodeLimits limits =
+        new NodeLimits(
+            drawControlSettings(random, isTimed),
+            drawTaskSettings(random, isTimed),
+            drawStoreSettings(random, isTimed),
+            random.chooseInt(1, 2 << 10, 16 << 10, 64 << 20, 64 << 20));
+    return new Scenario(
+        cluster,
+        drawJobShape(random),
+        limits,
+        random.chooseInt(1, 5, 30) * MILLISECOND,
+        isTimed ? random.chooseInt(30, 500) : random.chooseInt(2, 10, 30, 500));
+  }
+
+  /**
+   * Returns the time in which a healed cluster must converge. With credit for one batch and memory
+   * for no row, each batch waits for a checkpoint, so a backlog takes minutes.
+   */
+  long getConvergenceTimeoutNanos() {
+    boolean isThrottled =
+        limits.task().creditBytes() == 1
+            && limits.store().memoryBudgetBytes() == MIN_STORE_MEMORY_BYTES;
+    return (isThrottled ? 600 : 60) * SECOND;
+  }
+
+  private static JobShape drawJobShape(SeededRandom random) {
+    int viewCount = random.chooseInt(1, 1, 2);
+    int partialCount = random.chooseInt(1, 2, 2, 3, 4);
+    int resultPartitionCount = random.chooseInt(1, 2, 3, 4);
+    int blockSize = random.chooseInt(4, 8, 16, 32);
+    return new JobShape(
+        viewCount,
+        random.drawChance(0.1) ? viewCount - 1 : viewCount,
+        random.chooseInt(2, 4, 8),
+        random.chooseInt(1, 2, 2, 3, 4),
+        random.chooseInt(0, 0, 5, 1000),
+        new Parallelism(
+            random.chooseInt(1, 2, 2, 3, 4), partialCount, 1 + random.nextInt(partialCount)),
+        new HotKeyPolicy(
+            blockSize, random.chooseInt(1, 1, 2), random.chooseInt(15, 30, 45), blockSize / 16 + 2),
+        resultPartitionCount,
+        1 + random.nextInt(Math.min(3, resultPartitionCount)));
+  }
+
+  /** A longer lease widens the time in which a revoked worker runs beside its successors. */
+  private static ControlSettings drawControlSettings(SeededRandom random, boolean isTimed) {
+    ControlSettings defaults = ControlSettings.DEFAULT;
+    long leaseNanos = defaults.leaseNanos() * random.chooseInt(1, 1, isTimed ? 1 : 3);
+    return new ControlSettings(
+        defaults.heartbeatIntervalNanos(),
+        leaseNanos,
+        leaseNanos * random.chooseInt(isTimed ? 2 : 1, 2),
+        defaults.joinSettleNanos() / 10,
+        defaults.takeoverDelayNanos());
+  }
+
+  private static TaskSettings drawTaskSettings(SeededRandom random, boolean isTimed) {
+    TaskSettings defaults = TaskSettings.DEFAULT;
+    return new TaskSettings(
+        random.chooseInt(10, 10, 50) * MILLISECOND,
+        random.chooseInt(2, 8, defaults.maxBatchDeltas()),
+        random.chooseInt(isTimed ? 1000 : 1, 1000, defaults.maxFrameBytes()),
+        random.chooseInt(isTimed ? 2000 : 1, 2000, defaults.creditBytes()),
+        defaults.progressIntervalNanos(),
+        random.chooseInt(500, 2000) * MILLISECOND,
+        defaults.retryIntervalNanos() * random.chooseInt(1, 3),
+        defaults.activityTimeoutNanos(),
+        random.chooseInt(200, 700, 2000, 30_000) * MILLISECOND,
+        random.chooseInt(50, 1000) * MILLISECOND,
+        random.chooseInt(10, 50, 100_000),
+        random.chooseInt(isTimed ? 1_000_000 : 4, isTimed ? 1_000_000 : 30, 1_000_000),
+        random.chooseInt(isTimed ? 50 : 3, 50, defaults.backfillRecords()),
+        random.chooseInt(100, 1000, 5000) * MILLISECOND,
+        defaults.crashHoldNanos());
+  }
+
+  private static StoreSettings drawStoreSettings(SeededRandom random, boolean isTimed) {
+    return new StoreSettings(
+        isTimed ? 64 << 20 : random.chooseInt(MIN_STORE_MEMORY_BYTES, 64 << 10, 64 << 20),
+        random.chooseInt(256, 2048, 1 << 20),
+        random.chooseInt(32, 128, 4096),
+        random.chooseInt(0, 100, 3000) * MILLISECOND);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+
+import dev.braid.simulation.fault.FaultSchedule;
+import dev.braid.simulation.runtime.Coverage;
+import dev.braid.simulation.runtime.SeededRandom;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.runtime.Violation;
+import dev.braid.simulation.workload.RandomWorkload;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of one seed, which picks the scenario, the workload and the faults.
+ *
+ * @param violation the first violation, or null if the seed passed
+ */
+public record SeedRun(
+    long seed,
+    long traceHash,
+    long simulatedNanos,
+    Coverage coverage,
+    @Nullable Violation violation) {
+
+  private static final double SINGLE_FAULT_SHARE = 0.2;
+
+  public static SeedRun runSeed(long seed) {
+    return runSeed(seed, null, false);
+  }
+
+  /** Runs {@code seed} and writes its trace to {@code output}, which does not alter the run. */
+  public static SeedRun runSeed(
+      long seed, @Nullable Consumer<String> output, boolean includesDetails) {
+    SimulationContext context = SimulationContext.createContext(seed, output, includesDetails);
+    Violation violation = null;
+    try {
+      runPhases(context);
+    } catch (Violation found) {
+      violation = found;
+    }
+    return new SeedRun(
+        seed, context.trace().getHash(), context.getNanos(), context.coverage(), violation);
+  }
+
+  private static void runPhases(SimulationContext context) {
+    SeededRandom random = context.random().split();
+    boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE);
+    Scenario scenario = Scenario.drawScenario(random, hasSingleFault);
+    Simulation simulation = new Simulation(scenario, context);
+    RandomWorkload workload =
+        new RandomWorkload(
+            context, simulation.getKafka(), simulation.getProducer(), scenario.job().viewCount());
+    workload.produceRecords(random.chooseInt(0, 0, 20, 300));
+    simulation.submitJob();
+    if (random.drawChance(0.7)) {
+      simulation.getMonitor().enableRetention();
+    }
+    workload.startProducing();
+    FaultSchedule schedule = new FaultSchedule(simulation, workload);
+    if (hasSingleFault) {
+      simulation.runUntilAllTasksRun();
+      simulation.getCheckers().startCheckingIsolation(simulation.getTopology());
+      schedule.runSingleFault();
+    } else {
+      schedule.runFaultBursts();
+    }
+    simulation.getFaults().healCluster();
+    simulation.runFor(random.nextLong(SECOND));
+    workload.stopProducing();
+    boolean hasConverged = simulation.runUntilConverged();
+    if (hasConverged && random.drawChance(0.3)) {
+      hasConverged = restartCluster(simulation, workload);
+    }
+    context.coverage().countPath(hasConverged ? "run converged" : "run stopped by corruption");
+    context
+        .coverage()
+        .countPath("split key", simulation.getCheckers().getNeverWrong().countSplitKeys());
+  }
+
+  /** Shows that what the run left in the store and in Kafka is enough to go on from. */
+  private static boolean restartCluster(Simulation simulation, RandomWorkload workload) {
+    simulation.getFaults().crashCluster();
+    simulation.getBucket().getService().applyLateRequests();
+    simulation.getKafka().getService().applyLateRequests();
+    workload.produceRecords(10);
+    workload.stopProducing();
+    simulation.getFaults().healCluster();
+    return simulation.runUntilConverged();
+  }
+}

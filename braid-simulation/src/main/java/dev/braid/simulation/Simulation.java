@@ -1,0 +1,226 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.JobSubmission;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.simulation.checker.ExactlyOnceChecker;
+import dev.braid.simulation.checker.Observation;
+import dev.braid.simulation.checker.PromiseCheckers;
+import dev.braid.simulation.cluster.CoordinatorProcess;
+import dev.braid.simulation.cluster.Infrastructure;
+import dev.braid.simulation.cluster.SimulatedCluster;
+import dev.braid.simulation.cluster.TaskRegistry;
+import dev.braid.simulation.cluster.WorkerProcess;
+import dev.braid.simulation.fault.FaultInjector;
+import dev.braid.simulation.kafka.SimulatedKafka;
+import dev.braid.simulation.runtime.SimulatedNetwork;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.runtime.Violation;
+import dev.braid.simulation.storage.SimulatedBucket;
+import dev.braid.simulation.workload.EventProducer;
+import dev.braid.simulation.workload.IdentityJob;
+import dev.braid.simulation.workload.KeyHistory;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One simulated cluster with one job, and the API that scripts and random runs drive it with. The
+ * checkers are always on: any method that advances time may throw a {@link Violation}.
+ */
+public final class Simulation {
+  private static final long TIMEOUT_NANOS = 60 * SECOND;
+
+  private final Scenario scenario;
+  private final SimulationContext context;
+  private final IdentityJob job;
+  private final Infrastructure infrastructure;
+  private final EventProducer producer;
+  private final TaskMonitor monitor;
+  private final SimulatedCluster cluster;
+  private final PromiseCheckers checkers;
+  private final ReadClient client;
+  private final FaultInjector faults;
+
+  public Simulation(Scenario scenario, SimulationContext context) {
+    JobShape shape = scenario.job();
+    this.scenario = scenario;
+    this.context = context;
+    job = new IdentityJob(shape.viewCount(), shape.sinkCount(), shape.sumCount());
+    SimulatedKafka kafka =
+        new SimulatedKafka(context, scenario.maxFetchOffsetCount(), this::handleResult);
+    for (int partition = 0; partition < shape.partitionCount(); partition++) {
+      kafka.addInputPartition(shape.startOffset());
+    }
+    infrastructure =
+        new Infrastructure(
+            context,
+            new SimulatedNetwork(context),
+            new SimulatedBucket(context, scenario.storeLatencyNanos()),
+            kafka);
+    producer = new EventProducer(context, kafka, job);
+    monitor = new TaskMonitor(this, context);
+    cluster = new SimulatedCluster(infrastructure, scenario.cluster(), scenario.limits(), monitor);
+    checkers =
+        new PromiseCheckers(
+            context, producer, shape.sinkCount(), cluster::updateMaxWallErrorMillis);
+    client = new ReadClient(this, job);
+    faults = new FaultInjector(cluster, monitor.getRegistry(), checkers, this::getTopology);
+  }
+
+  /** Starts all nodes, submits the job, and returns once the first worker knows of it. */
+  public void submitJob() {
+    context.trace().recordEvent("simulation", scenario.toString());
+    cluster.startMissingNodes();
+    runUntil(
+        "all nodes are ready",
+        () ->
+            cluster.listWorkers().stream().allMatch(WorkerProcess::isReady)
+                && cluster.listCoordinators().stream().allMatch(CoordinatorProcess::isReady));
+    Callback<JobTopology> callback =
+        Callback.of(
+            topology -> {},
+            failure -> {
+              throw new Violation(Simulation.class, "cannot submit the job: " + failure);
+            });
+    JobSubmission submission = scenario.job().createSubmission(job.getPlan());
+    cluster.listCoordinators().get(0).callCoordinator(node -> node.submitJob(submission, callback));
+    runUntil("a worker knows the job", () -> monitor.findTopology() != null);
+    monitor.startPolling();
+    client.startReading();
+  }
+
+  public void runFor(long durationNanos) {
+    context.scheduler().runFor(durationNanos);
+  }
+
+  /** Runs until {@code condition} holds. It is a violation if that takes over a minute. */
+  public void runUntil(String description, BooleanSupplier condition) {
+    if (!context.scheduler().runUntil(condition, TIMEOUT_NANOS)) {
+      throw new Violation(Simulation.class, "timeout while waiting until " + description);
+    }
+  }
+
+  public void runUntilAllTasksRun() {
+    for (TaskId task : getTopology().listTasks()) {
+      runUntil(getTopology().getTaskName(task) + " runs", () -> getTasks().isRunning(task));
+    }
+  }
+
+  /**
+   * Runs until all tasks run, every acknowledged event is in reads and result topics, the rejected
+   * counts are exact and {@code complete_through} is current. Nothing may be produced meanwhile.
+   *
+   * @return false if a task has instead stopped for a cause that a fault permits
+   */
+  public boolean runUntilConverged() {
+    context.trace().recordEvent("simulation", "waiting for convergence");
+    long deadlineNanos = context.getNanos() + scenario.getConvergenceTimeoutNanos();
+    for (Violation pending = findPendingWork(); pending != null; pending = findPendingWork()) {
+      if (!checkers.getTaskFailure().getPermittedFailures().isEmpty()) {
+        return false;
+      }
+      if (context.getNanos() > deadlineNanos) {
+        throw pending;
+      }
+      runFor(300 * MILLISECOND);
+    }
+    checkers.getNeverWrong().checkPrefixes();
+    return true;
+  }
+
+  /** Returns the violation that the present state amounts to if it lasts, or null. */
+  private @Nullable Violation findPendingWork() {
+    for (TaskId task : getTopology().listTasks()) {
+      if (!getTasks().isRunning(task)) {
+        return new Violation(Simulation.class, getTopology().getTaskName(task) + " does not run");
+      }
+    }
+    checkers.getExactlyOnce().forgetReads();
+    long requestWallMillis =
+        cluster.listWorkers().stream()
+            .mapToLong(worker -> worker.getProcess().getClock().getWallMillis())
+            .min()
+            .orElseThrow();
+    List<Observation.Read> reads = client.readAllKeys();
+    long[] rejectedCounts =
+        IntStream.range(0, getKafka().getInputLogs().size())
+            .mapToLong(
+                index -> monitor.getMetric(TaskId.ofSource(index), TaskMetric.REJECTED_RECORDS))
+            .toArray();
+    String omission = checkers.getExactlyOnce().findOmission(rejectedCounts);
+    if (omission != null) {
+      return new Violation(ExactlyOnceChecker.class, omission);
+    }
+    for (Observation.Read read : reads) {
+      long ageMillis = requestWallMillis - read.result().completeThroughMillis();
+      if (ageMillis > 2000) {
+        return new Violation(
+            Simulation.class, read + " has complete_through " + ageMillis + " ms ago");
+      }
+    }
+    return null;
+  }
+
+  private void handleResult(int sink, int partition, byte[] key, byte[] value) {
+    KeyHistory history = producer.getKey(sink, new String(key, UTF_8));
+    checkers.checkObservation(
+        new Observation.Result(history, sink, partition, job.decodeJson(value)));
+  }
+
+  public JobTopology getTopology() {
+    return requireNonNull(monitor.findTopology(), "the job was not submitted");
+  }
+
+  public SimulationContext getContext() {
+    return context;
+  }
+
+  public SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return infrastructure.network();
+  }
+
+  public SimulatedBucket getBucket() {
+    return infrastructure.bucket();
+  }
+
+  public SimulatedKafka getKafka() {
+    return infrastructure.kafka();
+  }
+
+  public EventProducer getProducer() {
+    return producer;
+  }
+
+  public ReadClient getClient() {
+    return client;
+  }
+
+  public FaultInjector getFaults() {
+    return faults;
+  }
+
+  public TaskMonitor getMonitor() {
+    return monitor;
+  }
+
+  public TaskRegistry getTasks() {
+    return monitor.getRegistry();
+  }
+
+  public PromiseCheckers getCheckers() {
+    return checkers;
+  }
+}

@@ -1,0 +1,181 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.core.host.HostAssignment;
+import dev.braid.core.host.TaskAssignment;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.simulation.checker.LocalRecoveryChecker;
+import dev.braid.simulation.cluster.TaskObserver;
+import dev.braid.simulation.cluster.TaskRegistry;
+import dev.braid.simulation.cluster.WorkerLoop;
+import dev.braid.simulation.cluster.WorkerProcess;
+import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.state.RestoredCheckpoint;
+import dev.braid.state.StoreSpecification;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Follows all tasks as an operator's monitoring does, and passes what it sees to the checkers. */
+public final class TaskMonitor implements TaskObserver {
+  private static final long POLL_INTERVAL_NANOS = 250 * MILLISECOND;
+  private static final List<TaskMetric> COVERED_METRICS =
+      List.of(
+          TaskMetric.BACKFILLED_RECORDS, TaskMetric.REPLAYED_BUFFER_BYTES, TaskMetric.CHECKPOINTS);
+
+  private final Simulation simulation;
+  private final SimulationContext context;
+  private final TaskRegistry registry = new TaskRegistry();
+  private final Map<TaskId, TaskStatistics> latestStatistics = new HashMap<>();
+  private @Nullable JobTopology topology;
+  private boolean isRetentionEnabled;
+
+  TaskMonitor(Simulation simulation, SimulationContext context) {
+    this.simulation = simulation;
+    this.context = context;
+  }
+
+  public TaskRegistry getRegistry() {
+    return registry;
+  }
+
+  /** Returns the newest topology that any worker has applied. */
+  @Nullable JobTopology findTopology() {
+    return topology;
+  }
+
+  /** Makes Kafka delete input as soon as a source's retention margin says that it may. */
+  public void enableRetention() {
+    isRetentionEnabled = true;
+  }
+
+  /** Returns the last value that the task's newest epoch reported, or -1. */
+  public long getMetric(TaskId task, TaskMetric metric) {
+    TaskStatistics statistics = latestStatistics.get(task);
+    return statistics == null || statistics.epoch() != registry.getEpoch(task)
+        ? -1
+        : statistics.values().getOrDefault(metric, -1L);
+  }
+
+  @Override
+  public void handleAssignment(WorkerLoop loop, HostAssignment assignment) {
+    for (JobPlacement job : assignment.jobs()) {
+      if (topology == null || job.getTopology().countSources() > topology.countSources()) {
+        topology = job.getTopology();
+      }
+    }
+    for (TaskAssignment task : assignment.tasks()) {
+      registry.handleAssignment(loop, task);
+      simulation
+          .getCheckers()
+          .getLocalRecovery()
+          .checkAssignment(requireNonNull(topology), loop, task);
+    }
+  }
+
+  @Override
+  public void handleTaskReport(WorkerLoop loop, TaskReport report) {
+    String taskName = simulation.getTopology().getTaskName(report.task());
+    String cause = report.cause() == null ? "" : ": " + report.cause();
+    context
+        .trace()
+        .recordEvent(
+            loop.getThread().getName(),
+            taskName + " epoch " + report.epoch() + " " + report.state() + cause);
+    if (report.state() == TaskState.RUNNING && report.epoch() > 1) {
+      context.coverage().countPath("recovery of " + report.task().kind());
+    }
+    String storagePrefix = simulation.getTopology().getStoragePrefix(report.task());
+    if (report.state() == TaskState.CATCHING_UP) {
+      loop.findRestoredCheckpoint(storagePrefix)
+          .ifPresent(checkpoint -> countRestore(report.task(), checkpoint));
+    }
+    boolean isSuperseded = report.epoch() < registry.getEpoch(report.task());
+    simulation.getCheckers().getTaskFailure().checkReport(taskName, report, isSuperseded);
+    simulation.getCheckers().getFencing().checkReport(storagePrefix, loop, report);
+    registry.handleTaskReport(loop, report);
+  }
+
+  @Override
+  public Consumer<RemoteService.Request> handleStoreOpened(
+      WorkerLoop loop, StoreSpecification store) {
+    LocalRecoveryChecker checker = simulation.getCheckers().getLocalRecovery();
+    checker.checkOpenedStore(loop, store);
+    context.coverage().countPath("store opened");
+    return request -> {
+      checker.checkStoreRequest(store, request);
+      simulation.getCheckers().getFencing().checkStoreRequest(store, request);
+      if (request.operation().equals("put") && request.target().endsWith(".run")) {
+        context.coverage().countPath("run segment written");
+      } else if (request.operation().equals("getRange")) {
+        context.coverage().countPath("ranged read of an object");
+      }
+    };
+  }
+
+  void startPolling() {
+    simulation.getCheckers().getFencing().checkLeases();
+    for (WorkerProcess worker : simulation.getCluster().listWorkers()) {
+      for (WorkerLoop loop : worker.getLoops()) {
+        loop.callHost(
+            host -> host.collectStatistics().forEach(task -> handleStatistics(loop, task)));
+      }
+    }
+    context.scheduler().schedule(POLL_INTERVAL_NANOS, this::startPolling);
+  }
+
+  private void countRestore(TaskId task, RestoredCheckpoint checkpoint) {
+    context
+        .coverage()
+        .countPath(
+            checkpoint.isNewest()
+                ? "restore of the newest checkpoint"
+                : "fallback to an older checkpoint");
+    if (task.kind() == TaskKind.SOURCE && hasEmitLimit(checkpoint)) {
+      context.coverage().countPath("restore of an emit limit");
+    }
+  }
+
+  /** A source's metadata starts with its format version, position, trim offset and emit limit. */
+  private static boolean hasEmitLimit(RestoredCheckpoint checkpoint) {
+    ByteReader metadata = new ByteReader(checkpoint.metadata());
+    metadata.readByte();
+    metadata.readVarLong();
+    metadata.readVarLong();
+    return metadata.readVarLong() != Long.MAX_VALUE;
+  }
+
+  private void handleStatistics(WorkerLoop loop, TaskStatistics statistics) {
+    TaskId task = statistics.task();
+    if (statistics.epoch() == registry.getEpoch(task)) {
+      for (TaskMetric metric : COVERED_METRICS) {
+        long value = statistics.values().getOrDefault(metric, 0L);
+        context
+            .coverage()
+            .countPath("metric " + metric, value - Math.max(0, getMetric(task, metric)));
+      }
+      latestStatistics.put(task, statistics);
+    }
+    Long rejectedCount = statistics.values().get(TaskMetric.REJECTED_RECORDS);
+    if (rejectedCount != null) {
+      simulation.getCheckers().getExactlyOnce().checkRejectedCount(task.index(), rejectedCount);
+    }
+    Long marginOffsets = statistics.values().get(TaskMetric.RETENTION_MARGIN_OFFSETS);
+    if (marginOffsets != null && isRetentionEnabled) {
+      simulation.getKafka().applyRetention(loop.getThread(), task.index(), marginOffsets);
+    }
+  }
+}

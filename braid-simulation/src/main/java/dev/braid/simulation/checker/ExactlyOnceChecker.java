@@ -1,0 +1,90 @@
+package dev.braid.simulation.checker;
+
+import dev.braid.simulation.runtime.Violation;
+import dev.braid.simulation.workload.DecodedRow;
+import dev.braid.simulation.workload.EventProducer;
+import dev.braid.simulation.workload.InputEvent;
+import dev.braid.simulation.workload.KeyHistory;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** P1: no row counts an event twice, and in the end every acknowledged event is counted. */
+public final class ExactlyOnceChecker {
+  private final EventProducer producer;
+  private final int sinkCount;
+  private final Map<KeyHistory, DecodedRow> lastReadRows = new HashMap<>();
+  private final Map<KeyHistory, DecodedRow> lastResultRows = new HashMap<>();
+
+  /** Creates a checker for a job whose first {@code sinkCount} views have a sink. */
+  public ExactlyOnceChecker(EventProducer producer, int sinkCount) {
+    this.producer = producer;
+    this.sinkCount = sinkCount;
+  }
+
+  public void checkObservation(Observation observation) {
+    DecodedRow row = observation.row();
+    if (!row.repeatedEvents().isEmpty()) {
+      throw new Violation(
+          ExactlyOnceChecker.class,
+          observation + " repeats " + observation.key().describeEvents(row.repeatedEvents()));
+    }
+    if (row.version() != row.events().cardinality()) {
+      throw new Violation(
+          ExactlyOnceChecker.class,
+          observation + " covers " + row.events().cardinality() + " distinct events");
+    }
+    if (observation instanceof Observation.Result) {
+      lastResultRows.put(observation.key(), row);
+    } else if (observation instanceof Observation.Read read && read.isAvailable()) {
+      lastReadRows.put(observation.key(), row);
+    }
+  }
+
+  /** Checks that a source counts no more rejected records than its partition has. */
+  public void checkRejectedCount(int partition, long rejectedCount) {
+    if (rejectedCount > producer.countInvalidRecords(partition)) {
+      throw new Violation(ExactlyOnceChecker.class, describeRejections(partition, rejectedCount));
+    }
+  }
+
+  /** Makes {@link #findOmission} ignore the reads so far. */
+  public void forgetReads() {
+    lastReadRows.clear();
+  }
+
+  /**
+   * Describes an acknowledged record that is not yet counted everywhere, or returns null.
+   *
+   * @param rejectedCounts the number of rejected records that each partition's source reports
+   */
+  public @Nullable String findOmission(long[] rejectedCounts) {
+    for (KeyHistory key : producer.getKeys()) {
+      BitSet acknowledged = key.selectEvents(InputEvent::isAcknowledged);
+      BitSet missing = findMissingEvents(lastReadRows.get(key), acknowledged);
+      if (!missing.isEmpty()) {
+        return "reads of " + key + " lack " + key.describeEvents(missing);
+      }
+      missing = findMissingEvents(lastResultRows.get(key), acknowledged);
+      if (key.getView() < sinkCount && !missing.isEmpty()) {
+        return "results of " + key + " lack " + key.describeEvents(missing);
+      }
+    }
+    for (int partition = 0; partition < rejectedCounts.length; partition++) {
+      if (rejectedCounts[partition] != producer.countInvalidRecords(partition)) {
+        return describeRejections(partition, rejectedCounts[partition]);
+      }
+    }
+    return null;
+  }
+
+  private static BitSet findMissingEvents(@Nullable DecodedRow row, BitSet expected) {
+    return row == null ? expected : row.findMissingEvents(expected);
+  }
+
+  private String describeRejections(int partition, long rejectedCount) {
+    return "partition %d has %d invalid records, but its source rejected %d"
+        .formatted(partition, producer.countInvalidRecords(partition), rejectedCount);
+  }
+}

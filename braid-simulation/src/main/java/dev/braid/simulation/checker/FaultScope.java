@@ -1,0 +1,40 @@
+package dev.braid.simulation.checker;
+
+import dev.braid.core.job.TaskId;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The tasks and workers that the faults of a run have hit. P3 and P4 are promises about all others.
+ * The scope is unbounded once a fault was injected whose reach is not known beforehand, such as a
+ * lossy network.
+ */
+public final class FaultScope {
+  private final Set<TaskId> tasks = new HashSet<>();
+  private final Set<String> machines = new HashSet<>();
+  private boolean isBounded = true;
+
+  public void addTask(TaskId task) {
+    tasks.add(task);
+  }
+
+  public void addMachine(String machine) {
+    machines.add(machine);
+  }
+
+  public void removeBound() {
+    isBounded = false;
+  }
+
+  public boolean isBounded() {
+    return isBounded;
+  }
+
+  boolean includesTask(TaskId task) {
+    return !isBounded || tasks.contains(task);
+  }
+
+  boolean includesMachine(String machine) {
+    return !isBounded || machines.contains(machine);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.braid.simulation.checker;
+
+import dev.braid.core.host.TaskAssignment;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.simulation.cluster.WorkerLoop;
+import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.Violation;
+import dev.braid.state.StoreSpecification;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * P4: a task's store requests stay in its own prefix, and no task outside the {@link FaultScope}
+ * gets a new epoch.
+ */
+public final class LocalRecoveryChecker {
+  private final FaultScope scope;
+  private final Map<TaskId, Integer> epochs = new HashMap<>();
+  private final Map<WorkerLoop, Set<String>> assignedStores = new HashMap<>();
+
+  public LocalRecoveryChecker(FaultScope scope) {
+    this.scope = scope;
+  }
+
+  public void checkAssignment(JobTopology topology, WorkerLoop loop, TaskAssignment task) {
+    int previousEpoch = epochs.getOrDefault(task.task(), task.epoch());
+    if (task.epoch() > previousEpoch && !scope.includesTask(task.task())) {
+      throw new Violation(
+          LocalRecoveryChecker.class,
+          topology.getTaskName(task.task()) + " was not hit, but has epoch " + task.epoch());
+    }
+    epochs.merge(task.task(), task.epoch(), Math::max);
+    assignedStores
+        .computeIfAbsent(loop, ignored -> new HashSet<>())
+        .add(topology.getStoragePrefix(task.task()) + task.epoch());
+  }
+
+  /** Checks that {@code store} is that of an epoch that {@code loop} was assigned. */
+  public void checkOpenedStore(WorkerLoop loop, StoreSpecification store) {
+    if (!assignedStores.getOrDefault(loop, Set.of()).contains(store.prefix() + store.epoch())) {
+      throw new Violation(
+          LocalRecoveryChecker.class,
+          loop.getThread().getName() + " opens " + store.prefix() + " of a task that it lacks");
+    }
+  }
+
+  public void checkStoreRequest(StoreSpecification store, RemoteService.Request request) {
+    if (!request.target().startsWith(store.prefix())) {
+      throw new Violation(
+          LocalRecoveryChecker.class, "the task of " + store.prefix() + " sends " + request);
+    }
+  }
+}

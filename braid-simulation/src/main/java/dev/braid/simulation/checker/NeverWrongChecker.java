@@ -1,0 +1,123 @@
+package dev.braid.simulation.checker;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.read.ReadResult;
+import dev.braid.simulation.runtime.Scheduler;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.runtime.Violation;
+import dev.braid.simulation.workload.InputEvent;
+import dev.braid.simulation.workload.KeyHistory;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * P5: a row covers only acknowledged events, for a key that was never split a prefix of each
+ * partition, and every event before its {@code complete_through}. A key that has had a row is never
+ * absent or zero.
+ */
+public final class NeverWrongChecker {
+  private final Scheduler scheduler;
+  private final LongSupplier maxWallErrorMillis;
+  private final Map<KeyHistory, Long> firstRowNanos = new HashMap<>();
+  private final Set<KeyHistory> splitKeys = new HashSet<>();
+  private final Map<KeyHistory, String> prefixGaps = new LinkedHashMap<>();
+
+  /**
+   * Creates a checker.
+   *
+   * @param maxWallErrorMillis the most that any worker's wall clock has been ahead so far, which is
+   *     the error that {@code complete_through} may have
+   */
+  public NeverWrongChecker(Scheduler scheduler, LongSupplier maxWallErrorMillis) {
+    this.scheduler = scheduler;
+    this.maxWallErrorMillis = maxWallErrorMillis;
+  }
+
+  public void checkObservation(Observation observation) {
+    KeyHistory key = observation.key();
+    BitSet unacknowledged = (BitSet) observation.row().events().clone();
+    unacknowledged.andNot(key.selectEvents(InputEvent::isAcknowledged));
+    if (!unacknowledged.isEmpty()) {
+      throw new Violation(
+          NeverWrongChecker.class,
+          observation + " covers unacknowledged " + key.describeEvents(unacknowledged));
+    }
+    if (observation instanceof Observation.Read read && read.isAvailable()) {
+      checkRead(read);
+    }
+    if (observation.row().version() > 0) {
+      firstRowNanos.putIfAbsent(key, scheduler.getNanos());
+      recordPrefixGap(observation);
+    }
+  }
+
+  /**
+   * Checks the prefixes. Call it once every key was read with all its events, because only then is
+   * it known which keys were split.
+   */
+  public void checkPrefixes() {
+    prefixGaps.forEach(
+        (key, description) -> {
+          if (!splitKeys.contains(key)) {
+            throw new Violation(NeverWrongChecker.class, description);
+          }
+        });
+  }
+
+  public int countSplitKeys() {
+    return splitKeys.size();
+  }
+
+  private void checkRead(Observation.Read read) {
+    KeyHistory key = read.key();
+    boolean hadRow = firstRowNanos.getOrDefault(key, Clock.NEVER) < read.requestNanos();
+    if (read.row().version() == 0 && (hadRow || read.result().status() == ReadResult.Status.OK)) {
+      throw new Violation(NeverWrongChecker.class, read + " is neither a row nor unavailable");
+    }
+    if (read.result().candidateMask() != 0) {
+      splitKeys.add(key);
+    }
+    if (read.result().completeThroughMillis() == 0) {
+      return;
+    }
+    long completeMillis =
+        read.result().completeThroughMillis() - SimulationContext.START_WALL_MILLIS;
+    long completeNanos = (completeMillis - maxWallErrorMillis.getAsLong()) * MILLISECOND;
+    BitSet missing =
+        read.row()
+            .findMissingEvents(
+                key.selectEvents(event -> event.getAcknowledgedNanos() < completeNanos));
+    if (!missing.isEmpty() || completeNanos > scheduler.getNanos()) {
+      throw new Violation(
+          NeverWrongChecker.class,
+          "%s is complete through %d ms, but lacks %s"
+              .formatted(read, completeMillis, key.describeEvents(missing)));
+    }
+  }
+
+  private void recordPrefixGap(Observation observation) {
+    KeyHistory key = observation.key();
+    if (splitKeys.contains(key) || prefixGaps.containsKey(key)) {
+      return;
+    }
+    BitSet covered = observation.row().events();
+    BitSet partitionsWithGap = new BitSet();
+    for (int index = 0; index < covered.length(); index++) {
+      InputEvent event = key.getEvents().get(index);
+      if (covered.get(index) && partitionsWithGap.get(event.getPartition())) {
+        prefixGaps.put(key, observation + " covers " + event + ", but not every earlier offset");
+        return;
+      }
+      if (!covered.get(index) && event.isAcknowledged()) {
+        partitionsWithGap.set(event.getPartition());
+      }
+    }
+  }
+}

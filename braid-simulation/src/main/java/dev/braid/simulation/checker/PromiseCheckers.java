@@ -1,0 +1,75 @@
+package dev.braid.simulation.checker;
+
+import dev.braid.core.job.JobTopology;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.workload.EventProducer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Shows everything that clients and operators observe to the checkers of P1 to P5. */
+public final class PromiseCheckers {
+  private final SimulationContext context;
+  private final FaultScope scope = new FaultScope();
+  private final ExactlyOnceChecker exactlyOnce;
+  private final ForwardOnlyChecker forwardOnly;
+  private final LocalRecoveryChecker localRecovery = new LocalRecoveryChecker(scope);
+  private final NeverWrongChecker neverWrong;
+  private final TaskFailureChecker taskFailure = new TaskFailureChecker();
+  private final FencingChecker fencing = new FencingChecker();
+  private @Nullable IsolationChecker isolation;
+
+  public PromiseCheckers(
+      SimulationContext context,
+      EventProducer producer,
+      int sinkCount,
+      LongSupplier maxWallErrorMillis) {
+    this.context = context;
+    exactlyOnce = new ExactlyOnceChecker(producer, sinkCount);
+    forwardOnly = new ForwardOnlyChecker(context.scheduler());
+    neverWrong = new NeverWrongChecker(context.scheduler(), maxWallErrorMillis);
+  }
+
+  /** Checks P3 from now on, for as long as the {@link FaultScope} is bounded. */
+  public IsolationChecker startCheckingIsolation(JobTopology topology) {
+    isolation = new IsolationChecker(context, scope, topology);
+    return isolation;
+  }
+
+  public void checkObservation(Observation observation) {
+    context.trace().recordDetail("client", observation.row().version(), observation::toString);
+    exactlyOnce.checkObservation(observation);
+    neverWrong.checkObservation(observation);
+    forwardOnly.checkObservation(observation);
+    if (isolation != null) {
+      isolation.checkObservation(observation);
+    }
+  }
+
+  public FaultScope getScope() {
+    return scope;
+  }
+
+  public ExactlyOnceChecker getExactlyOnce() {
+    return exactlyOnce;
+  }
+
+  public ForwardOnlyChecker getForwardOnly() {
+    return forwardOnly;
+  }
+
+  public LocalRecoveryChecker getLocalRecovery() {
+    return localRecovery;
+  }
+
+  public NeverWrongChecker getNeverWrong() {
+    return neverWrong;
+  }
+
+  public FencingChecker getFencing() {
+    return fencing;
+  }
+
+  public TaskFailureChecker getTaskFailure() {
+    return taskFailure;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.braid.simulation.checker;
+
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
+import dev.braid.simulation.runtime.Violation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/** No task throws an exception or fails, unless a fault has broken one of its assumptions. */
+public final class TaskFailureChecker {
+  private final List<TaskReport> permittedFailures = new ArrayList<>();
+  private Predicate<TaskId> mayFail = task -> false;
+
+  /** Declares that a fault has made a permanent failure of {@code tasks} the right outcome. */
+  public void permitFailures(Predicate<TaskId> tasks) {
+    mayFail = mayFail.or(tasks);
+  }
+
+  public List<TaskReport> getPermittedFailures() {
+    return Collections.unmodifiableList(permittedFailures);
+  }
+
+  /**
+   * Checks one report.
+   *
+   * @param isSuperseded whether a later epoch exists; its deletions may fail an earlier one, which
+   *     is harmless as long as the coordinators ignore that
+   */
+  public void checkReport(String taskName, TaskReport report, boolean isSuperseded) {
+    String cause = Objects.toString(report.cause(), "");
+    boolean hasFailed = report.state() == TaskState.FAILED;
+    if (hasFailed && cause.isEmpty()) {
+      throw new Violation(TaskFailureChecker.class, taskName + " failed without a cause");
+    }
+    if (hasFailed && isSuperseded) {
+      return;
+    }
+    if (mayFail.test(report.task())) {
+      if (hasFailed) {
+        permittedFailures.add(report);
+      }
+    } else if (hasFailed || cause.contains("Exception") || cause.contains("Error")) {
+      throw new Violation(
+          TaskFailureChecker.class,
+          "%s epoch %d is %s: %s".formatted(taskName, report.epoch(), report.state(), cause));
+    }
+  }
+}

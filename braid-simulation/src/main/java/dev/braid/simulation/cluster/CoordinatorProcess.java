@@ -1,0 +1,50 @@
+package dev.braid.simulation.cluster;
+
+import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.simulation.runtime.SimulatedProcess;
+import dev.braid.simulation.runtime.SimulatedThread;
+import java.util.function.Consumer;
+
+/** One start of a production {@link Coordinator}. */
+public final class CoordinatorProcess {
+  private final SimulatedThread thread;
+  private final String identityToken;
+  private final Coordinator coordinator;
+
+  CoordinatorProcess(
+      SimulatedCluster cluster, NodeInfo node, SimulatedProcess process, String identityToken) {
+    this.identityToken = identityToken;
+    thread = process.startThread("loop");
+    coordinator =
+        new Coordinator(
+            cluster.createControlEnvironment(thread),
+            cluster.getInfrastructure().bucket().openClient(thread, request -> {}),
+            node,
+            cluster.getShape().coordinatorCount(),
+            identityToken,
+            message -> cluster.handleCoordinatorExit(process, message));
+    thread.startStepping(coordinator::step);
+  }
+
+  public SimulatedProcess getProcess() {
+    return thread.getProcess();
+  }
+
+  public SimulatedThread getThread() {
+    return thread;
+  }
+
+  public boolean isReady() {
+    return getProcess().isAlive() && coordinator.isReady();
+  }
+
+  /** Runs {@code action} on the coordinator's thread, unless the process crashes first. */
+  public void callCoordinator(Consumer<Coordinator> action) {
+    thread.post(() -> action.accept(coordinator));
+  }
+
+  String getIdentityToken() {
+    return identityToken;
+  }
+}

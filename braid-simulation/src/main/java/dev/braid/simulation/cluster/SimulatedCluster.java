@@ -1,0 +1,251 @@
+package dev.braid.simulation.cluster;
+
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.core.control.ControlEnvironment;
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.simulation.runtime.SimulatedNetwork;
+import dev.braid.simulation.runtime.SimulatedProcess;
+import dev.braid.simulation.runtime.SimulatedThread;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.runtime.Violation;
+import dev.braid.simulation.storage.SimulatedDisk;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Starts the nodes and routes their messages. A machine's name is also its address. */
+public final class SimulatedCluster {
+  private final Infrastructure infrastructure;
+  private final SimulationContext context;
+  private final ClusterShape shape;
+  private final NodeLimits limits;
+  private final TaskObserver observer;
+  private final Map<String, WorkerProcess> workers = new LinkedHashMap<>();
+  private final Map<String, CoordinatorProcess> coordinators = new LinkedHashMap<>();
+
+  /** A replaced coordinator that still runs keeps some of its connections. */
+  private final Map<String, CoordinatorProcess> replacedCoordinators = new LinkedHashMap<>();
+
+  private final Set<String> contestedMachines = new HashSet<>();
+  private long maxWallErrorMillis;
+  private int identityTokenCount;
+
+  public SimulatedCluster(
+      Infrastructure infrastructure, ClusterShape shape, NodeLimits limits, TaskObserver observer) {
+    this.infrastructure = infrastructure;
+    this.context = infrastructure.context();
+    this.shape = shape;
+    this.limits = limits;
+    this.observer = observer;
+  }
+
+  public Infrastructure getInfrastructure() {
+    return infrastructure;
+  }
+
+  public ClusterShape getShape() {
+    return shape;
+  }
+
+  public NodeLimits getLimits() {
+    return limits;
+  }
+
+  TaskObserver getObserver() {
+    return observer;
+  }
+
+  public List<String> listWorkerMachines() {
+    return IntStream.range(0, shape.workerCount()).mapToObj(index -> "worker-" + index).toList();
+  }
+
+  public List<String> listCoordinatorMachines() {
+    return IntStream.range(0, shape.coordinatorCount())
+        .mapToObj(index -> "coordinator-" + index)
+        .toList();
+  }
+
+  /** Returns each worker machine's latest process, which may have crashed. */
+  public List<WorkerProcess> listWorkers() {
+    return List.copyOf(workers.values());
+  }
+
+  /** Returns each coordinator machine's latest process, which may have crashed. */
+  public List<CoordinatorProcess> listCoordinators() {
+    return List.copyOf(coordinators.values());
+  }
+
+  public List<SimulatedProcess> listProcesses() {
+    return Stream.concat(
+            coordinators.values().stream().map(CoordinatorProcess::getProcess),
+            workers.values().stream().map(WorkerProcess::getProcess))
+        .toList();
+  }
+
+  public SimulatedProcess getProcess(String machine) {
+    WorkerProcess worker = workers.get(machine);
+    return worker != null
+        ? worker.getProcess()
+        : requireNonNull(coordinators.get(machine), machine).getProcess();
+  }
+
+  public String getRack(String workerMachine) {
+    return "rack-" + listWorkerMachines().indexOf(workerMachine) % shape.rackCount();
+  }
+
+  /** Ends all replaced coordinators, and starts a process on every machine that has none. */
+  public void startMissingNodes() {
+    replacedCoordinators.values().forEach(replaced -> replaced.getProcess().crash());
+    replacedCoordinators.clear();
+    listCoordinatorMachines().forEach(this::startNode);
+    listWorkerMachines().forEach(this::startNode);
+  }
+
+  /** Starts the node of {@code machine} with its previous disk and identity, unless it runs. */
+  public void startNode(String machine) {
+    WorkerProcess worker = workers.get(machine);
+    CoordinatorProcess coordinator = coordinators.get(machine);
+    if ((worker != null || coordinator != null) && getProcess(machine).isAlive()) {
+      return;
+    }
+    if (listWorkerMachines().contains(machine)) {
+      SimulatedDisk disk = worker == null ? new SimulatedDisk(context) : worker.getDisk();
+      NodeInfo node = new NodeInfo(machine, machine, getRack(machine), "http://" + machine);
+      workers.put(machine, new WorkerProcess(this, node, startProcess(machine), disk));
+    } else {
+      startCoordinator(
+          machine, coordinator == null ? createToken() : coordinator.getIdentityToken());
+    }
+  }
+
+  /** Starts a coordinator with a new identity at the address of one that may still be running. */
+  public void replaceCoordinator(String machine) {
+    CoordinatorProcess replaced = requireNonNull(coordinators.get(machine), machine);
+
+    if (replaced.getProcess().isAlive()) {
+      contestedMachines.add(machine);
+    }
+    CoordinatorProcess evenOlder = replacedCoordinators.put(machine, replaced);
+    if (evenOlder != null) {
+      evenOlder.getProcess().crash();
+    }
+    startCoordinator(machine, createToken());
+  }
+
+  /** Two processes with one id may register in either order, and the loser exits. */
+  void handleCoordinatorExit(SimulatedProcess process, String message) {
+    String machine = process.getMachine();
+    if (!contestedMachines.contains(machine) || !message.contains("was replaced")) {
+      throw new Violation(SimulatedCluster.class, machine + " exits: " + message);
+    }
+    process.crash();
+    context.scheduler().schedule(SECOND, () -> startNode(machine));
+  }
+
+  /** Tells the coordinators that the connections of {@code machine} have closed. */
+  public void closeConnections(String machine) {
+    for (CoordinatorProcess coordinator : coordinators.values()) {
+      if (!coordinator.getProcess().getMachine().equals(machine)) {
+        coordinator.callCoordinator(target -> target.handleConnectionClosed(machine));
+      }
+    }
+  }
+
+  /** Returns the most that a worker's wall clock has been ahead. Call it before a clock is lost. */
+  public long updateMaxWallErrorMillis() {
+    for (WorkerProcess worker : workers.values()) {
+      if (worker.getProcess().isAlive()) {
+        recordWallError(worker.getProcess());
+      }
+    }
+    return maxWallErrorMillis;
+  }
+
+  ControlEnvironment createControlEnvironment(SimulatedThread thread) {
+    return new ControlEnvironment(
+        thread.getProcess().getClock(),
+        context.random().split(),
+        (address, message) -> sendControlMessage(thread, address, message),
+        limits.control());
+  }
+
+  void sendPacket(SimulatedThread sender, Endpoint destination, byte[] packet) {
+    WorkerProcess worker = requireNonNull(workers.get(destination.address()));
+    WorkerLoop loop = worker.getLoops().get(destination.loop());
+    infrastructure
+        .network()
+        .sendMessage(
+            sender,
+            loop.getThread(),
+            SimulatedNetwork.Traffic.DATA,
+            packet,
+            () ->
+                requireNonNull(workers.get(destination.address()))
+                    .getLoops()
+                    .get(destination.loop())
+                    .callHost(host -> host.handlePacket(packet)));
+  }
+
+  private void sendControlMessage(SimulatedThread sender, String address, byte[] message) {
+    WorkerProcess worker = workers.get(address);
+    if (worker != null) {
+      Runnable deliver =
+          () ->
+              requireNonNull(workers.get(address)).callAgent(agent -> agent.handleMessage(message));
+      infrastructure
+          .network()
+          .sendMessage(
+              sender,
+              worker.getHeartbeatThread(),
+              SimulatedNetwork.Traffic.CONTROL,
+              message,
+              deliver);
+      return;
+    }
+    CoordinatorProcess coordinator = resolveCoordinator(address);
+    infrastructure
+        .network()
+        .sendMessage(
+            sender,
+            coordinator.getThread(),
+            SimulatedNetwork.Traffic.CONTROL,
+            message,
+            () -> coordinator.callCoordinator(target -> target.handleMessage(message)));
+  }
+
+  private CoordinatorProcess resolveCoordinator(String address) {
+    CoordinatorProcess replaced = replacedCoordinators.get(address);
+    return replaced != null && replaced.getProcess().isAlive() && context.random().nextBoolean()
+        ? replaced
+        : requireNonNull(coordinators.get(address), address);
+  }
+
+  private void startCoordinator(String machine, String identityToken) {
+    NodeInfo node = new NodeInfo(machine, machine, "rack-0", "http://" + machine);
+    coordinators.put(
+        machine, new CoordinatorProcess(this, node, startProcess(machine), identityToken));
+  }
+
+  private String createToken() {
+    return "identity-" + identityTokenCount++;
+  }
+
+  private SimulatedProcess startProcess(String machine) {
+    double clockRate = 1 + shape.maxClockDrift() * context.random().chooseDouble(-1, -0.3, 0.3, 1);
+    SimulatedProcess process = new SimulatedProcess(context, machine, clockRate);
+    process.addCrashListener(() -> recordWallError(process));
+    context.trace().recordEvent(machine, "started with clock rate " + clockRate);
+    return process;
+  }
+
+  private void recordWallError(SimulatedProcess process) {
+    maxWallErrorMillis = Math.max(maxWallErrorMillis, process.getClock().getMaxWallErrorMillis());
+  }
+}

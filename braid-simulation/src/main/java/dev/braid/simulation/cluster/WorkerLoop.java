@@ -1,0 +1,156 @@
+package dev.braid.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.base.runtime.BackgroundExecutor;
+import dev.braid.core.host.HostAssignment;
+import dev.braid.core.host.HostEnvironment;
+import dev.braid.core.host.HostListener;
+import dev.braid.core.host.TaskHost;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.lease.Lease;
+import dev.braid.simulation.runtime.InterruptionPoint;
+import dev.braid.simulation.runtime.SeededRandom;
+import dev.braid.simulation.runtime.SimulatedExecutor;
+import dev.braid.simulation.runtime.SimulatedProcess;
+import dev.braid.simulation.runtime.SimulatedThread;
+import dev.braid.state.RestoredCheckpoint;
+import dev.braid.state.StoreSpecification;
+import dev.braid.state.TaskStore;
+import dev.braid.state.object.ObjectStore;
+import dev.braid.state.store.LogStructuredStores;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop of a worker, with its production {@link TaskHost}. */
+public final class WorkerLoop {
+  /** A session's lease, after whose check this loop can be paused. */
+  private record InterruptibleLease(Lease lease, SimulatedThread thread) implements Lease {
+    @Override
+    public boolean isValid() {
+      boolean isValid = lease.isValid();
+      if (isValid) {
+        thread.passPoint(InterruptionPoint.AFTER_LEASE_CHECK);
+      }
+      return isValid;
+    }
+
+    @Override
+    public boolean isGrantedAfter(long nanos) {
+      return lease.isGrantedAfter(nanos);
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final WorkerProcess worker;
+  private final SimulatedThread thread;
+  private final SimulatedThread backgroundThread;
+  private final BackgroundExecutor background;
+  private final SeededRandom random;
+  private final TaskHost host;
+  private final Map<String, TaskStore> storesByPrefix = new HashMap<>();
+  private @Nullable InterruptibleLease sessionLease;
+
+  WorkerLoop(SimulatedCluster cluster, WorkerProcess worker, int index) {
+    Infrastructure infrastructure = cluster.getInfrastructure();
+    SimulatedProcess process = worker.getProcess();
+    this.cluster = cluster;
+    this.worker = worker;
+    thread = process.startThread("loop-" + index);
+    backgroundThread = process.startThread("background-" + index);
+    background = new SimulatedExecutor(infrastructure.context(), backgroundThread, thread);
+    random = infrastructure.context().random().split();
+    host =
+        new TaskHost(
+            new HostEnvironment(
+                new Endpoint(process.getMachine(), index),
+                process.getClock(),
+                random,
+                (destination, packet) -> cluster.sendPacket(thread, destination, packet),
+                this::openStore,
+                background,
+                infrastructure.kafka().openConnectors(thread),
+                new ReportForwarder(),
+                worker.getBufferBudget(),
+                cluster.getLimits().task()));
+    thread.startStepping(host::step);
+  }
+
+  public WorkerProcess getWorker() {
+    return worker;
+  }
+
+  public SimulatedThread getThread() {
+    return thread;
+  }
+
+  public SimulatedThread getBackgroundThread() {
+    return backgroundThread;
+  }
+
+  /** Returns the lease of the last assignment that this loop has applied. */
+  public Lease getLease() {
+    return requireNonNull(sessionLease).lease();
+  }
+
+  /** Returns the checkpoint that the task with {@code storagePrefix} has just started from. */
+  public Optional<RestoredCheckpoint> findRestoredCheckpoint(String storagePrefix) {
+    return Optional.ofNullable(storesByPrefix.get(storagePrefix))
+        .flatMap(TaskStore::getRestoredCheckpoint);
+  }
+
+  /** Runs {@code action} on this loop, unless its process crashes first. */
+  public void callHost(Consumer<TaskHost> action) {
+    thread.post(() -> action.accept(host));
+  }
+
+  void postAssignment(HostAssignment assignment) {
+    thread.post(
+        () -> {
+          if (sessionLease == null || !sessionLease.lease().equals(assignment.lease())) {
+            sessionLease = new InterruptibleLease(assignment.lease(), thread);
+          }
+          Lease lease = sessionLease;
+          cluster.getObserver().handleAssignment(this, assignment);
+          host.applyAssignment(new HostAssignment(lease, assignment.jobs(), assignment.tasks()));
+        });
+  }
+
+  /** Each store gets a client of its own, so that every request is attributed to its task. */
+  private TaskStore openStore(StoreSpecification specification, Runnable requestStep) {
+    ObjectStore client =
+        cluster
+            .getInfrastructure()
+            .bucket()
+            .openClient(thread, cluster.getObserver().handleStoreOpened(this, specification));
+    TaskStore store =
+        new LogStructuredStores(
+                client,
+                worker.getProcess().getClock(),
+                random,
+                background,
+                worker.getStoreResources())
+            .openStore(specification, requestStep);
+    storesByPrefix.put(specification.prefix(), store);
+    return store;
+  }
+
+  private final class ReportForwarder implements HostListener {
+    @Override
+    public void handleTaskReport(TaskReport report) {
+      if (worker.getProcess().isAlive()) {
+        cluster.getObserver().handleTaskReport(WorkerLoop.this, report);
+        worker.callAgent(agent -> agent.handleTaskReport(report));
+      }
+    }
+
+    @Override
+    public void handlePartitionCount(int jobId, int partitionCount) {
+      worker.callAgent(agent -> agent.handlePartitionCount(jobId, partitionCount));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.braid.simulation.cluster;
+
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.source.BufferBudget;
+import dev.braid.core.worker.WorkerAgent;
+import dev.braid.simulation.runtime.SimulatedProcess;
+import dev.braid.simulation.runtime.SimulatedThread;
+import dev.braid.simulation.storage.SimulatedDisk;
+import dev.braid.state.store.StoreResources;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One start of a worker: the production {@link WorkerAgent} on its thread, and the event loops. */
+public final class WorkerProcess {
+  private final SimulatedProcess process;
+  private final SimulatedThread heartbeatThread;
+  private final SimulatedDisk disk;
+  private final BufferBudget bufferBudget;
+  private final StoreResources storeResources;
+  private final List<WorkerLoop> loops = new ArrayList<>();
+  private final WorkerAgent agent;
+
+  WorkerProcess(
+      SimulatedCluster cluster, NodeInfo node, SimulatedProcess process, SimulatedDisk disk) {
+    this.process = process;
+    this.disk = disk;
+    heartbeatThread = process.startThread("heartbeat");
+    bufferBudget = new BufferBudget(cluster.getLimits().bufferBudgetBytes());
+    storeResources = new StoreResources(cluster.getLimits().store(), disk);
+    agent =
+        new WorkerAgent(
+            cluster.createControlEnvironment(heartbeatThread),
+            node,
+            cluster.getShape().loopCount(),
+            cluster.listCoordinatorMachines(),
+            (loop, assignment) -> loops.get(loop).postAssignment(assignment));
+    for (int index = 0; index < cluster.getShape().loopCount(); index++) {
+      loops.add(new WorkerLoop(cluster, this, index));
+    }
+    heartbeatThread.startStepping(agent::step);
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public String getMachine() {
+    return process.getMachine();
+  }
+
+  public SimulatedThread getHeartbeatThread() {
+    return heartbeatThread;
+  }
+
+  public List<WorkerLoop> getLoops() {
+    return Collections.unmodifiableList(loops);
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  public BufferBudget getBufferBudget() {
+    return bufferBudget;
+  }
+
+  public StoreResources getStoreResources() {
+    return storeResources;
+  }
+
+  public boolean isReady() {
+    return process.isAlive() && agent.isReady();
+  }
+
+  /** Runs {@code action} on the heartbeat thread, unless the process crashes first. */
+  public void callAgent(Consumer<WorkerAgent> action) {
+    heartbeatThread.post(() -> action.accept(agent));
+  }
+}

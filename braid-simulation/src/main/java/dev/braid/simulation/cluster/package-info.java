@@ -1,0 +1,2 @@
+/** Runs the production coordinators, worker agents and task hosts on simulated machines. */
+package dev.braid.simulation.cluster;

@@ -1,0 +1,156 @@
+package dev.braid.simulation.fault;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.simulation.checker.FaultScope;
+import dev.braid.simulation.checker.PromiseCheckers;
+import dev.braid.simulation.cluster.Infrastructure;
+import dev.braid.simulation.cluster.SimulatedCluster;
+import dev.braid.simulation.cluster.TaskRegistry;
+import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.SimulatedNetwork;
+import dev.braid.simulation.runtime.SimulatedProcess;
+import dev.braid.simulation.runtime.SimulatedThread;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.state.object.ObjectStore;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Injects faults, and records in the {@link FaultScope} which tasks each of them hits. */
+public final class FaultInjector {
+  private final SimulatedCluster cluster;
+  private final Infrastructure infrastructure;
+  private final SimulationContext context;
+  private final TaskRegistry tasks;
+  private final PromiseCheckers checkers;
+  private final Supplier<JobTopology> topology;
+
+  public FaultInjector(
+      SimulatedCluster cluster,
+      TaskRegistry tasks,
+      PromiseCheckers checkers,
+      Supplier<JobTopology> topology) {
+    this.cluster = cluster;
+    this.infrastructure = cluster.getInfrastructure();
+    this.context = infrastructure.context();
+    this.tasks = tasks;
+    this.checkers = checkers;
+    this.topology = topology;
+  }
+
+  /** Discards the memory of the task's newest epoch, and keeps it down for {@code holdNanos}. */
+  public void restartTask(TaskId task, long holdNanos) {
+    JobTopology job = topology.get();
+    recordFault("restart " + job.getTaskName(task), holdNanos);
+    checkers.getScope().addTask(task);
+    tasks.getInstance(task).loop().callHost(host -> host.restartTask(job.id(), task, holdNanos));
+  }
+
+  /** Kills a node's process. Its connections close, unless it is silent as after a power loss. */
+  public void crashNode(String machine, boolean isSilent) {
+    recordFault("crash " + machine + (isSilent ? " silently" : ""), 0);
+    addToScope(machine);
+    cluster.getProcess(machine).crash();
+    if (!isSilent) {
+      cluster.closeConnections(machine);
+    }
+  }
+
+  public void pauseNode(String machine, long durationNanos) {
+    recordFault("pause " + machine, durationNanos);
+    addToScope(machine);
+    cluster.getProcess(machine).pauseFor(durationNanos);
+  }
+
+  public void pauseThread(SimulatedThread thread, long durationNanos) {
+    recordFault("pause " + thread.getName(), durationNanos);
+    addToScope(thread.getProcess().getMachine());
+    thread.pauseFor(durationNanos);
+  }
+
+  /** Loses every message that enters or leaves {@code machine}. */
+  public void isolateNode(String machine, long durationNanos) {
+    recordFault("isolate " + machine, durationNanos);
+    addToScope(machine);
+    SimulatedNetwork.LinkFault partition =
+        SimulatedNetwork.LinkFault.ofPartition(message -> message.crossesBoundaryOf(machine));
+    infrastructure.network().getFaults().addFault(partition, durationNanos);
+  }
+
+  public void disturbNetwork(
+      String description, SimulatedNetwork.LinkFault fault, long durationNanos) {
+    recordFault(description, durationNanos);
+    checkers.getScope().removeBound();
+    infrastructure.network().getFaults().addFault(fault, durationNanos);
+  }
+
+  public void disturbStore(
+      String description, RemoteService.ServiceFault fault, long durationNanos) {
+    recordFault(description, durationNanos);
+    infrastructure.bucket().getService().getFaults().addFault(fault, durationNanos);
+  }
+
+  public void disturbKafka(
+      String description, RemoteService.ServiceFault fault, long durationNanos) {
+    recordFault(description, durationNanos);
+    checkers.getScope().removeBound();
+    infrastructure.kafka().getService().getFaults().addFault(fault, durationNanos);
+  }
+
+  /**
+   * Flips a bit in the task's newest checkpoint, and returns false if it has none. The task, or a
+   * source that no longer has the input for a fallback, may then stop with an error.
+   */
+  public boolean corruptNewestCheckpoint(TaskId task) {
+    List<String> names = listCheckpoints(task);
+    if (names.isEmpty()) {
+      return false;
+    }
+    checkers.getTaskFailure().permitFailures(task::equals);
+    infrastructure.bucket().corruptObject(names.get(names.size() - 1));
+    return true;
+  }
+
+  /** Returns the names of the task's checkpoint objects, oldest first. */
+  public List<String> listCheckpoints(TaskId task) {
+    return infrastructure.bucket().listObjects(topology.get().getStoragePrefix(task)).stream()
+        .map(ObjectStore.ObjectSummary::name)
+        .filter(name -> name.endsWith(".checkpoint"))
+        .toList();
+  }
+
+  /** Kills every process and erases every disk, so that only the store and Kafka remain. */
+  public void crashCluster() {
+    recordFault("crash all nodes and erase their disks", 0);
+    checkers.getScope().removeBound();
+    cluster.listProcesses().forEach(SimulatedProcess::crash);
+    cluster.listWorkers().forEach(worker -> worker.getDisk().eraseFiles());
+  }
+
+  /** Ends all faults and starts the missing nodes. Late requests and messages are still to come. */
+  public void healCluster() {
+    context.trace().recordEvent("simulation", "all faults end");
+    infrastructure.network().getFaults().clearFaults();
+    infrastructure.bucket().getService().getFaults().clearFaults();
+    infrastructure.kafka().getService().getFaults().clearFaults();
+    cluster.listProcesses().forEach(SimulatedProcess::resume);
+    cluster.startMissingNodes();
+  }
+
+  void recordFault(String description, long durationNanos) {
+    String duration = durationNanos > 0 ? " for " + durationNanos / MILLISECOND + " ms" : "";
+    context.trace().recordEvent("FAULT", description + duration);
+  }
+
+  private void addToScope(String machine) {
+    checkers.getScope().addMachine(machine);
+    for (TaskId task : topology.get().listTasks()) {
+      TaskRegistry.Instance instance = tasks.findInstance(task);
+      if (instance != null && instance.loop().getWorker().getMachine().equals(machine)) {
+        checkers.getScope().addTask(task);
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.braid.simulation.kafka;
+
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.RecordBatch;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of the input topic. At most one transaction is open at a time, and records of other
+ * producers may lie between its records.
+ */
+public final class InputLog {
+  /** The value at each offset; null for a transaction marker or an aborted record. */
+  private final List<byte @Nullable []> values = new ArrayList<>();
+
+  private final List<Integer> openTransactionOffsets = new ArrayList<>();
+  private final Set<Runnable> appendListeners = new LinkedHashSet<>();
+  private long startOffset;
+
+  /** Creates a log whose records before {@code startOffset} were deleted. */
+  InputLog(int startOffset) {
+    this.startOffset = startOffset;
+    values.addAll(Collections.nCopies(startOffset, null));
+  }
+
+  public long getStartOffset() {
+    return startOffset;
+  }
+
+  public long getStableOffset() {
+    return hasOpenTransaction() ? openTransactionOffsets.get(0) : values.size();
+  }
+
+  public long getEndOffset() {
+    return values.size();
+  }
+
+  public boolean hasOpenTransaction() {
+    return !openTransactionOffsets.isEmpty();
+  }
+
+  /** Appends a record. A transactional one joins the open transaction or begins one. */
+  public void appendRecord(byte[] value, boolean isTransactional) {
+    if (isTransactional) {
+      openTransactionOffsets.add(values.size());
+    }
+    values.add(value);
+    notifyListeners();
+  }
+
+  /** Appends the marker that commits or aborts the open transaction. */
+  public void endTransaction(boolean isCommitted) {
+    if (!isCommitted) {
+      openTransactionOffsets.forEach(offset -> values.set(offset, null));
+    }
+    openTransactionOffsets.clear();
+    values.add(null);
+    notifyListeners();
+  }
+
+  /** Deletes the records before {@code offset}, and returns how many offsets that removed. */
+  public long deleteRecordsBefore(long offset) {
+    long deletedCount = Math.max(0, Math.min(offset, getStableOffset()) - startOffset);
+    startOffset += deletedCount;
+    return deletedCount;
+  }
+
+  /** Runs {@code listener} once, after the next append. */
+  void awaitAppend(Runnable listener) {
+    appendListeners.add(listener);
+  }
+
+  RecordBatch readBatch(long fromOffset, int maxOffsetCount) {
+    if (fromOffset < startOffset || fromOffset > getEndOffset()) {
+      throw new PermanentFailureException(
+          "offset " + fromOffset + " is outside [" + startOffset + ", " + getEndOffset() + "]");
+    }
+    long toOffset = Math.max(fromOffset, Math.min(getStableOffset(), fromOffset + maxOffsetCount));
+    int capacity = (int) (toOffset - fromOffset);
+    long[] offsets = new long[capacity];
+    byte[][] arrays = new byte[capacity][];
+    int[] lengths = new int[capacity];
+    int recordCount = 0;
+    for (long offset = fromOffset; offset < toOffset; offset++) {
+      byte[] value = values.get((int) offset);
+      if (value != null) {
+        offsets[recordCount] = offset;
+        arrays[recordCount] = value;
+        lengths[recordCount++] = value.length;
+      }
+    }
+    return new RecordBatch(
+        fromOffset, toOffset, recordCount, offsets, arrays, new int[capacity], lengths);
+  }
+
+  private void notifyListeners() {
+    List<Runnable> listeners = List.copyOf(appendListeners);
+    appendListeners.clear();
+    listeners.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.braid.simulation.kafka;
+
+import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskId;
+import dev.braid.simulation.runtime.Violation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The result partitions of one sink task, and the broker's state of its transactional id. */
+final class ResultLogs {
+  private record ResultRecord(int partitionIndex, long offset, byte[] key, byte[] value) {}
+
+  private final int sink;
+  private final int[] partitions;
+  private final long[] endOffsets;
+  private final SimulatedKafka.ResultListener listener;
+  private final List<ResultRecord> committedRecords = new ArrayList<>();
+  private final List<ResultRecord> openRecords = new ArrayList<>();
+  private int producerEpoch;
+
+  ResultLogs(JobTopology job, TaskId sinkTask, SimulatedKafka.ResultListener listener) {
+    ResultTopic topic = job.results().get(sinkTask.stage());
+    this.sink = sinkTask.stage();
+    this.partitions = topic.listPartitions(sinkTask.index());
+    this.endOffsets = Arrays.stream(partitions).mapToLong(topic.startOffsets()::get).toArray();
+    this.listener = listener;
+  }
+
+  long[] copyEndOffsets() {
+    return endOffsets.clone();
+  }
+
+  boolean hasOpenTransaction() {
+    return !openRecords.isEmpty();
+  }
+
+  boolean isFenced(int epoch) {
+    return epoch != producerEpoch;
+  }
+
+  /** Aborts the open transaction, fences all earlier producers and returns the new one's epoch. */
+  int initializeProducer() {
+    endTransaction();
+    return ++producerEpoch;
+  }
+
+  void appendBatch(ResultBatch batch) {
+    for (int index = 0; index < batch.getRecordCount(); index++) {
+      int partitionIndex = Arrays.binarySearch(partitions, batch.getPartition(index));
+      if (partitionIndex < 0) {
+        throw new Violation(
+            SimulatedKafka.class,
+            "the owner of partitions %s wrote to partition %d"
+                .formatted(Arrays.toString(partitions), batch.getPartition(index)));
+      }
+      long offset = endOffsets[partitionIndex]++;
+      openRecords.add(
+          new ResultRecord(partitionIndex, offset, batch.copyKey(index), batch.copyValue(index)));
+    }
+  }
+
+  void commitTransaction() {
+    committedRecords.addAll(openRecords);
+    for (ResultRecord record : openRecords) {
+      listener.handleResult(
+          sink, partitions[record.partitionIndex()], record.key(), record.value());
+    }
+    endTransaction();
+  }
+
+  long scanRecords(long[] fromOffsets, long[] toOffsets, ResultWriter.RecordVisitor visitor) {
+    long recordCount = 0;
+    for (ResultRecord record : committedRecords) {
+      if (record.offset() >= fromOffsets[record.partitionIndex()]
+          && record.offset() < toOffsets[record.partitionIndex()]) {
+        visitor.visitRecord(record.key(), record.value());
+        recordCount++;
+      }
+    }
+    return recordCount;
+  }
+
+  /** Appends a marker to each partition of the open transaction. */
+  private void endTransaction() {
+    openRecords.stream()
+        .mapToInt(ResultRecord::partitionIndex)
+        .distinct()
+        .forEach(partitionIndex -> endOffsets[partitionIndex]++);
+    openRecords.clear();
+  }
+}

@@ -1,0 +1,167 @@
+package dev.braid.simulation.kafka;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.connector.RecordReader;
+import dev.braid.simulation.runtime.InterruptionPoint;
+import dev.braid.simulation.runtime.SimulatedThread;
+import dev.braid.simulation.runtime.SimulationContext;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A source task's connection to its partition. */
+final class SimulatedInputPartition implements InputPartition {
+  private static final int MAX_PREFETCHED_BATCHES = 2;
+  private static final long RETRY_DELAY_NANOS = 100 * MILLISECOND;
+
+  private final SimulationContext context;
+  private final SimulatedKafka kafka;
+  private final SimulatedThread thread;
+  private final String taskName;
+  private final InputLog log;
+  private long reportedStartOffset;
+
+  SimulatedInputPartition(
+      SimulationContext context,
+      SimulatedKafka kafka,
+      SimulatedThread thread,
+      String taskName,
+      InputLog log) {
+    this.context = context;
+    this.kafka = kafka;
+    this.thread = thread;
+    this.taskName = taskName;
+    this.log = log;
+  }
+
+  @Override
+  public RecordReader openReader(long offset, Runnable onAvailable) {
+    Reader reader = new Reader(offset, onAvailable);
+    reader.maybeFetch();
+    return reader;
+  }
+
+  @Override
+  public void requestOffsets(Callback<PartitionOffsets> callback) {
+    Consumer<PartitionOffsets> onSuccess =
+        offsets -> {
+          reportedStartOffset = offsets.startOffset();
+          callback.handleSuccess(offsets);
+        };
+    kafka
+        .getService()
+        .sendRequest(
+            thread,
+            "listOffsets",
+            taskName,
+            this::getOffsets,
+            Callback.of(onSuccess, callback::handleFailure));
+  }
+
+  /** Returns the start offset that the source last learned, from which it measures its margin. */
+  long getReportedStartOffset() {
+    return reportedStartOffset;
+  }
+
+  @Override
+  public void close() {}
+
+  private PartitionOffsets getOffsets() {
+    kafka.checkInputTopic();
+    return new PartitionOffsets(
+        log.getStartOffset(),
+        log.getStableOffset(),
+        log.getEndOffset(),
+        kafka.getInputLogs().size());
+  }
+
+  private final class Reader implements RecordReader, Callback<RecordBatch> {
+    private final Runnable onAvailable;
+    private final Queue<RecordBatch> batches = new ArrayDeque<>();
+    private long fetchOffset;
+    private @Nullable PermanentFailureException permanentFailure;
+    private boolean isFetching;
+    private boolean isPollWaiting = true;
+    private boolean isClosed;
+
+    Reader(long offset, Runnable onAvailable) {
+      this.fetchOffset = offset;
+      this.onAvailable = onAvailable;
+    }
+
+    @Override
+    public @Nullable RecordBatch pollBatch() {
+      thread.passPoint(InterruptionPoint.BEFORE_POLL);
+      RecordBatch batch = batches.poll();
+      if (batch == null && permanentFailure != null) {
+        throw permanentFailure;
+      }
+      isPollWaiting = batch == null;
+      maybeFetch();
+      return batch;
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+    }
+
+    @Override
+    public void handleSuccess(RecordBatch batch) {
+      if (batch.toOffset() > fetchOffset) {
+        fetchOffset = batch.toOffset();
+        batches.add(batch);
+        notifyCaller();
+      }
+      finishFetch();
+    }
+
+    @Override
+    public void handleFailure(Exception failure) {
+      if (failure instanceof PermanentFailureException permanent) {
+        permanentFailure = permanent;
+        notifyCaller();
+      } else {
+        context.scheduler().schedule(RETRY_DELAY_NANOS, this::finishFetch);
+      }
+    }
+
+    private void maybeFetch() {
+      if (isFetching || isClosed || batches.size() >= MAX_PREFETCHED_BATCHES) {
+        return;
+      }
+      isFetching = true;
+      long offset = fetchOffset;
+      if (offset == log.getStableOffset()) {
+        log.awaitAppend(this::finishFetch);
+        return;
+      }
+      Callable<RecordBatch> fetch =
+          () -> {
+            kafka.checkInputTopic();
+            return log.readBatch(offset, kafka.drawFetchOffsetCount());
+          };
+      kafka.getService().sendRequest(thread, "fetch", taskName, fetch, this);
+    }
+
+    private void finishFetch() {
+      isFetching = false;
+      maybeFetch();
+    }
+
+    private void notifyCaller() {
+      if (isPollWaiting && !isClosed) {
+        isPollWaiting = false;
+        onAvailable.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.braid.simulation.kafka;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static java.util.Objects.requireNonNull;
+
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.Connectors;
+import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.simulation.runtime.InterruptionPoint;
+import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.SimulatedThread;
+import dev.braid.simulation.runtime.SimulationContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The input topic and the result topics of one job. */
+public final class SimulatedKafka {
+  /** Sees each result record when a {@code read_committed} consumer can first read it. */
+  public interface ResultListener {
+    void handleResult(int sink, int partition, byte[] key, byte[] value);
+  }
+
+  private record ConnectionId(SimulatedThread thread, int partition) {}
+
+  private final SimulationContext context;
+  private final RemoteService service;
+  private final int maxFetchOffsetCount;
+  private final ResultListener resultListener;
+  private final List<InputLog> inputLogs = new ArrayList<>();
+  private final Map<Integer, ResultLogs> resultLogsByTask = new HashMap<>();
+  private final Map<ConnectionId, SimulatedInputPartition> connections = new HashMap<>();
+  private @Nullable String inputFailure;
+  private @Nullable String resultFailure;
+
+  public SimulatedKafka(
+      SimulationContext context, int maxFetchOffsetCount, ResultListener resultListener) {
+    this.context = context;
+    this.service =
+        new RemoteService(
+            context, "kafka", InterruptionPoint.BEFORE_KAFKA_REQUEST, 4 * MILLISECOND);
+    this.maxFetchOffsetCount = maxFetchOffsetCount;
+    this.resultListener = resultListener;
+  }
+
+  /**
+   * Returns the request path. Its operations are {@code fetch}, {@code listOffsets}, {@code
+   * initialize}, {@code produce}, {@code commit} and {@code scan}, and its targets are task names.
+   */
+  public RemoteService getService() {
+    return service;
+  }
+
+  public List<InputLog> getInputLogs() {
+    return Collections.unmodifiableList(inputLogs);
+  }
+
+  public void addInputPartition(int startOffset) {
+    inputLogs.add(new InputLog(startOffset));
+  }
+
+  /**
+   * Deletes the input that the source on {@code thread} declares unneeded with its retention
+   * margin.
+   */
+  public void applyRetention(SimulatedThread thread, int partition, long marginOffsets) {
+    SimulatedInputPartition connection =
+        requireNonNull(connections.get(new ConnectionId(thread, partition)));
+    long offset = connection.getReportedStartOffset() + marginOffsets;
+    long deletedCount = inputLogs.get(partition).deleteRecordsBefore(offset);
+    if (deletedCount > 0) {
+      context.coverage().countPath("input offsets deleted by retention", deletedCount);
+      context.trace().recordEvent("kafka", "partition " + partition + " starts at " + offset);
+    }
+  }
+
+  /** Makes every later input request fail permanently, as after the topic was recreated. */
+  public void invalidateInputTopic(String cause) {
+    inputFailure = cause;
+  }
+
+  /** Makes every later result request fail permanently, as after a topic gained partitions. */
+  public void invalidateResultTopics(String cause) {
+    resultFailure = cause;
+  }
+
+  public Connectors openConnectors(SimulatedThread thread) {
+    return new Connectors() {
+      @Override
+      public InputPartition openInputPartition(JobTopology job, int partition) {
+        String taskName = job.getTaskName(TaskId.ofSource(partition));
+        SimulatedInputPartition connection =
+            new SimulatedInputPartition(
+                context, SimulatedKafka.this, thread, taskName, inputLogs.get(partition));
+        connections.put(new ConnectionId(thread, partition), connection);
+        return connection;
+      }
+
+      @Override
+      public ResultWriter openResultWriter(JobTopology job, TaskId sinkTask) {
+        ResultLogs logs =
+            resultLogsByTask.computeIfAbsent(
+                sinkTask.pack(), packed -> new ResultLogs(job, sinkTask, resultListener));
+        return new SimulatedResultWriter(
+            context, SimulatedKafka.this, thread, job.getTaskName(sinkTask), logs);
+      }
+    };
+  }
+
+  int drawFetchOffsetCount() {
+    return 1 + context.random().nextInt(maxFetchOffsetCount);
+  }
+
+  void checkInputTopic() {
+    if (inputFailure != null) {
+      throw new PermanentFailureException(inputFailure);
+    }
+  }
+
+  void checkResultTopics() {
+    if (resultFailure != null) {
+      throw new PermanentFailureException(resultFailure);
+    }
+  }
+}

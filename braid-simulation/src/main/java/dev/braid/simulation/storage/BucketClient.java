@@ -1,0 +1,93 @@
+package dev.braid.simulation.storage;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.SimulatedThread;
+import dev.braid.state.object.ObjectStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's connection to the {@link SimulatedBucket}. */
+final class BucketClient implements ObjectStore {
+  private final SimulatedBucket bucket;
+  private final SimulatedThread thread;
+  private final Consumer<RemoteService.Request> observer;
+
+  BucketClient(
+      SimulatedBucket bucket, SimulatedThread thread, Consumer<RemoteService.Request> observer) {
+    this.bucket = bucket;
+    this.thread = thread;
+    this.observer = observer;
+  }
+
+  @Override
+  public void get(String name, Callback<Optional<StoredObject>> callback) {
+    sendRequest("get", name, () -> bucket.findObject(name), callback);
+  }
+
+  @Override
+  public void getRange(String name, long offset, int length, Callback<Optional<byte[]>> callback) {
+    sendRequest(
+        "getRange",
+        name,
+        () -> bucket.findObject(name).map(object -> copyRange(object.content(), offset, length)),
+        callback);
+  }
+
+  @Override
+  public void put(String name, byte[] content, Callback<String> callback) {
+    sendRequest("put", name, () -> bucket.putObject(name, content), callback);
+  }
+
+  @Override
+  public void compareAndSwap(
+      String name,
+      @Nullable String expectedTag,
+      byte[] content,
+      Callback<Optional<String>> callback) {
+    sendRequest(
+        "compareAndSwap",
+        name,
+        () ->
+            bucket.findObject(name).map(StoredObject::tag).equals(Optional.ofNullable(expectedTag))
+                ? Optional.of(bucket.putObject(name, content))
+                : Optional.empty(),
+        callback);
+  }
+
+  @Override
+  public void list(String prefix, Callback<List<ObjectSummary>> callback) {
+    sendRequest("list", prefix, () -> bucket.listObjects(prefix), callback);
+  }
+
+  @Override
+  public void delete(String name, Callback<String> callback) {
+    sendRequest(
+        "delete",
+        name,
+        () -> {
+          bucket.deleteObject(name);
+          return name;
+        },
+        callback);
+  }
+
+  private <T> void sendRequest(
+      String operation, String name, Callable<T> action, Callback<T> callback) {
+    if (thread.getProcess().isAlive()) {
+      observer.accept(new RemoteService.Request(thread, operation, name));
+      bucket.getService().sendRequest(thread, operation, name, action, callback);
+    }
+  }
+
+  static byte[] copyRange(byte[] content, long offset, int length) {
+    return Arrays.copyOfRange(
+        content,
+        (int) Math.min(offset, content.length),
+        (int) Math.min(offset + length, content.length));
+  }
+}

@@ -1,0 +1,2 @@
+/** The simulated object store and local disks. */
+package dev.braid.simulation.storage;

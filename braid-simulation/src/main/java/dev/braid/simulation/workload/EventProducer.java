@@ -1,0 +1,121 @@
+package dev.braid.simulation.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.simulation.kafka.InputLog;
+import dev.braid.simulation.kafka.SimulatedKafka;
+import dev.braid.simulation.runtime.SimulationContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Writes records to the input topic, and remembers what a correct job makes of them. */
+public final class EventProducer {
+  private static final List<String> INVALID_RECORDS =
+      List.of("", "{\"key0\":", "{\"other\":1}", "[]", "{\"key0\":{},\"key1\":true}");
+
+  /** The events of a partition that an open transaction keeps from consumers. */
+  private static final class BlockedEvents {
+    final List<InputEvent> transactional = new ArrayList<>();
+    final List<InputEvent> acknowledged = new ArrayList<>();
+    int invalidRecordCount;
+  }
+
+  private final SimulationContext context;
+  private final SimulatedKafka kafka;
+  private final IdentityJob job;
+  private final List<KeyHistory> keys = new ArrayList<>();
+  private final List<Map<String, KeyHistory>> keysByViewAndName = new ArrayList<>();
+  private final Map<Integer, BlockedEvents> blockedByPartition = new HashMap<>();
+  private final Map<Integer, Long> invalidCountByPartition = new HashMap<>();
+
+  public EventProducer(SimulationContext context, SimulatedKafka kafka, IdentityJob job) {
+    this.context = context;
+    this.kafka = kafka;
+    this.job = job;
+    job.getPlan().views().forEach(view -> keysByViewAndName.add(new HashMap<>()));
+  }
+
+  public List<KeyHistory> getKeys() {
+    return Collections.unmodifiableList(keys);
+  }
+
+  /** Returns the key's history, which is empty for a new key. */
+  public KeyHistory getKey(int view, String name) {
+    return keysByViewAndName
+        .get(view)
+        .computeIfAbsent(
+            name,
+            newName -> {
+              KeyHistory key = new KeyHistory(view, newName);
+              keys.add(key);
+              return key;
+            });
+  }
+
+  /** Returns whether the job's rows can identify one more event of {@code key}. */
+  public boolean hasCapacity(KeyHistory key) {
+    return key.getEvents().size() < job.getMaxEventsPerKey();
+  }
+
+  /** Returns the number of acknowledged records in {@code partition} that the job must reject. */
+  public long countInvalidRecords(int partition) {
+    return invalidCountByPartition.getOrDefault(partition, 0L);
+  }
+
+  /** Appends one event with the given key in each view. */
+  public void produceEvent(int partition, List<KeyHistory> eventKeys, boolean isTransactional) {
+    if (!eventKeys.stream().allMatch(this::hasCapacity)) {
+      throw new IllegalArgumentException(
+          "one of " + eventKeys + " already has " + job.getMaxEventsPerKey() + " events");
+    }
+    InputLog log = kafka.getInputLogs().get(partition);
+    InputEvent event = new InputEvent(partition, log.getEndOffset());
+    log.appendRecord(job.formatRecord(eventKeys), isTransactional);
+    eventKeys.forEach(key -> key.addEvent(event));
+    context.trace().recordDetail("producer", partition, () -> event + ": " + eventKeys);
+    if (isTransactional) {
+      getBlockedEvents(partition).transactional.add(event);
+      return;
+    }
+    event.markAcknowledged(context.getNanos());
+    if (log.hasOpenTransaction()) {
+      getBlockedEvents(partition).acknowledged.add(event);
+    } else {
+      event.markReadable(context.getNanos());
+    }
+  }
+
+  public void produceInvalidRecord(int partition, boolean isTransactional) {
+    byte[] value = context.random().chooseElement(INVALID_RECORDS).getBytes(UTF_8);
+    kafka.getInputLogs().get(partition).appendRecord(value, isTransactional);
+    if (isTransactional) {
+      getBlockedEvents(partition).invalidRecordCount++;
+    } else {
+      invalidCountByPartition.merge(partition, 1L, Long::sum);
+    }
+  }
+
+  /** Commits or aborts the open transaction of {@code partition}, if it has one. */
+  public void endTransaction(int partition, boolean isCommitted) {
+    BlockedEvents blocked = blockedByPartition.remove(partition);
+    if (blocked == null) {
+      return;
+    }
+    kafka.getInputLogs().get(partition).endTransaction(isCommitted);
+    if (isCommitted) {
+      blocked.transactional.forEach(event -> event.markAcknowledged(context.getNanos()));
+      blocked.acknowledged.addAll(blocked.transactional);
+      invalidCountByPartition.merge(partition, (long) blocked.invalidRecordCount, Long::sum);
+    } else {
+      context.coverage().countPath("input transaction aborted");
+    }
+    blocked.acknowledged.forEach(event -> event.markReadable(context.getNanos()));
+  }
+
+  private BlockedEvents getBlockedEvents(int partition) {
+    return blockedByPartition.computeIfAbsent(partition, ignored -> new BlockedEvents());
+  }
+}

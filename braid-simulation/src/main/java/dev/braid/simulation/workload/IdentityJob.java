@@ -1,0 +1,125 @@
+package dev.braid.simulation.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.RowLayout;
+import dev.braid.simulation.runtime.Violation;
+import dev.braid.sql.JobCompiler;
+import dev.braid.sql.JobFileException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A job whose rows tell exactly which events they cover. The event with index {@code i} among those
+ * of its key adds {@code 4^(i % 31)} to sum number {@code i / 31}, so each base-4 digit of a row
+ * counts one event, and a lost event cannot cancel out a doubled one.
+ */
+public final class IdentityJob {
+  static final int EVENTS_PER_SUM = 31;
+
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final Map<String, JobPlan> PLANS_BY_TEXT = new ConcurrentHashMap<>();
+
+  private final int sumCount;
+  private final JobPlan plan;
+
+  /** Creates a job of {@code viewCount} views, of which the first {@code sinkCount} have a sink. */
+  public IdentityJob(int viewCount, int sinkCount, int sumCount) {
+    this.sumCount = sumCount;
+    this.plan =
+        PLANS_BY_TEXT.computeIfAbsent(
+            formatJobText(viewCount, sinkCount, sumCount), IdentityJob::compileJob);
+  }
+
+  public JobPlan getPlan() {
+    return plan;
+  }
+
+  int getMaxEventsPerKey() {
+    return sumCount * EVENTS_PER_SUM;
+  }
+
+  /** Returns the record of the next event of {@code keys}, which has one key for each view. */
+  byte[] formatRecord(List<KeyHistory> keys) {
+    StringBuilder json = new StringBuilder();
+    for (KeyHistory key : keys) {
+      int index = key.getEvents().size();
+      json.append(json.isEmpty() ? "{" : ",");
+      json.append("\"key").append(key.getView()).append("\":\"").append(key.getName());
+      json.append("\",\"view").append(key.getView()).append("_id").append(index / EVENTS_PER_SUM);
+      json.append("\":").append(1L << (2 * (index % EVENTS_PER_SUM)));
+    }
+    return json.append('}').toString().getBytes(UTF_8);
+  }
+
+  /** Decodes the words of a row that was read from its owner. */
+  public DecodedRow decodeWords(int view, long[] words) {
+    int firstSum = plan.views().get(view).layout().countWords();
+    long[] sums = new long[sumCount];
+    for (int sum = 0; sum < sumCount; sum++) {
+      boolean hasOverflowed = words[firstSum + 2 * sum + 1] != 0;
+      sums[sum] = hasOverflowed ? -1 : words[firstSum + 2 * sum];
+    }
+    return DecodedRow.ofSums(words[RowLayout.VERSION], sums);
+  }
+
+  /** Decodes the value of a result record. */
+  public DecodedRow decodeJson(byte[] value) {
+    long version = 0;
+    long[] sums = new long[sumCount];
+    try (JsonParser parser = JSON.createParser(value)) {
+      parser.nextToken();
+      for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+        parser.nextToken();
+        if (field.equals("version")) {
+          version = parser.getLongValue();
+        } else if (field.startsWith("ids")) {
+          sums[Integer.parseInt(field, 3, field.length(), 10)] = parser.getLongValue();
+        }
+      }
+    } catch (IOException failure) {
+      throw new Violation(
+          IdentityJob.class, "cannot parse " + new String(value, UTF_8) + ": " + failure);
+    }
+    return DecodedRow.ofSums(version, sums);
+  }
+
+  private static JobPlan compileJob(String jobText) {
+    try {
+      return JobCompiler.compileJob(jobText, Map.of());
+    } catch (JobFileException failure) {
+      throw new IllegalStateException("cannot compile " + jobText, failure);
+    }
+  }
+
+  private static String formatJobText(int viewCount, int sinkCount, int sumCount) {
+    List<String> columns = new ArrayList<>();
+    StringBuilder statements = new StringBuilder();
+    for (int view = 0; view < viewCount; view++) {
+      columns.add("key" + view + " VARCHAR NOT NULL");
+      statements.append("CREATE MATERIALIZED VIEW view" + view + " AS SELECT key" + view);
+      for (int sum = 0; sum < sumCount; sum++) {
+        String column = "view" + view + "_id" + sum;
+        columns.add(column + " BIGINT");
+        statements.append(", COALESCE(SUM(" + column + "), 0) AS ids" + sum);
+      }
+      statements.append(" FROM events GROUP BY key" + view + ";\n");
+    }
+    for (int sink = 0; sink < sinkCount; sink++) {
+      statements.append("CREATE SINK results" + sink + " FROM view" + sink);
+      statements.append(" WITH (" + formatKafkaOptions("results" + sink) + ");\n");
+    }
+    return "CREATE SOURCE events (%s) WITH (%s, format = 'json');\n%s"
+        .formatted(String.join(", ", columns), formatKafkaOptions("events"), statements);
+  }
+
+  private static String formatKafkaOptions(String topic) {
+    return "connector = 'kafka', bootstrap_servers = 'kafka.invalid:9092', topic = '" + topic + "'";
+  }
+}

@@ -1,0 +1,68 @@
+package dev.braid.simulation.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** One key of one view, and its events in the order in which they were produced. */
+public final class KeyHistory {
+  private final int view;
+  private final String name;
+  private final List<InputEvent> events = new ArrayList<>();
+
+  KeyHistory(int view, String name) {
+    this.view = view;
+    this.name = name;
+  }
+
+  public int getView() {
+    return view;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the key as tasks and result topics have it. */
+  public byte[] encodeKey() {
+    return name.getBytes(UTF_8);
+  }
+
+  /** Returns all events, including those of aborted and open transactions. */
+  public List<InputEvent> getEvents() {
+    return Collections.unmodifiableList(events);
+  }
+
+  /** Returns the indexes of the events that match {@code filter}. */
+  public BitSet selectEvents(Predicate<InputEvent> filter) {
+    BitSet selected = new BitSet();
+    for (int index = 0; index < events.size(); index++) {
+      if (filter.test(events.get(index))) {
+        selected.set(index);
+      }
+    }
+    return selected;
+  }
+
+  /** Names the first few of the events with the given {@code indexes}. */
+  public String describeEvents(BitSet indexes) {
+    return indexes.stream()
+        .limit(4)
+        .mapToObj(index -> index < events.size() ? events.get(index).toString() : "unknown event")
+        .collect(Collectors.joining(", ", indexes.cardinality() + " events [", "]"));
+  }
+
+  void addEvent(InputEvent event) {
+    events.add(event);
+  }
+
+  @Override
+  public String toString() {
+    return "key " + name + " of view" + view;
+  }
+}

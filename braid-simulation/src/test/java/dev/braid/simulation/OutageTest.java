@@ -1,0 +1,167 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.read.ReadResult;
+import dev.braid.simulation.checker.IsolationChecker;
+import dev.braid.simulation.cluster.WorkerLoop;
+import dev.braid.simulation.runtime.RemoteService;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Long outages, during which everything off the failed path must stay fresh. */
+class OutageTest {
+  private static final TaskId SOURCE = ScriptedJob.SOURCE;
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 600})
+  void heldTaskFillsNoBufferAndCatchesUpExactly(int holdSeconds) {
+    ScriptedJob job = new ScriptedJob(options -> options.bufferBudgetBytes = 8 << 10);
+    IsolationChecker isolation = job.startCheckingIsolation();
+    job.faults.restartTask(job.owner, holdSeconds * SECOND);
+    for (int round = 0; round < 200; round++) {
+      job.runWithLoad(holdSeconds * SECOND / 200, holdSeconds * SECOND / 200);
+      assertThat(job.getMetric(SOURCE, TaskMetric.BUFFER_BYTES)).isLessThanOrEqualTo(8 << 10);
+    }
+    assertIsolated(isolation);
+    job.assertConverges();
+    assertThat(job.countPath("metric BACKFILLED_RECORDS")).isPositive();
+  }
+
+  @Test
+  void slowWorkerHoldsBackNoOtherTask() {
+    ScriptedJob job = new ScriptedJob(options -> options.creditBytes = 200);
+    IsolationChecker isolation = job.startCheckingIsolation();
+    for (int round = 0; round < 10; round++) {
+      job.faults.pauseThread(job.getLoop(job.owner).getThread(), 2900 * MILLISECOND);
+      job.runWithLoad(3 * SECOND);
+    }
+    assertIsolated(isolation);
+    job.assertConverges();
+  }
+
+  @Test
+  void pausedWorkerServesWritesAndDeletesNothingStaleWhenItWakes() {
+    ScriptedJob job = new ScriptedJob();
+    job.runWithLoad(3 * SECOND);
+    WorkerLoop oldLoop = job.getLoop(job.owner);
+    job.faults.pauseNode(oldLoop.getWorker().getMachine(), 6 * SECOND);
+    job.runWithLoad(5 * SECOND);
+    assertThat(job.getEpoch(job.owner)).isEqualTo(2);
+    job.readUntilKeyIsCurrent();
+    // Without its heartbeat thread, the loop does not learn that its task has moved.
+    job.faults.pauseThread(oldLoop.getWorker().getHeartbeatThread(), 4 * SECOND);
+    int requestCount = job.simulation.getBucket().getRequestLog().size();
+    for (long endNanos = job.getNanos() + 3 * SECOND; job.getNanos() < endNanos; ) {
+      assertThat(job.readKey(oldLoop).result().status()).isEqualTo(ReadResult.Status.UNAVAILABLE);
+    }
+    assertThat(job.simulation.getBucket().getRequestLog().stream().skip(requestCount))
+        .noneMatch(request -> request.sender().equals(oldLoop.getThread()));
+    job.assertConverges();
+  }
+
+  @Test
+  void everyKeyKeepsPublishingOtherPartitionsWhileASourceIsDown() {
+    ScriptedJob job = new ScriptedJob();
+    IsolationChecker isolation = job.startCheckingIsolation();
+    job.faults.restartTask(TaskId.ofSource(1), 10 * SECOND);
+    job.runWithLoad(9 * SECOND);
+    job.readUntilKeyIsCurrent();
+    assertThat(job.getState(TaskId.ofSource(1))).isEqualTo(TaskState.HELD);
+    assertIsolated(isolation);
+    job.assertConverges();
+  }
+
+  @Test
+  void sinkThatFailsWithAnOpenTransactionBlocksNoOtherResultPartition() {
+    ScriptedJob job = new ScriptedJob();
+    IsolationChecker isolation = job.startCheckingIsolation();
+    var commit = job.holdKafkaRequests(job.sink, "commit");
+    job.produceKeyEvents(1);
+    job.runUntilHeld(commit);
+    job.faults.restartTask(job.sink, 10 * SECOND);
+    commit.dropItems();
+    job.runWithLoad(10 * SECOND);
+    assertIsolated(isolation);
+    job.assertConverges();
+    assertThat(job.countPath("open result transaction aborted")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void lossOfOneCoordinatorDelaysNothing(int index) {
+    ScriptedJob job = new ScriptedJob();
+    IsolationChecker isolation = job.startCheckingIsolation();
+    job.faults.crashNode("coordinator-" + index, true);
+    job.runWithLoad(10 * SECOND);
+    assertIsolated(isolation);
+    job.assertConverges();
+  }
+
+  @Test
+  void lossOfAMajorityOfCoordinatorsStopsPublishingUntilItReturns() {
+    ScriptedJob job = new ScriptedJob();
+    job.runWithLoad(SECOND);
+    job.faults.crashNode("coordinator-0", false);
+    job.faults.crashNode("coordinator-1", true);
+    job.runWithLoad(2 * SECOND);
+    long version = job.simulation.getCheckers().getForwardOnly().getHighestVersion(job.key);
+    job.runWithLoad(10 * SECOND);
+    assertThat(job.simulation.getCheckers().getForwardOnly().getHighestVersion(job.key))
+        .isEqualTo(version);
+    assertThat(job.readKey(job.getLoop(job.owner)).result().status())
+        .isEqualTo(ReadResult.Status.UNAVAILABLE);
+    job.assertConverges();
+  }
+
+  @Test
+  void keysStayFreshWhileTheObjectStoreIsAwayForTwoMinutes() {
+    ScriptedJob job = new ScriptedJob();
+    job.runWithLoad(2 * SECOND);
+    IsolationChecker isolation = job.startCheckingIsolation();
+    job.faults.disturbStore(
+        "store outage",
+        new RemoteService.ServiceFault(
+            request -> true, 1, List.of(RemoteService.Effect.REFUSED, RemoteService.Effect.LOST)),
+        120 * SECOND);
+    job.runWithLoad(120 * SECOND, 500 * MILLISECOND);
+    assertIsolated(isolation);
+    job.assertConverges();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void taskThatFailsDuringABacklogIsReadableLongBeforeItEnds(boolean failsWithSource) {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.backlogThresholdOffsets = 100;
+              options.maxFetchOffsetCount = 1;
+            });
+    job.produceKeyEvents(1);
+    job.produceColdEvents(0, 6000);
+    job.simulation.runFor(3 * SECOND);
+    long failureNanos = job.getNanos();
+    job.restartTasks(failsWithSource ? new TaskId[] {SOURCE, job.owner} : new TaskId[] {job.owner});
+    job.readUntilKeyIsCurrent();
+    System.out.println("readable after " + (job.getNanos() - failureNanos) / MILLISECOND + " ms");
+    assertThat(job.getMetric(SOURCE, TaskMetric.LAG_OFFSETS)).isGreaterThan(3000);
+    job.assertConverges();
+  }
+
+  /**
+   * The bound is in simulated time: 250 ms in the topic, and at most as much again off the path.
+   */
+  private static void assertIsolated(IsolationChecker isolation) {
+    System.out.println(
+        "worst off-path delay " + isolation.getMaxResultDelayNanos() / MILLISECOND + " ms");
+    assertThat(isolation.getMaxResultDelayNanos()).isBetween(1L, 500 * MILLISECOND);
+  }
+}

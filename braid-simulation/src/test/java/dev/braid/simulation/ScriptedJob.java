@@ -1,0 +1,308 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.channel.MessageHeader;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.PacketFormat;
+import dev.braid.core.control.ControlSettings;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.HotKeyPolicy;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.routing.KeyRouter;
+import dev.braid.core.task.TaskSettings;
+import dev.braid.simulation.checker.IsolationChecker;
+import dev.braid.simulation.checker.Observation;
+import dev.braid.simulation.cluster.ClusterShape;
+import dev.braid.simulation.cluster.NodeLimits;
+import dev.braid.simulation.cluster.WorkerLoop;
+import dev.braid.simulation.fault.FaultInjector;
+import dev.braid.simulation.kafka.InputLog;
+import dev.braid.simulation.runtime.Interceptor;
+import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.SimulatedNetwork;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.state.store.StoreSettings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A running job for scripted tests: two tasks of each kind, on eight workers. Every test ends with
+ * {@link #assertConverges}, and the checkers watch all that happens before.
+ */
+final class ScriptedJob {
+  static final int BLOCK_SIZE = 8;
+  static final TaskId SOURCE = TaskId.ofSource(0);
+
+  /** The settings that scripts vary. The others are production's. */
+  static final class Options {
+    long leaseNanos = ControlSettings.DEFAULT.leaseNanos();
+    long checkpointIntervalNanos = 500 * MILLISECOND;
+    long backlogThresholdOffsets = TaskSettings.DEFAULT.backlogThresholdOffsets();
+    int creditBytes = TaskSettings.DEFAULT.creditBytes();
+    long bufferBudgetBytes = 64 << 20;
+    int maxFetchOffsetCount = 30;
+    StoreSettings store = new StoreSettings(64 << 20, 2048, 128, 100 * MILLISECOND);
+  }
+
+  final Simulation simulation;
+  final FaultInjector faults;
+  final KeyHistory key;
+  final TaskId owner;
+  final TaskId sink;
+  final List<TaskId> partials;
+  private int coldEventCount;
+
+  ScriptedJob() {
+    this(options -> {});
+  }
+
+  ScriptedJob(Consumer<Options> configuration) {
+    Options options = new Options();
+    configuration.accept(options);
+    simulation =
+        new Simulation(
+            createScenario(options),
+            SimulationContext.createContext(1, System.out::println, false));
+    faults = simulation.getFaults();
+    simulation.submitJob();
+    simulation.runUntilAllTasksRun();
+    KeyRouter router = new KeyRouter(simulation.getTopology());
+    key = simulation.getProducer().getKey(0, "celebrity");
+    owner = router.getOwner(0, key.encodeKey());
+    sink = router.getSinkTask(0, key.encodeKey());
+    partials = router.listCandidates(owner);
+  }
+
+  /** Appends events of {@link #key} to partition 0. The key is hot after a whole block of them. */
+  void produceKeyEvents(int eventCount) {
+    for (int index = 0; index < eventCount; index++) {
+      simulation.getProducer().produceEvent(0, List.of(key), false);
+    }
+  }
+
+  /** Appends events whose keys all differ within a block, so that none becomes hot. */
+  void produceColdEvents(int partition, int eventCount) {
+    for (int index = 0; index < eventCount; index++) {
+      KeyHistory coldKey = simulation.getProducer().getKey(0, "cold-" + coldEventCount++ % 200);
+      simulation.getProducer().produceEvent(partition, List.of(coldKey), false);
+    }
+  }
+
+  /**
+   * Runs in rounds that each produce one event of {@link #key} and one cold event per partition.
+   */
+  void runWithLoad(long durationNanos, long roundNanos) {
+    for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += roundNanos) {
+      produceKeyEvents(1);
+      produceColdEvents(0, 1);
+      produceColdEvents(1, 1);
+      simulation.runFor(roundNanos);
+    }
+  }
+
+  void runWithLoad(long durationNanos) {
+    runWithLoad(durationNanos, 100 * MILLISECOND);
+  }
+
+  /** Reads {@link #key} through the event loop of {@code task}, with a timeout of 20 ms. */
+  Observation.Read readKey(WorkerLoop loop) {
+    List<Observation.Read> reads = new ArrayList<>();
+    simulation.getClient().sendRead(loop, List.of(key), 0, 20 * MILLISECOND, reads::add);
+    simulation.runUntil("the read completes", () -> !reads.isEmpty());
+    return reads.get(0);
+  }
+
+  /** Reads {@link #key} back to back until its row covers all its events. */
+  void readUntilKeyIsCurrent() {
+    long deadlineNanos = getNanos() + 30 * SECOND;
+    while (readKey(getLoop(owner)).row().version() < key.getEvents().size()) {
+      assertThat(getNanos()).as("time until the key is current").isLessThan(deadlineNanos);
+    }
+  }
+
+  /** Restarts the tasks together, and returns once each has a new epoch. */
+  void restartTasks(TaskId... tasks) {
+    int[] epochs = Arrays.stream(tasks).mapToInt(this::getEpoch).toArray();
+    Arrays.stream(tasks).forEach(task -> faults.restartTask(task, 0));
+    for (int index = 0; index < tasks.length; index++) {
+      runUntilEpoch(tasks[index], epochs[index] + 1);
+    }
+  }
+
+  void runUntilEpoch(TaskId task, int epoch) {
+    simulation.runUntil(task + " has epoch " + epoch, () -> getEpoch(task) >= epoch);
+  }
+
+  void runUntilRunning(TaskId task) {
+    simulation.runUntil(task + " runs", () -> simulation.getTasks().isRunning(task));
+  }
+
+  /** Runs until the task has confirmed one more checkpoint. */
+  void runUntilCheckpoint(TaskId task) {
+    long count = Math.max(0, getMetric(task, TaskMetric.CHECKPOINTS));
+    simulation.runUntil(
+        task + " checkpoints", () -> getMetric(task, TaskMetric.CHECKPOINTS) > count);
+  }
+
+  /** Enables retention, and runs until it has deleted all of partition 0. */
+  void runUntilInputIsDeleted() {
+    simulation.getMonitor().enableRetention();
+    InputLog log = getInputLog();
+    simulation.runUntil("the input is deleted", () -> log.getStartOffset() == log.getEndOffset());
+  }
+
+  /**
+   * Makes the coordinators revoke a worker that neither learns of it nor loses its lease at once.
+   */
+  void revokeSilently(String machine, long durationNanos) {
+    faults.disturbNetwork(
+        "block the control traffic of " + machine,
+        SimulatedNetwork.LinkFault.ofPartition(
+            message ->
+                message.traffic() == SimulatedNetwork.Traffic.CONTROL
+                    && message.crossesBoundaryOf(machine)),
+        durationNanos);
+    simulation.runFor(5 * MILLISECOND);
+    simulation.getCluster().closeConnections(machine);
+  }
+
+  /** Holds the packets that contain a message of {@code type} from one of {@code senders}. */
+  Interceptor<SimulatedNetwork.Message>.Hold holdPackets(MessageType type, List<TaskId> senders) {
+    return simulation
+        .getNetwork()
+        .getInterceptor()
+        .holdItems(
+            packet -> {
+              List<MessageHeader> headers = new ArrayList<>();
+              if (packet.traffic() == SimulatedNetwork.Traffic.DATA) {
+                PacketFormat.readMessages(
+                    packet.content(), message -> headers.add(message.header()));
+              }
+              return headers.stream()
+                  .anyMatch(header -> header.type() == type && senders.contains(header.sender()));
+            });
+  }
+
+  Interceptor<RemoteService.Request>.Hold holdStoreRequests(
+      TaskId task, String operation, String nameSuffix) {
+    String prefix = simulation.getTopology().getStoragePrefix(task);
+    return simulation
+        .getBucket()
+        .getService()
+        .getInterceptor()
+        .holdItems(
+            request ->
+                request.operation().equals(operation)
+                    && request.target().startsWith(prefix)
+                    && request.target().endsWith(nameSuffix));
+  }
+
+  Interceptor<RemoteService.Request>.Hold holdKafkaRequests(TaskId task, String operation) {
+    String taskName = simulation.getTopology().getTaskName(task);
+    return simulation
+        .getKafka()
+        .getService()
+        .getInterceptor()
+        .holdItems(
+            request -> request.operation().equals(operation) && request.target().equals(taskName));
+  }
+
+  void runUntilHeld(Interceptor<?>.Hold hold) {
+    simulation.runUntil("an item is held", () -> hold.getHeldCount() > 0);
+  }
+
+  /** Returns the targets of the task's store requests of one kind, in order. */
+  List<String> listStoreRequests(TaskId task, String operation) {
+    String prefix = simulation.getTopology().getStoragePrefix(task);
+    return simulation.getBucket().getRequestLog().stream()
+        .filter(request -> request.operation().equals(operation))
+        .map(RemoteService.Request::target)
+        .filter(name -> name.startsWith(prefix))
+        .toList();
+  }
+
+  IsolationChecker startCheckingIsolation() {
+    return simulation.getCheckers().startCheckingIsolation(simulation.getTopology());
+  }
+
+  void assertConverges() {
+    faults.healCluster();
+    assertThat(simulation.runUntilConverged()).as("converged without a failed task").isTrue();
+  }
+
+  WorkerLoop getLoop(TaskId task) {
+    return simulation.getTasks().getInstance(task).loop();
+  }
+
+  String getMachine(TaskId task) {
+    return getLoop(task).getWorker().getMachine();
+  }
+
+  TaskState getState(TaskId task) {
+    return simulation.getTasks().getInstance(task).state();
+  }
+
+  int getEpoch(TaskId task) {
+    return simulation.getTasks().getEpoch(task);
+  }
+
+  long getMetric(TaskId task, TaskMetric metric) {
+    return simulation.getMonitor().getMetric(task, metric);
+  }
+
+  long countPath(String path) {
+    return simulation.getContext().coverage().getCount(path);
+  }
+
+  long getNanos() {
+    return simulation.getContext().getNanos();
+  }
+
+  InputLog getInputLog() {
+    return simulation.getKafka().getInputLogs().get(0);
+  }
+
+  private static Scenario createScenario(Options options) {
+    ControlSettings control = ControlSettings.DEFAULT;
+    TaskSettings task = TaskSettings.DEFAULT;
+    NodeLimits limits =
+        new NodeLimits(
+            new ControlSettings(
+                control.heartbeatIntervalNanos(),
+                options.leaseNanos,
+                2 * options.leaseNanos,
+                control.joinSettleNanos(),
+                Math.max(options.leaseNanos, control.takeoverDelayNanos())),
+            new TaskSettings(
+                task.flushIntervalNanos(),
+                task.maxBatchDeltas(),
+                task.maxFrameBytes(),
+                options.creditBytes,
+                task.progressIntervalNanos(),
+                task.statusIntervalNanos(),
+                task.retryIntervalNanos(),
+                task.activityTimeoutNanos(),
+                options.checkpointIntervalNanos,
+                task.minCheckpointIntervalNanos(),
+                task.replayBudget(),
+                options.backlogThresholdOffsets,
+                task.backfillRecords(),
+                task.refillDelayNanos(),
+                task.crashHoldNanos()),
+            options.store,
+            options.bufferBudgetBytes);
+    JobShape job =
+        new JobShape(
+            1, 1, 24, 2, 0, new Parallelism(2, 2, 2), new HotKeyPolicy(BLOCK_SIZE, 1, 30, 3), 2, 2);
+    return new Scenario(
+        new ClusterShape(8, 1, 2, 3, 0), job, limits, 5 * MILLISECOND, options.maxFetchOffsetCount);
+  }
+}

@@ -1,0 +1,339 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.simulation.cluster.WorkerProcess;
+import dev.braid.simulation.runtime.SimulatedNetwork;
+import dev.braid.simulation.runtime.SimulatedProcess;
+import dev.braid.simulation.runtime.SimulatedThread;
+import dev.braid.state.store.StoreSettings;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Interleavings that broke earlier drafts of the protocol, and that random search rarely reaches.
+ */
+class ScriptedScheduleTest {
+  private static final int BLOCK_SIZE = ScriptedJob.BLOCK_SIZE;
+  private static final TaskId SOURCE = ScriptedJob.SOURCE;
+
+  @Test
+  void receiverThatIsOutOfCreditAndThenRestartsSkipsNoOffset() {
+    ScriptedJob job = new ScriptedJob(options -> options.creditBytes = 1);
+    var credits = job.holdPackets(MessageType.DELTA_STATUS, List.of(job.owner));
+    job.runWithLoad(2 * SECOND);
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isLessThan(20);
+    job.restartTasks(job.owner);
+    job.runWithLoad(SECOND);
+    credits.releaseItems();
+    job.assertConverges();
+  }
+
+  @Test
+  void droppedLastRowOfACooledKeyIsSentAgain() {
+    ScriptedJob job = new ScriptedJob();
+    job.produceKeyEvents(2 * BLOCK_SIZE);
+    job.readUntilKeyIsCurrent();
+    var rows = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    job.produceKeyEvents(1);
+    job.produceColdEvents(0, 3 * BLOCK_SIZE);
+    job.simulation.runFor(SECOND);
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(2 * BLOCK_SIZE);
+    rows.dropItems();
+    job.assertConverges();
+  }
+
+  @Test
+  void thirdEpochWaitsForTheLeaseOfTheFirstWhenTheSecondRestartsWhileWaiting() {
+    ScriptedJob job = new ScriptedJob(options -> options.leaseNanos = 5 * SECOND);
+    WorkerProcess firstWorker = job.getLoop(job.owner).getWorker();
+    job.runWithLoad(SECOND);
+    job.revokeSilently(firstWorker.getMachine(), 20 * SECOND);
+    job.runUntilEpoch(job.owner, 2);
+    job.restartTasks(job.owner);
+    job.runWithLoad(SECOND);
+    assertThat(firstWorker.isReady()).isTrue();
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.RESTORING);
+    job.runUntilRunning(job.owner);
+    assertThat(firstWorker.isReady()).isFalse();
+    job.assertConverges();
+  }
+
+  @Test
+  void delayedOldPlacementDoesNotRestartAStoppedEpoch() {
+    ScriptedJob job = new ScriptedJob();
+    String machine = job.getMachine(job.owner);
+    var oldPlacements =
+        job.simulation
+            .getNetwork()
+            .getInterceptor()
+            .holdItems(message -> message.isFrom("coordinator-2") && message.isTo(machine));
+    for (int restart = 0; restart < 3; restart++) {
+      job.restartTasks(job.owner);
+      job.runWithLoad(SECOND);
+    }
+    assertThat(oldPlacements.getHeldCount()).isPositive();
+    oldPlacements.releaseItems();
+    job.runWithLoad(SECOND);
+    job.assertConverges();
+    assertThat(job.getEpoch(job.owner)).isEqualTo(4);
+  }
+
+  @Test
+  void emitLimitThatLandsAfterTheNextEpochHasPassedItIsNotTrusted() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.backlogThresholdOffsets = 4;
+              options.maxFetchOffsetCount = 2;
+              options.checkpointIntervalNanos = 600 * SECOND;
+            });
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    var limitPut = job.holdStoreRequests(SOURCE, "put", "");
+    for (int round = 0; round < 40; round++) {
+      job.produceKeyEvents(1);
+      job.produceColdEvents(0, BLOCK_SIZE - 1);
+    }
+    job.runUntilHeld(limitPut);
+    job.restartTasks(SOURCE);
+    fetches.releaseItems();
+    job.readUntilKeyIsCurrent();
+    limitPut.releaseItems();
+    job.simulation.runFor(100 * MILLISECOND);
+    assertThat(job.faults.listCheckpoints(SOURCE)).hasSize(1);
+    job.restartTasks(SOURCE, job.owner);
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+  }
+
+  @Test
+  void sourceThatCheckpointedInMidBlockRoutesAlikeAfterKafkaDeletedThatBlock() {
+    ScriptedJob job = new ScriptedJob();
+    job.produceKeyEvents(BLOCK_SIZE - 2);
+    job.runUntilInputIsDeleted();
+    var sourcePuts = job.holdStoreRequests(SOURCE, "put", "");
+    var ownerPuts = job.holdStoreRequests(job.owner, "put", "");
+    job.produceColdEvents(0, 2);
+    job.produceKeyEvents(BLOCK_SIZE);
+    job.readUntilKeyIsCurrent();
+    job.restartTasks(SOURCE, job.owner);
+    sourcePuts.dropItems();
+    ownerPuts.dropItems();
+    job.assertConverges();
+    assertThat(job.readKey(job.getLoop(job.owner)).result().candidateMask()).isNotZero();
+  }
+
+  @Test
+  void keyThatChangedWhileItsSinkWasDownSurvivesACheckpointAndCrashOfItsOwner() {
+    ScriptedJob job = new ScriptedJob();
+    job.faults.restartTask(job.sink, 10 * SECOND);
+    job.simulation.runFor(10 * MILLISECOND);
+    job.produceKeyEvents(1);
+    job.runUntilInputIsDeleted();
+    job.restartTasks(job.owner);
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.HELD);
+    job.assertConverges();
+  }
+
+  @Test
+  void restartedSinkFindsARowThatLiesFarBackInItsPartition() {
+    ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+    job.produceKeyEvents(1);
+    for (int round = 0; round < 10; round++) {
+      job.simulation.runFor(500 * MILLISECOND);
+      job.produceColdEvents(0, 200);
+    }
+    job.assertConverges();
+    var rows = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    job.restartTasks(job.owner);
+    job.runUntilRunning(job.owner);
+    job.restartTasks(job.sink);
+    rows.dropItems();
+    job.simulation.runFor(3 * SECOND);
+    job.assertConverges();
+    assertThat(job.countPath("result records scanned by a sink")).isGreaterThan(500);
+  }
+
+  @Test
+  void pausedSinkThatFencesItsSuccessorCostsNoRow() {
+    ScriptedJob job = new ScriptedJob();
+    job.runWithLoad(SECOND);
+    var lateInitialization = job.holdKafkaRequests(job.sink, "initialize");
+    job.restartTasks(job.sink);
+    job.runUntilHeld(lateInitialization);
+    lateInitialization.stopMatching();
+    job.faults.pauseNode(job.getMachine(job.sink), 6 * SECOND);
+    job.runWithLoad(5 * SECOND);
+    assertThat(job.getEpoch(job.sink)).isEqualTo(3);
+    var commit = job.holdKafkaRequests(job.sink, "commit");
+    job.produceKeyEvents(1);
+    job.runUntilHeld(commit);
+    lateInitialization.releaseItems();
+    job.runWithLoad(SECOND);
+    commit.releaseItems();
+    job.runWithLoad(SECOND);
+    job.assertConverges();
+    assertThat(job.countPath("result producer fenced")).isPositive();
+  }
+
+  @Test
+  void putThatHangsAcrossARestartOverwritesNothing() {
+    ScriptedJob job = new ScriptedJob();
+    var hangingPut = job.holdStoreRequests(job.owner, "put", "");
+    job.produceKeyEvents(1);
+    job.runUntilHeld(hangingPut);
+    hangingPut.stopMatching();
+    job.restartTasks(job.owner);
+    job.runWithLoad(SECOND);
+    job.runUntilInputIsDeleted();
+    hangingPut.releaseItems();
+    job.simulation.runFor(100 * MILLISECOND);
+    job.restartTasks(job.owner);
+    job.assertConverges();
+    assertThat(job.listStoreRequests(job.owner, "put")).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SOURCE", "PARTIAL", "AGGREGATE"})
+  void taskWhoseAcknowledgedCheckpointIsCorruptFallsBack(TaskKind kind) {
+    ScriptedJob job = new ScriptedJob();
+    TaskId task = kind == TaskKind.AGGREGATE ? job.owner : new TaskId(kind, 0, 0);
+    job.simulation.getMonitor().enableRetention();
+    job.runWithLoad(4 * SECOND);
+    job.runUntilCheckpoint(task);
+    var puts = job.holdStoreRequests(task, "put", "");
+    job.runWithLoad(2 * SECOND);
+    assertThat(job.getInputLog().getStartOffset()).isPositive();
+    assertThat(job.faults.corruptNewestCheckpoint(task)).isTrue();
+    job.getLoop(task).getWorker().getDisk().eraseFiles();
+    job.restartTasks(task);
+    puts.dropItems();
+    job.assertConverges();
+    assertThat(job.countPath("fallback to an older checkpoint")).isPositive();
+  }
+
+  @Test
+  void partialTaskThatNeverSawAHotKeyRecoversAfterRetention() {
+    ScriptedJob job = new ScriptedJob();
+    job.produceColdEvents(0, 5 * BLOCK_SIZE);
+    job.runUntilInputIsDeleted();
+    assertThat(job.getMetric(job.partials.get(0), TaskMetric.DELTAS_APPLIED)).isZero();
+    job.restartTasks(job.partials.get(0), SOURCE);
+    job.produceKeyEvents(3 * BLOCK_SIZE);
+    job.assertConverges();
+  }
+
+  @Test
+  void replacedCoordinatorThatWakesGrantsNoLeaseWithAnUninformedOne() {
+    ScriptedJob job = new ScriptedJob();
+    WorkerProcess worker = job.getLoop(job.owner).getWorker();
+    SimulatedProcess replaced = job.simulation.getCluster().getProcess("coordinator-0");
+    job.faults.pauseNode("coordinator-0", 600 * SECOND);
+    job.simulation.getCluster().replaceCoordinator("coordinator-0");
+    job.runWithLoad(8 * SECOND);
+    // The worker, the replaced process and coordinator-1 hear only each other, and not the store.
+    Predicate<SimulatedThread> isCutOff =
+        thread ->
+            List.of(
+                    worker.getProcess(),
+                    replaced,
+                    job.simulation.getCluster().getProcess("coordinator-1"))
+                .contains(thread.getProcess());
+    job.faults.disturbNetwork(
+        "cut off the replaced coordinator's side",
+        SimulatedNetwork.LinkFault.ofPartition(
+            message -> isCutOff.test(message.sender()) != isCutOff.test(message.receiver())),
+        60 * SECOND);
+    var storeRequests =
+        job.simulation
+            .getBucket()
+            .getService()
+            .getInterceptor()
+            .holdItems(request -> isCutOff.test(request.sender()));
+    job.runUntilEpoch(job.owner, 2);
+    job.runUntilRunning(job.owner);
+    replaced.resume();
+    job.runWithLoad(5 * SECOND);
+    assertThat(worker.isReady()).isFalse();
+    storeRequests.releaseItems();
+    job.assertConverges();
+  }
+
+  @Test
+  void waitingSuccessorWritesNothingAndReloadsWhatItsPredecessorWroteMeanwhile() {
+    ScriptedJob job = new ScriptedJob(options -> options.leaseNanos = 5 * SECOND);
+    job.runWithLoad(2 * SECOND);
+    var lastPut = job.holdStoreRequests(job.owner, "put", ".checkpoint");
+    job.produceKeyEvents(1);
+    job.runUntilHeld(lastPut);
+    job.revokeSilently(job.getMachine(job.owner), 20 * SECOND);
+    job.runUntilEpoch(job.owner, 2);
+    job.runWithLoad(SECOND);
+    lastPut.releaseItems();
+    job.runWithLoad(SECOND);
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.RESTORING);
+    long loadCount = job.countPath("store opened");
+    job.runUntilRunning(job.owner);
+    assertThat(job.countPath("store opened")).isGreaterThan(loadCount);
+    job.assertConverges();
+  }
+
+  @Test
+  void sourceThatDiesBeforeItsFirstCheckpointHasKeptRetentionBack() {
+    ScriptedJob job = new ScriptedJob();
+    var sourcePuts = job.holdStoreRequests(SOURCE, "put", "");
+    job.simulation.getMonitor().enableRetention();
+    job.runWithLoad(6 * SECOND);
+    assertThat(job.getInputLog().getStartOffset()).isZero();
+    job.restartTasks(SOURCE, job.owner);
+    sourcePuts.dropItems();
+    job.assertConverges();
+  }
+
+  @Test
+  void resentSlotIsNoChangeWhenOwnerAndSinkRestartTogether() {
+    ScriptedJob job = new ScriptedJob();
+    job.produceKeyEvents(3 * BLOCK_SIZE);
+    job.simulation.runFor(SECOND);
+    job.produceColdEvents(0, 200);
+    job.runUntilInputIsDeleted();
+    job.assertConverges();
+    job.getLoop(job.owner).getWorker().getDisk().eraseFiles();
+    var downloads = job.holdStoreRequests(job.owner, "getRange", "");
+    job.restartTasks(job.owner, job.sink);
+    job.simulation.runFor(SECOND);
+    downloads.releaseItems();
+    job.simulation.runFor(3 * SECOND);
+    job.assertConverges();
+    assertThat(job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN)).isZero();
+  }
+
+  @Test
+  void outputOfACompactionThatOutlastsTheGracePeriodIsKept() {
+    ScriptedJob job =
+        new ScriptedJob(options -> options.store = new StoreSettings(64 << 20, 256, 64, 0));
+    job.simulation.getMonitor().enableRetention();
+    // Each compaction stores its first segment, and waits for the second across several
+    // checkpoints.
+    var segments = job.holdStoreRequests(job.owner, "put", "1.run");
+    while (segments.getHeldCount() == 0) {
+      job.runWithLoad(SECOND);
+    }
+    job.runWithLoad(5 * SECOND);
+    segments.releaseItems();
+    job.runWithLoad(5 * SECOND);
+    assertThat(job.listStoreRequests(job.owner, "delete")).isNotEmpty();
+    job.faults.crashCluster();
+    job.assertConverges();
+  }
+}

@@ -1,0 +1,83 @@
+package dev.braid.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class SeedRunTest {
+  private static final int SEED_COUNT = 500;
+
+  /** The paths that the fixed seeds must reach, or else they would pass without testing much. */
+  private static final List<String> REQUIRED_PATHS =
+      List.of(
+          "metric BACKFILLED_RECORDS",
+          "metric REPLAYED_BUFFER_BYTES",
+          "split key",
+          "result records scanned by a sink",
+          "result producer fenced",
+          "fallback to an older checkpoint",
+          "restore of an emit limit",
+          "input offsets deleted by retention",
+          "disk cache read",
+          "ranged read of an object",
+          "object deleted",
+          "store request took effect after its failure",
+          "thread interrupted at AFTER_LEASE_CHECK",
+          "off-path events checked for isolation");
+
+  @Test
+  void fixedSeedsKeepEveryPromiseAndReachEveryPath() {
+    List<SeedRun> runs =
+        LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(SeedRun::runSeed).toList();
+    assertThat(runs.stream().filter(run -> run.violation() != null))
+        .map(run -> "bin/braid-simulate --replay " + run.seed() + ": " + run.violation())
+        .isEmpty();
+    assertThat(
+            runs.stream().flatMap(run -> run.coverage().getCounts().keySet().stream()).distinct())
+        .containsAll(REQUIRED_PATHS);
+  }
+
+  @Test
+  void printingTheTraceDoesNotAlterIt() {
+    List<String> lines = new ArrayList<>();
+    long printedHash = SeedRun.runSeed(7, lines::add, true).traceHash();
+    assertThat(lines).anyMatch(line -> line.contains("FAULT"));
+    assertThat(SeedRun.runSeed(7).traceHash()).isEqualTo(printedHash);
+    assertThat(SeedRun.runSeed(8).traceHash()).isNotEqualTo(printedHash);
+  }
+
+  @Test
+  void seedsGiveTheSameTracesInAnotherJvm() throws IOException, InterruptedException {
+    StringWriter expected = new StringWriter();
+    new CommandLine(new SimulateCommand(new PrintWriter(expected, true))).execute("--seeds", "40");
+    // With hashCode=2 all identity hashes are equal, so an order that depends on them changes.
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:hashCode=2",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SimulateCommand.class.getName(),
+                "--seeds",
+                "40")
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    assertThat(findSummary(output)).isEqualTo(findSummary(expected.toString()));
+  }
+
+  private static String findSummary(String output) {
+    return output.lines().filter(line -> line.contains("trace hash")).findFirst().orElseThrow();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.read.ReadResult;
+import dev.braid.simulation.checker.TaskFailureChecker;
+import dev.braid.simulation.runtime.SimulationContext;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Changes to the topics are handled exactly or stop the tasks concerned, and never skip a record.
+ */
+class TopicChangeTest {
+  private static final TaskId SOURCE = ScriptedJob.SOURCE;
+
+  @Test
+  void addedAndIdlePartitionsKeepCompleteThroughTrueAndCurrent() {
+    ScriptedJob job = new ScriptedJob();
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+    job.simulation.getKafka().addInputPartition(0);
+    job.simulation.getProducer().produceEvent(2, List.of(job.key), false);
+    job.readUntilKeyIsCurrent();
+    job.simulation.runFor(10 * SECOND);
+    long nowMillis = SimulationContext.START_WALL_MILLIS + job.getNanos() / MILLISECOND;
+    assertThat(job.readKey(job.getLoop(job.owner)).result().completeThroughMillis())
+        .isBetween(nowMillis - 2000, nowMillis);
+    job.assertConverges();
+  }
+
+  @Test
+  void sourceStopsWhenUnreadOffsetsAreDeleted() {
+    ScriptedJob job = new ScriptedJob();
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    job.produceKeyEvents(5);
+    job.getInputLog().deleteRecordsBefore(3);
+    fetches.releaseItems();
+    assertFails(job, SOURCE, "offset 0");
+    assertThat(job.simulation.getCheckers().getForwardOnly().getHighestVersion(job.key)).isZero();
+  }
+
+  @Test
+  void onlyTheTaskThatNeedsDeletedOffsetsStops() {
+    ScriptedJob job = new ScriptedJob(options -> options.bufferBudgetBytes = 1);
+    job.faults.restartTask(job.owner, 3 * SECOND);
+    job.runWithLoad(2 * SECOND);
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    assertFails(job, job.owner, "cannot replay partition 0");
+    assertThat(job.getState(SOURCE)).isEqualTo(TaskState.RUNNING);
+    assertThat(job.readKey(job.getLoop(SOURCE)).result().status())
+        .isEqualTo(ReadResult.Status.UNAVAILABLE);
+  }
+
+  @Test
+  void sourcesStopWhenTheInputTopicIsRecreated() {
+    ScriptedJob job = new ScriptedJob();
+    job.runWithLoad(SECOND);
+    job.simulation.getCheckers().getTaskFailure().permitFailures(TaskId.ofSource(1)::equals);
+    job.simulation.getKafka().invalidateInputTopic("the topic was recreated");
+    assertFails(job, SOURCE, "the topic was recreated");
+  }
+
+  @Test
+  void sinkStopsWhenItsTopicGainsPartitionsAndReadsGoOn() {
+    ScriptedJob job = new ScriptedJob();
+    job.simulation.getKafka().invalidateResultTopics("the topic has gained partitions");
+    job.produceKeyEvents(1);
+    assertFails(job, job.sink, "the topic has gained partitions");
+    job.produceKeyEvents(1);
+    job.readUntilKeyIsCurrent();
+  }
+
+  private static void assertFails(ScriptedJob job, TaskId task, String cause) {
+    TaskFailureChecker checker = job.simulation.getCheckers().getTaskFailure();
+    checker.permitFailures(task::equals);
+    job.simulation.runUntil(task + " fails", () -> job.getState(task) == TaskState.FAILED);
+    job.simulation.runFor(5 * SECOND);
+    assertThat(job.getState(task)).isEqualTo(TaskState.FAILED);
+    assertThat(checker.getPermittedFailures())
+        .filteredOn(report -> report.task().equals(task))
+        .singleElement()
+        .satisfies(report -> assertThat(report.cause()).contains(cause));
+  }
+}
