@@ -16,7 +16,7 @@ import java.util.Map;
 final class ExpressionProgram {
   private final RecordDecoder decoder;
   private final Map<Expression, Value> results = new HashMap<>();
-  private Runnable[] steps = {};
+  private final List<Runnable> steps = new ArrayList<>();
 
   ExpressionProgram(RecordDecoder decoder) {
     this.decoder = decoder;
@@ -34,8 +34,8 @@ final class ExpressionProgram {
 
   /** Evaluates every added expression on the decoder's current record. */
   void evaluateExpressions() {
-    for (Runnable step : steps) {
-      step.run();
+    for (int index = 0; index < steps.size(); index++) {
+      steps.get(index).run();
     }
   }
 
@@ -49,9 +49,7 @@ final class ExpressionProgram {
     } else if (expression instanceof Expression.NumberLiteral number) {
       result.setNumber(number.value());
     } else if (!(expression instanceof Expression.NullLiteral)) {
-      Runnable step = compileOperator(expression, result);
-      steps = Arrays.copyOf(steps, steps.length + 1);
-      steps[steps.length - 1] = step;
+      steps.add(compileOperator(expression, result));
     }
     return result;
   }

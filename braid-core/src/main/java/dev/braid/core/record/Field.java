@@ -14,10 +14,27 @@ final class Field {
    */
   final Value value = new Value();
 
-  JsonType jsonType = JsonType.MISSING;
+  private boolean isPresent;
+  private JsonType jsonType = JsonType.MISSING;
 
   Field(SourceColumn column) {
     this.column = column;
     this.name = column.name().getBytes(StandardCharsets.UTF_8);
+  }
+
+  JsonType getJsonType() {
+    return isPresent ? jsonType : JsonType.MISSING;
+  }
+
+  void setJsonType(JsonType type) {
+    isPresent = true;
+    // Avoids the write barrier, as in Value.setText.
+    if (jsonType != type) {
+      jsonType = type;
+    }
+  }
+
+  void markMissing() {
+    isPresent = false;
   }
 }

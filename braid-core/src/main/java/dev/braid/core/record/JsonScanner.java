@@ -104,7 +104,7 @@ final class JsonScanner {
     if (first == '"') {
       int position = scanString(bytes, start);
       if (field != null && position != FAILED) {
-        field.jsonType = JsonType.STRING;
+        field.setJsonType(JsonType.STRING);
         strings.extractText(bytes, start + 1, position - 1, field.value);
       }
       return position;
@@ -123,7 +123,7 @@ final class JsonScanner {
     }
     boolean isObject = bytes[start] == '{';
     if (field != null) {
-      field.jsonType = isObject ? JsonType.OBJECT : JsonType.ARRAY;
+      field.setJsonType(isObject ? JsonType.OBJECT : JsonType.ARRAY);
     }
     return isObject ? scanObject(bytes, start, depth) : scanArray(bytes, start, depth);
   }
@@ -135,7 +135,7 @@ final class JsonScanner {
       return failAt(start, "invalid JSON: expected a value");
     }
     if (field != null) {
-      field.jsonType = first == 'n' ? JsonType.NULL : JsonType.BOOLEAN;
+      field.setJsonType(first == 'n' ? JsonType.NULL : JsonType.BOOLEAN);
       field.value.setBoolean(first == 't');
     }
     return start + keyword.length;
@@ -153,7 +153,7 @@ final class JsonScanner {
       position = scanDigits(bytes, position + (sign == '+' || sign == '-' ? 2 : 1));
     }
     if (field != null) {
-      field.jsonType = position == integerEnd ? JsonType.INTEGER : JsonType.DECIMAL;
+      field.setJsonType(position == integerEnd ? JsonType.INTEGER : JsonType.DECIMAL);
       field.value.setText(bytes, start, position - start);
     }
     return position;
@@ -161,9 +161,12 @@ final class JsonScanner {
 
   private int scanDigits(byte[] bytes, int start) {
     int position = start;
-    while (JsonText.isDigit(peekByte(bytes, position))) {
-      position++;
-    }
+    int digitCount;
+    do {
+      digitCount = JsonText.countLeadingDigits(JsonText.readWord(bytes, position));
+      position += digitCount;
+    } while (digitCount == Long.BYTES && position < end);
+    position = Math.min(position, end);
     return position > start ? position : failAt(start, "invalid JSON: expected a digit");
   }
 

@@ -1,12 +1,13 @@
 package dev.braid.core.record;
 
+import static dev.braid.core.record.JsonText.HIGH_BITS;
+import static dev.braid.core.record.JsonText.LOW_BITS;
+
 import dev.braid.base.bytes.ByteWriter;
 import java.util.HexFormat;
 
 /** Validates and unescapes the strings of one record. */
 final class JsonStrings {
-  private static final long LOW_BITS = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
   private static final String SHORT_ESCAPES = "\"\\/bfnrt";
   private static final String SHORT_ESCAPE_VALUES = "\"\\/\b\f\n\r\t";
   private static final int UNICODE_ESCAPE_BYTES = 6;

@@ -8,9 +8,12 @@ import java.nio.charset.StandardCharsets;
 
 /** Converts between JSON scalars and bytes without allocation. */
 final class JsonText {
+  static final long LOW_BITS = 0x0101010101010101L;
+  static final long HIGH_BITS = 0x8080808080808080L;
   static final byte[] NULL = encodeUtf8("null");
   static final byte[] TRUE = encodeUtf8("true");
   static final byte[] FALSE = encodeUtf8("false");
+  private static final long EIGHT_DIGITS = 100_000_000;
   private static final byte[] CONTROL_ESCAPE = encodeUtf8("\\u00");
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -41,6 +44,21 @@ final class JsonText {
     return character >= '0' && character <= '9';
   }
 
+  /** Returns the number of ASCII digits at the start of a little-endian {@code word}. */
+  static int countLeadingDigits(long word) {
+    long values = word ^ ('0' * LOW_BITS);
+    // Adding 0x76 sets the high bit of a value above 9. A carry can only disturb later bytes.
+    return Long.numberOfTrailingZeros(((values + 0x76 * LOW_BITS) | values) & HIGH_BITS) >>> 3;
+  }
+
+  /** Returns the value of the first {@code digitCount} bytes of {@code word}, from 1 to 8. */
+  private static long combineDigits(long word, int digitCount) {
+    long digits = (word & (0x0F * LOW_BITS)) << (Long.SIZE - Byte.SIZE * digitCount);
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+    long quadruples = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (quadruples * 10_000 + (quadruples >>> 32)) & 0xFFFFFFFFL;
+  }
+
   /**
    * Sets the number of {@code value} from its text. Returns false unless the text is an optional
    * minus sign and ASCII digits, within 64 bits.
@@ -52,11 +70,14 @@ final class JsonText {
     int start = value.offset + (isNegative ? 1 : 0);
     // Accumulates the negation, because Long.MIN_VALUE has no positive counterpart.
     long negation = 0;
-    for (int index = start; index < end; index++) {
-      if (!isDigit(text[index]) || negation < Long.MIN_VALUE / 10) {
+    // The first group takes the remainder, so that every later one has eight digits.
+    int digitCount = ((end - start - 1) & 7) + 1;
+    for (int index = start; index < end; index += digitCount, digitCount = Long.BYTES) {
+      long word = readWord(text, index);
+      if (countLeadingDigits(word) < digitCount || negation < Long.MIN_VALUE / EIGHT_DIGITS) {
         return false;
       }
-      negation = 10 * negation - (text[index] - '0');
+      negation = negation * EIGHT_DIGITS - combineDigits(word, digitCount);
       if (negation > 0) {
         return false;
       }

@@ -68,7 +68,8 @@ public final class KeyCodec {
   public List<@Nullable String> decodeKey(byte[] key) {
     List<@Nullable String> columnTexts = new ArrayList<>();
     if (isPlainText) {
-      columnTexts.add(isNullText(key, 0, key.length) ? null : decodeUtf8(key));
+      columnTexts.add(
+          isNullText(key, 0, key.length) ? null : new String(key, StandardCharsets.UTF_8));
       return columnTexts;
     }
     try (JsonParser parser = JSON.createParser(key)) {
@@ -167,7 +168,7 @@ public final class KeyCodec {
     boolean isValid =
         switch (column.type()) {
           // Encoding replaces an unpaired surrogate, which would select another key.
-          case VARCHAR -> decodeUtf8(value.bytes).equals(text);
+          case VARCHAR -> StandardCharsets.UTF_8.newEncoder().canEncode(text);
           case BIGINT -> JsonText.parseInteger(value);
           case TIMESTAMP -> JsonText.parseInteger(value) || TimestampParser.parseTimestamp(value);
           case BOOLEAN -> {
@@ -184,10 +185,6 @@ public final class KeyCodec {
 
   private static boolean isNullText(byte[] key, int offset, int length) {
     return length == 1 && key[offset] == NULL_TEXT;
-  }
-
-  private static String decodeUtf8(byte[] bytes) {
-    return new String(bytes, StandardCharsets.UTF_8);
   }
 
   private String joinColumnNames() {

@@ -30,7 +30,7 @@ final class RecordDecoder {
       return "the record exceeds the limit of " + RecordLimits.MAX_RECORD_BYTES + " bytes";
     }
     for (Field field : fields) {
-      field.jsonType = JsonType.MISSING;
+      field.markMissing();
     }
     String reason = scanner.scanRecord(bytes, offset, length);
     for (int index = 0; reason == null && index < fields.length; index++) {
@@ -40,7 +40,7 @@ final class RecordDecoder {
   }
 
   private @Nullable String convertField(Field field) {
-    JsonType actual = field.jsonType;
+    JsonType actual = field.getJsonType();
     ColumnType expected = field.column.type();
     Value value = field.value;
     if (actual == JsonType.MISSING || actual == JsonType.NULL) {

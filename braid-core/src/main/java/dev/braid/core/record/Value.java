@@ -30,7 +30,10 @@ final class Value {
 
   void setText(byte[] bytes, int offset, int length) {
     this.isNull = false;
-    this.bytes = bytes;
+    // Storing a reference runs the garbage collector's write barrier, and the array rarely changes.
+    if (this.bytes != bytes) {
+      this.bytes = bytes;
+    }
     this.offset = offset;
     this.length = length;
   }

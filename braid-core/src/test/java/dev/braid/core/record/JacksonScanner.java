@@ -86,7 +86,7 @@ final class JacksonScanner {
   }
 
   private void setField(Field field, JsonToken token, JsonParser parser) throws IOException {
-    field.jsonType =
+    field.setJsonType(
         switch (token) {
           case VALUE_STRING -> JsonType.STRING;
           case VALUE_NUMBER_INT -> JsonType.INTEGER;
@@ -95,7 +95,7 @@ final class JacksonScanner {
           case START_ARRAY -> JsonType.ARRAY;
           case START_OBJECT -> JsonType.OBJECT;
           default -> JsonType.NULL;
-        };
+        });
     field.value.setBoolean(token == JsonToken.VALUE_TRUE);
     field.value.setText(parser.getText());
   }

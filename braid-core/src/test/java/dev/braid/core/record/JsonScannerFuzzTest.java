@@ -78,14 +78,15 @@ class JsonScannerFuzzTest {
       Value value = field.value;
       if (isAccepted) {
         descriptions.add(
-            switch (field.jsonType) {
+            switch (field.getJsonType()) {
               case STRING, INTEGER ->
-                  field.jsonType + new String(value.bytes, value.offset, value.length, ISO_8859_1);
+                  field.getJsonType()
+                      + new String(value.bytes, value.offset, value.length, ISO_8859_1);
               case BOOLEAN -> Boolean.toString(value.isTrue());
-              default -> field.jsonType.name();
+              default -> field.getJsonType().name();
             });
       }
-      field.jsonType = JsonType.MISSING;
+      field.markMissing();
     }
     return isAccepted ? descriptions.toString() : "rejected";
   }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
+import java.math.BigInteger;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,6 +115,23 @@ class RecordDecoderTest {
 
     assertThat(decodeColumn(ColumnType.VARCHAR, true, false, record))
         .isEqualTo("rejected: invalid UTF-8 at byte 6");
+  }
+
+  @Test
+  void integerOfAnyLengthReadsAsInBigInteger() {
+    Random random = new Random(1);
+    for (int index = 0; index < 20_000; index++) {
+      BigInteger offset = new BigInteger(random.nextInt(90), random);
+      BigInteger base = BigInteger.ONE.shiftLeft(63).multiply(BigInteger.valueOf(index % 3 - 1));
+      BigInteger number = random.nextBoolean() ? base.add(offset) : base.subtract(offset);
+      byte[] record = ("{\"c\":" + number + "}").getBytes(UTF_8);
+
+      assertThat(decodeColumn(ColumnType.BIGINT, true, true, record))
+          .isEqualTo(
+              number.bitLength() < Long.SIZE
+                  ? number.toString()
+                  : "rejected: column c is BIGINT, but its value is not a 64-bit integer");
+    }
   }
 
   @Test
