@@ -11,14 +11,24 @@ import net.sf.jsqlparser.parser.Token;
 /**
  * Fills in {@code ${name}}. That happens inside string literals and after lexing, so a value can
  * never become SQL.
- *
- * @param usesKafka false if the job runs on a file, so that its Kafka options need no values
  */
-record JobParameters(Map<String, String> values, boolean usesKafka) {
-  private static final int MAX_STRING_LENGTH = 1 << 16;
-
+final class JobParameters {
   /** Matches the escape with two dollar signs, or the start of a reference and a valid name. */
   private static final Pattern REFERENCE = Pattern.compile("\\$\\$\\{|\\$\\{(?:([\\w.-]+)})?");
+
+  private final Map<String, String> values;
+  private final boolean usesKafka;
+  private long insertedLength;
+
+  JobParameters(Map<String, String> values, boolean usesKafka) {
+    this.values = values;
+    this.usesKafka = usesKafka;
+  }
+
+  /** Returns false if the job runs on a file, so that its Kafka options need no values. */
+  boolean usesKafka() {
+    return usesKafka;
+  }
 
   /** Returns the value of the string {@code literal}, which includes its quotes. */
   String expandLiteral(String literal, Token position) throws JobFileException {
@@ -29,15 +39,11 @@ record JobParameters(Map<String, String> values, boolean usesKafka) {
     Matcher matcher =
         REFERENCE.matcher(literal.substring(1, literal.length() - 1).replace("''", "'"));
     StringBuilder text = new StringBuilder();
-    while (text.length() <= MAX_STRING_LENGTH && matcher.find()) {
+    while (matcher.find()) {
       matcher.appendReplacement(
           text, Matcher.quoteReplacement(resolveReference(matcher, position)));
     }
     matcher.appendTail(text);
-    if (text.length() > MAX_STRING_LENGTH) {
-      throw new JobFileException(
-          position, "the string exceeds the limit of " + MAX_STRING_LENGTH + " characters");
-    }
     if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
       throw new JobFileException(position, "the string contains an unpaired surrogate");
     }
@@ -58,6 +64,11 @@ record JobParameters(Map<String, String> values, boolean usesKafka) {
       throw new JobFileException(
           position,
           "parameter %s has no value; pass --set %.60s=VALUE".formatted(quoteText(name), name));
+    }
+    insertedLength += value.length();
+    if (insertedLength > JobLexer.MAX_TEXT_LENGTH) {
+      throw new JobFileException(
+          position, "parameters insert more than " + JobLexer.MAX_TEXT_LENGTH + " characters");
     }
     return value;
   }

@@ -28,7 +28,9 @@ import org.junit.jupiter.api.Test;
 /** Compares the results of generated queries with those of the H2 database. */
 class GeneratedQueryTest {
   private static final String COLUMNS = "(j VARCHAR, k VARCHAR, m BIGINT, n BIGINT, b BOOLEAN)";
-  private static final String[] TEXTS = {null, "", "a", "ab", "B", "é", "null", "\",]", "\\"};
+  private static final String[] TEXTS = {
+    null, "", "a", "a\0", "abcdefgh", "abcdefgh1", "abcdefgh2", "B", "é", "null", "\",]", "\\"
+  };
   private static final Long[] NUMBERS = {null, 0L, 1L, -1L, 7L, Long.MAX_VALUE, Long.MIN_VALUE};
   private static final Boolean[] BOOLEANS = {null, true, false};
 

@@ -92,6 +92,15 @@ class JobCompilerTest {
   }
 
   @Test
+  void repeatedParameterCannotInflateThePlanWithoutBound() {
+    String query = "SELECT k FROM s WHERE k IN (" + "'${p}', ".repeat(20) + "'') GROUP BY k";
+
+    assertThatExceptionOfType(JobFileException.class)
+        .isThrownBy(() -> compileView(query, Map.of("p", "x".repeat(100_000))))
+        .withMessageContaining("parameters insert more than");
+  }
+
+  @Test
   void longChainOfConditionsIsOneNode() throws Exception {
     String query = "SELECT k FROM s WHERE " + "n = 1 OR ".repeat(4999) + "n = 2 GROUP BY k";
 
