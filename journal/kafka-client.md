@@ -48,3 +48,11 @@ directions with the stock clients.
 An exception inside `NetworkClient.poll`, such as a response that cannot be parsed, discards the other responses of that
 poll without calling their handlers. The first version only logged it, which would have left requests pending forever.
 The pool now fails every request in progress and reconnects.
+
+## Checked once, outside the test suite
+
+- A producer's epoch runs out after 32,767 commits, which is about 55 minutes at ten commits a second. In 33,000
+  back-to-back commits of one record, Kafka changed the producer id once, no commit failed, and its own consumer read
+  every record once. They took 115 s against one local broker on a busy machine, or roughly 3.5 ms each.
+- On a topic that Kafka had really compacted, scans up to every offset completed, a full scan matched Kafka's consumer,
+  and an input reader stopped with the message about missing records.
