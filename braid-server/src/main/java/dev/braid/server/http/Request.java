@@ -1,6 +1,5 @@
 package dev.braid.server.http;
 
-import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param loopIndex the index of the event loop that serves the connection and calls the handler
  */
 public record Request(
-    Route route, HttpMethod method, RequestTarget target, byte[] body, int loopIndex) {
+    Route route, RequestTarget target, byte[] body, int loopIndex) {
   /** Returns the path segment that the route's pattern calls {@code placeholder}. */
   public String getSegment(String placeholder) {
     return target.segments().get(route.indexOfPlaceholder(placeholder));
+  }
+
+  /** Returns a path segment that must be a non-negative integer. */
+  public int getIntSegment(String placeholder) {
+    return (int) parseLong(placeholder, getSegment(placeholder), 0, Integer.MAX_VALUE);
   }
 
   /** Returns the path segments that the pattern's final {@link Route#KEY} stands for. */

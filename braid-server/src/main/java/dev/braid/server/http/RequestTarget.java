@@ -36,11 +36,6 @@ public record RequestTarget(List<String> segments, Map<String, List<String>> que
     return new RequestTarget(segments, queryStart < 0 ? Map.of() : decodeQuery(uri));
   }
 
-  /** Returns the target without a query that consists of {@code segments}. */
-  public static RequestTarget ofSegments(String... segments) {
-    return new RequestTarget(List.of(segments), Map.of());
-  }
-
   /** Returns the encoded form, which {@link #parse} turns into an equal target. */
   public String encode() {
     StringBuilder uri = new StringBuilder();

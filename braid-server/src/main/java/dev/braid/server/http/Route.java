@@ -1,7 +1,11 @@
 package dev.braid.server.http;
 
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
 
 /**
  * A method and a path pattern. A segment in braces matches any one segment, and a final {@link
@@ -23,6 +27,15 @@ public record Route(HttpMethod method, List<String> pattern, boolean changesStat
   /** Returns the method and the pattern, as documentation shows them. */
   public String formatSignature() {
     return method + " /" + String.join("/", pattern);
+  }
+
+  /** Returns the target in which {@code arguments} replace the placeholders, in order. */
+  public RequestTarget createTarget(int... arguments) {
+    PrimitiveIterator.OfInt remaining = Arrays.stream(arguments).iterator();
+    List<String> segments = new ArrayList<>(pattern);
+    segments.replaceAll(
+        segment -> segment.startsWith("{") ? Integer.toString(remaining.nextInt()) : segment);
+    return new RequestTarget(segments, Map.of());
   }
 
   int indexOfPlaceholder(String placeholder) {

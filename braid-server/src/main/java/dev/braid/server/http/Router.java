@@ -47,7 +47,7 @@ public final class Router {
           }
           return entry
               .handler()
-              .handleRequest(new Request(route, method, target, body, loopIndex))
+              .handleRequest(new Request(route, target, body, loopIndex))
               .exceptionally(Router::describeFailure);
         }
       }

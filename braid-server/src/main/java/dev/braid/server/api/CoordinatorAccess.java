@@ -1,0 +1,53 @@
+package dev.braid.server.api;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.coordinator.OperationException;
+import dev.braid.core.job.JobTopology;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.runtime.EventLoop;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Calls a coordinator on its loop. Results complete on {@code executor}, because that loop grants
+ * leases and must not format replies.
+ */
+public record CoordinatorAccess(Coordinator coordinator, EventLoop loop, Executor executor) {
+  /** Evaluates {@code query}, or fails with 503 while the coordinator is not ready. */
+  <T> CompletableFuture<T> submitQuery(Function<Coordinator, T> query) {
+    return loop.submitQuery(
+            () -> coordinator.isReady() ? Optional.of(query.apply(coordinator)) : Optional.<T>empty())
+        .thenApplyAsync(
+            result ->
+                result.orElseThrow(
+                    () -> HttpException.ofUnavailable("the coordinator is not ready")),
+            executor);
+  }
+
+  CompletableFuture<JobTopology> runOperation(
+      BiConsumer<Coordinator, Callback<JobTopology>> operation) {
+    CompletableFuture<JobTopology> result = new CompletableFuture<>();
+    Callback<JobTopology> callback =
+        Callback.of(
+            job -> executor.execute(() -> result.complete(job)),
+            failure -> executor.execute(() -> result.completeExceptionally(mapFailure(failure))));
+    loop.execute(() -> operation.accept(coordinator, callback));
+    return result;
+  }
+
+  private static Exception mapFailure(Exception failure) {
+    if (!(failure instanceof OperationException refusal)) {
+      return failure;
+    }
+    String message = String.valueOf(refusal.getMessage());
+    return switch (refusal.getReason()) {
+      case NOT_FOUND -> HttpException.ofNotFound(message);
+      case CONFLICT -> HttpException.ofConflict(message);
+      case UNAVAILABLE -> HttpException.ofUnavailable(message);
+    };
+  }
+}

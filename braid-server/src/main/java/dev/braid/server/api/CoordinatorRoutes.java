@@ -1,0 +1,184 @@
+package dev.braid.server.api;
+
+import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.server.api.RejectionLedger.PartitionRejections;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Request;
+import dev.braid.server.http.Response;
+import dev.braid.server.http.Router;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** A coordinator's routes: it manages jobs and reports on them, and forwards reads. */
+public final class CoordinatorRoutes {
+  private static final Duration READ_TIMEOUT =
+      Duration.ofMillis(RowRoutes.MAX_TIMEOUT_MILLIS).plusSeconds(5);
+
+  /** The usual time in which a coordinator learns of a job that another one has stored. */
+  private static final long PROPAGATION_DELAY_MILLIS = 300;
+
+  private record Cancellation(String name, String state) {}
+
+  private final CoordinatorAccess access;
+  private final Supplier<ClusterState> clusterState;
+  private final NodeClient client;
+  private final JobDirectory directory;
+  private final JobSubmitter submitter;
+  private final RejectionLedger rejections = new RejectionLedger();
+
+  /** {@code submissionExecutor} runs the blocking calls to Kafka. */
+  public CoordinatorRoutes(
+      CoordinatorAccess access,
+      Supplier<ClusterState> clusterState,
+      NodeClient client,
+      Executor submissionExecutor) {
+    this.access = access;
+    this.clusterState = clusterState;
+    this.client = client;
+    directory = new JobDirectory(client, clusterState);
+    submitter = new JobSubmitter(access, submissionExecutor);
+  }
+
+  public void addRoutes(Router router) {
+    Forwarder forwarder =
+        new Forwarder(client, "worker", () -> clusterState.get().listWorkerNodes(), READ_TIMEOUT);
+    Routes.WORKER_ROUTES.forEach(route -> router.addRoute(route, forwarder));
+    router.addRoute(Routes.SUBMIT_JOB, this::submitJob);
+    router.addRoute(Routes.LIST_JOBS, request -> listJobs());
+    router.addRoute(Routes.GET_JOB, this::getJob);
+    router.addRoute(Routes.CANCEL_JOB, this::cancelJob);
+    router.addRoute(Routes.LIST_TASKS, this::listTasks);
+    router.addRoute(Routes.RESTART_TASK, this::restartTask);
+    router.addRoute(Routes.GET_CLUSTER, request -> getCluster());
+    router.addRoute(Routes.GET_KNOWN_REJECTIONS, this::getKnownRejections);
+  }
+
+  private CompletableFuture<Response> submitJob(Request request) {
+    return submitter
+        .submitJob(request.body())
+        .thenCompose(job -> captureJob(job.name()))
+        .thenApply(
+            job -> JobReport.describeJob(job, new JobStatistics(job.tasks(), List.of()), List.of()))
+        .thenApply(report -> Response.ofJson(HttpResponseStatus.CREATED, report));
+  }
+
+  private CompletableFuture<Response> listJobs() {
+    return access
+        .submitQuery(Coordinator::listJobs)
+        .thenApply(jobs -> new JobListing(jobs.stream().map(JobListing.Entry::ofStatus).toList()))
+        .thenApply(Response::ofJson);
+  }
+
+  private CompletableFuture<Response> getJob(Request request) {
+    return captureJob(request.getSegment(Routes.JOB))
+        .thenCompose(this::describeJob)
+        .thenApply(Response::ofJson);
+  }
+
+  private CompletableFuture<Response> cancelJob(Request request) {
+    String name = request.getSegment(Routes.JOB);
+    boolean deletesState = request.getBooleanParameter("delete_state");
+    return access
+        .runOperation((coordinator, callback) -> coordinator.cancelJob(name, deletesState, callback))
+        .thenApply(
+            job ->
+                Response.ofJson(
+                    new Cancellation(name, Labels.formatEnum(JobStatus.State.CANCELLED))));
+  }
+
+  private CompletableFuture<Response> listTasks(Request request) {
+    return captureJob(request.getSegment(Routes.JOB))
+        .thenCompose(
+            job ->
+                JobStatistics.collectFromWorkers(client, job)
+                    .thenApply(statistics -> TaskListing.describeTasks(job, statistics)))
+        .thenApply(Response::ofJson);
+  }
+
+  private CompletableFuture<Response> restartTask(Request request) {
+    long holdMillis = TaskRestarter.getHoldMillis(request);
+    String taskName = request.getSegment(Routes.TASK);
+    return captureJob(request.getSegment(Routes.JOB))
+        .thenCompose(job -> new TaskRestarter(access, client).restartTask(job, taskName, holdMillis));
+  }
+
+  private CompletableFuture<Response> getCluster() {
+    return access
+        .submitQuery(Coordinator::getClusterStatus)
+        .thenApply(status -> Response.ofJson(ClusterReport.describeCluster(status)));
+  }
+
+  private CompletableFuture<Response> getKnownRejections(Request request) {
+    return CompletableFuture.completedFuture(
+        Response.ofJson(rejections.listEntries(request.getIntSegment(Routes.JOB))));
+  }
+
+  private CompletableFuture<JobReport> describeJob(JobSnapshot job) {
+    return JobStatistics.collectFromWorkers(client, job)
+        .thenCompose(
+            statistics ->
+                updateRejections(job.getTopology(), statistics)
+                    .thenApply(entries -> JobReport.describeJob(job, statistics, entries)));
+  }
+
+  /** For a source without a count, takes the highest that any coordinator has reported. */
+  private CompletableFuture<List<PartitionRejections>> updateRejections(
+      JobTopology job, JobStatistics statistics) {
+    List<PartitionRejections> current = RejectionLedger.extractEntries(statistics.listSources());
+    rejections.mergeEntries(job.id(), current);
+    return client
+        .pollNodes(
+            current.size() == job.countSources()
+                ? List.of()
+                : clusterState.get().listCoordinatorNodes(),
+            Routes.GET_KNOWN_REJECTIONS.createTarget(job.id()),
+            PartitionRejections[].class)
+        .thenCombine(
+            access.submitQuery(Coordinator::listJobs),
+            (replies, jobs) -> {
+              replies.forEach(entries -> rejections.mergeEntries(job.id(), List.of(entries)));
+              rejections.retainJobs(
+                  jobs.stream().map(status -> status.topology().id()).collect(Collectors.toSet()));
+              return rejections.listEntries(job.id());
+            });
+  }
+
+  /** Returns the job, after a short wait if another coordinator may have just stored it. */
+  private CompletableFuture<JobSnapshot> captureJob(String name) {
+    return findJob(name)
+        .thenCompose(
+            job ->
+                job.map(CompletableFuture::completedFuture)
+                    .orElseGet(
+                        () ->
+                            directory
+                                .explainMissing(name, null)
+                                .thenCompose(refusal -> retryCapture(name, refusal))));
+  }
+
+  private CompletableFuture<JobSnapshot> retryCapture(String name, HttpException refusal) {
+    if (refusal.getResponse().hasStatus(HttpResponseStatus.NOT_FOUND)) {
+      throw refusal;
+    }
+    Executor delay =
+        CompletableFuture.delayedExecutor(
+            PROPAGATION_DELAY_MILLIS, TimeUnit.MILLISECONDS, access.executor());
+    return CompletableFuture.completedFuture(name)
+        .thenComposeAsync(this::findJob, delay)
+        .thenApply(job -> job.orElseThrow(() -> refusal));
+  }
+
+  private CompletableFuture<Optional<JobSnapshot>> findJob(String name) {
+    return access.submitQuery(coordinator -> JobSnapshot.captureJob(coordinator, name));
+  }
+}

@@ -1,0 +1,75 @@
+package dev.braid.server.api;
+
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Request;
+import dev.braid.server.http.Response;
+import dev.braid.server.http.Router;
+import dev.braid.server.runtime.Futures;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Passes a request to a node of the other role. It probes several at once and takes the first that
+ * is ready, so a dead or paused node costs no time, and a command is never sent twice.
+ */
+final class Forwarder implements Router.Handler {
+  private static final int MAX_PROBE_COUNT = 5;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final NodeClient client;
+  private final String role;
+  private final Supplier<List<NodeInfo>> candidates;
+  private final Duration timeout;
+
+  Forwarder(NodeClient client, String role, Supplier<List<NodeInfo>> candidates, Duration timeout) {
+    this.client = client;
+    this.role = role;
+    this.candidates = candidates;
+    this.timeout = timeout;
+  }
+
+  @Override
+  public CompletableFuture<Response> handleRequest(Request request) {
+    return findReadyNode()
+        .thenCompose(
+            node ->
+                client.sendRequest(
+                    node, request.route().method(), request.target(), request.body(), timeout));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private CompletableFuture<NodeInfo> findReadyNode() {
+    List<NodeInfo> nodes = new ArrayList<>(candidates.get());
+    Collections.shuffle(nodes);
+    CompletableFuture<NodeInfo> firstReady = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> probes =
+        nodes.stream()
+            .limit(MAX_PROBE_COUNT)
+            .map(node -> probeNode(node).thenApply(isReady -> isReady && firstReady.complete(node)))
+            .toList();
+    Futures.joinAll(probes)
+        .thenRun(
+            () ->
+                firstReady.completeExceptionally(
+                    HttpException.ofUnavailable("this node can reach no " + role + " that is ready")));
+    return firstReady;
+  }
+
+  private CompletableFuture<Boolean> probeNode(NodeInfo node) {
+    return client
+        .sendRequest(
+            node,
+            HttpMethod.GET,
+            Routes.GET_READINESS.createTarget(),
+            NodeClient.NO_BODY,
+            PROBE_TIMEOUT)
+        .thenApply(response -> response.hasStatus(HttpResponseStatus.OK));
+  }
+}

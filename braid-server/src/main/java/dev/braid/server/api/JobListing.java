@@ -1,0 +1,16 @@
+package dev.braid.server.api;
+
+import dev.braid.core.coordinator.JobStatus;
+import java.util.List;
+
+/** The reply of {@code GET /v1/jobs}. */
+record JobListing(List<Entry> jobs) {
+  record Entry(String name, String state, List<String> views) {
+    static Entry ofStatus(JobStatus job) {
+      return new Entry(
+          job.topology().name(),
+          Labels.formatEnum(job.state()),
+          Labels.listViewNames(job.topology()));
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.braid.server.api;
+
+import dev.braid.core.coordinator.Recovery;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.job.TaskStatistics.RejectedRecord;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.KeyCodec;
+import dev.braid.server.api.RejectionLedger.PartitionRejections;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** The reply of {@code GET /v1/jobs/{job}}. docs/http.md defines the fields. */
+record JobReport(
+    String name,
+    String state,
+    List<String> views,
+    int taskCount,
+    int runningTaskCount,
+    @Nullable Long lagOffsets,
+    @Nullable String completeThrough,
+    @Nullable Long recordsRead,
+    long rejectedCount,
+    boolean rejectedCountIsCurrent,
+    List<RejectedRecord> rejectedRecords,
+    List<HotKey> hotKeys,
+    List<RecoveryReport> recoveries,
+    List<Failure> failures) {
+  private static final int MAX_LIST_LENGTH = 1_000;
+
+  /** {@code key} is the text of the one grouping column, or a list of the texts of several. */
+  record HotKey(String view, @Nullable Object key) {}
+
+  record Failure(String task, @Nullable String cause) {}
+
+  record RecoveryReport(
+      String cause,
+      String worker,
+      List<String> tasks,
+      String startedAt,
+      @Nullable Long placedAfterMs,
+      @Nullable Long fencedAfterMs,
+      @Nullable Long restoredAfterMs,
+      @Nullable Long runningAfterMs) {}
+
+  static JobReport describeJob(
+      JobSnapshot snapshot, JobStatistics statistics, List<PartitionRejections> rejections) {
+    JobTopology job = snapshot.getTopology();
+    return new JobReport(
+        job.name(),
+        Labels.formatEnum(snapshot.status().state()),
+        Labels.listViewNames(job),
+        snapshot.status().taskCount(),
+        snapshot.status().runningTaskCount(),
+        sumOverSources(statistics, TaskMetric.LAG_OFFSETS),
+        statistics
+            .summarizeMetric(TaskKind.AGGREGATE, TaskMetric.COMPLETE_THROUGH_MILLIS)
+            .filter(times -> times.getMin() > 0)
+            .map(times -> Labels.formatTime(times.getMin()))
+            .orElse(null),
+        sumOverSources(statistics, TaskMetric.RECORDS_READ),
+        rejections.stream().mapToLong(PartitionRejections::count).sum(),
+        sumOverSources(statistics, TaskMetric.REJECTED_RECORDS) != null,
+        rejections.stream()
+            .flatMap(partition -> partition.recentRecords().stream())
+            .limit(MAX_LIST_LENGTH)
+            .toList(),
+        statistics.listSources().stream()
+            .flatMap(source -> source.hotKeys().stream())
+            .map(hotKey -> describeHotKey(job, hotKey))
+            .distinct()
+            .limit(MAX_LIST_LENGTH)
+            .toList(),
+        snapshot.recoveries().stream().map(recovery -> describeRecovery(job, recovery)).toList(),
+        snapshot.tasks().stream()
+            .filter(task -> task.state() == TaskState.FAILED)
+            .map(task -> new Failure(job.getTaskName(task.task()), task.cause()))
+            .limit(MAX_LIST_LENGTH)
+            .toList());
+  }
+
+  private static @Nullable Long sumOverSources(JobStatistics statistics, TaskMetric metric) {
+    return statistics
+        .summarizeMetric(TaskKind.SOURCE, metric)
+        .map(LongSummaryStatistics::getSum)
+        .orElse(null);
+  }
+
+  private static HotKey describeHotKey(JobTopology job, TaskStatistics.HotKey hotKey) {
+    ViewPlan view = job.plan().views().get(hotKey.view());
+    List<@Nullable String> columns = new KeyCodec(view).decodeKey(hotKey.key());
+    return new HotKey(view.name(), columns.size() == 1 ? columns.get(0) : columns);
+  }
+
+  private static RecoveryReport describeRecovery(JobTopology job, Recovery recovery) {
+    return new RecoveryReport(
+        Labels.formatEnum(recovery.cause()),
+        recovery.workerId(),
+        recovery.tasks().stream().map(job::getTaskName).toList(),
+        Labels.formatTime(recovery.startWallMillis()),
+        describePhaseEnd(recovery.placedAfterMillis()),
+        describePhaseEnd(recovery.fencedAfterMillis()),
+        describePhaseEnd(recovery.restoredAfterMillis()),
+        describePhaseEnd(recovery.runningAfterMillis()));
+  }
+
+  private static @Nullable Long describePhaseEnd(long elapsedMillis) {
+    return elapsedMillis < 0 ? null : elapsedMillis;
+  }
+}

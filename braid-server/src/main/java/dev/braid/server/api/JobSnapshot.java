@@ -1,0 +1,24 @@
+package dev.braid.server.api;
+
+import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.coordinator.Recovery;
+import dev.braid.core.coordinator.TaskStatus;
+import dev.braid.core.job.JobTopology;
+import java.util.List;
+import java.util.Optional;
+
+/** What a coordinator knows of a job at one instant. */
+record JobSnapshot(JobStatus status, List<TaskStatus> tasks, List<Recovery> recoveries) {
+  static Optional<JobSnapshot> captureJob(Coordinator coordinator, String name) {
+    return Optional.ofNullable(coordinator.findJob(name))
+        .map(
+            status ->
+                new JobSnapshot(
+                    status, coordinator.listTasks(name), coordinator.listRecoveries(name)));
+  }
+
+  JobTopology getTopology() {
+    return status.topology();
+  }
+}

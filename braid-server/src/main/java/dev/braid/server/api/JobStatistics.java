@@ -1,0 +1,74 @@
+package dev.braid.server.api;
+
+import dev.braid.core.coordinator.TaskStatus;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.placement.NodeInfo;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The statistics of the current epochs of a job's tasks, from the workers that answered. */
+final class JobStatistics {
+  private final List<TaskStatus> tasks;
+  private final Map<TaskId, TaskStatistics> statisticsByTask = new LinkedHashMap<>();
+
+  JobStatistics(List<TaskStatus> tasks, List<TaskStatistics> reported) {
+    this.tasks = tasks;
+    Map<TaskId, Integer> epochs = new LinkedHashMap<>();
+    tasks.forEach(task -> epochs.put(task.task(), task.epoch()));
+    for (TaskStatistics statistics : reported) {
+      if (Objects.equals(epochs.get(statistics.task()), statistics.epoch())) {
+        statisticsByTask.put(statistics.task(), statistics);
+      }
+    }
+  }
+
+  /** Asks the workers of {@code job}, and waits only briefly for each. */
+  static CompletableFuture<JobStatistics> collectFromWorkers(NodeClient client, JobSnapshot job) {
+    List<NodeInfo> workers =
+        job.tasks().stream().flatMap(task -> Stream.ofNullable(task.worker())).distinct().toList();
+    return client
+        .pollNodes(
+            workers,
+            Routes.GET_LOCAL_STATISTICS.createTarget(job.getTopology().id()),
+            TaskStatistics[].class)
+        .thenApply(
+            replies ->
+                new JobStatistics(job.tasks(), replies.stream().flatMap(Arrays::stream).toList()));
+  }
+
+  Map<TaskMetric, Long> getValues(TaskId task) {
+    TaskStatistics statistics = statisticsByTask.get(task);
+    return statistics == null ? Map.of() : statistics.values();
+  }
+
+  List<TaskStatistics> listSources() {
+    return statisticsByTask.values().stream()
+        .filter(statistics -> statistics.task().kind() == TaskKind.SOURCE)
+        .toList();
+  }
+
+  /** Summarizes {@code metric} over all tasks of {@code kind}, or is empty if one lacks it. */
+  Optional<LongSummaryStatistics> summarizeMetric(TaskKind kind, TaskMetric metric) {
+    LongSummaryStatistics summary = new LongSummaryStatistics();
+    for (TaskStatus task : tasks) {
+      if (task.task().kind() == kind) {
+        Long value = getValues(task.task()).get(metric);
+        if (value == null) {
+          return Optional.empty();
+        }
+        summary.accept(value);
+      }
+    }
+    return summary.getCount() == 0 ? Optional.empty() : Optional.of(summary);
+  }
+}

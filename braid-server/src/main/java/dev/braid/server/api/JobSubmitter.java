@@ -1,0 +1,154 @@
+package dev.braid.server.api;
+
+import dev.braid.connectors.kafka.PreparedResultTopic;
+import dev.braid.connectors.kafka.TopicAdministrator;
+import dev.braid.connectors.kafka.TopicException;
+import dev.braid.core.coordinator.ClusterStatus;
+import dev.braid.core.coordinator.JobDefaults;
+import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.coordinator.JobSubmission;
+import dev.braid.core.job.HotKeyPolicy;
+import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.server.http.HttpException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/** Compiles a submitted job, prepares its topics and hands it to the coordinator. */
+final class JobSubmitter {
+  private static final int MAX_PENDING_SUBMISSIONS = 16;
+
+  private record ClusterSnapshot(ClusterStatus status, List<JobStatus> jobs) {}
+
+  private final CoordinatorAccess access;
+  private final Executor executor;
+  private final Semaphore permits = new Semaphore(MAX_PENDING_SUBMISSIONS);
+
+  JobSubmitter(CoordinatorAccess access, Executor blockingExecutor) {
+    this.access = access;
+    executor = blockingExecutor;
+  }
+
+  CompletableFuture<JobTopology> submitJob(byte[] body) {
+    if (!permits.tryAcquire()) {
+      throw HttpException.ofUnavailable(MAX_PENDING_SUBMISSIONS + " submissions are pending");
+    }
+    return access
+        .submitQuery(
+            coordinator ->
+                new ClusterSnapshot(coordinator.getClusterStatus(), coordinator.listJobs()))
+        .thenApplyAsync(cluster -> prepareJob(SubmitRequest.parseBody(body), cluster), executor)
+        .thenCompose(
+            submission ->
+                access.runOperation(
+                    (coordinator, callback) -> coordinator.submitJob(submission, callback)))
+        .whenComplete((job, failure) -> permits.release());
+  }
+
+  private static JobSubmission prepareJob(SubmitRequest request, ClusterSnapshot cluster) {
+    try {
+      for (JobStatus job : cluster.jobs()) {
+        if (job.topology().name().equals(request.name())
+            && job.state() != JobStatus.State.DELETING) {
+          return prepareResumption(request, job);
+        }
+      }
+      return prepareNewJob(request, cluster);
+    } catch (TopicException failure) {
+      String message = String.valueOf(failure.getMessage());
+      throw failure.isTransient()
+          ? HttpException.ofUnavailable(message)
+          : HttpException.ofBadRequest(message);
+    } catch (IllegalArgumentException pastLimit) {
+      throw HttpException.ofBadRequest(String.valueOf(pastLimit.getMessage()));
+    }
+  }
+
+  private static JobSubmission prepareResumption(SubmitRequest request, JobStatus existing) {
+    JobTopology job = existing.topology();
+    if (existing.state() != JobStatus.State.CANCELLED) {
+      throw HttpException.ofConflict(
+          "job '%s' already exists in state %s"
+              .formatted(job.name(), Labels.formatEnum(existing.state())));
+    }
+    int storedCount = job.parallelism().aggregateCount();
+    Integer requestedCount = request.aggregateCount();
+    if (!request.plan().equals(job.plan())
+        || (requestedCount != null && requestedCount != storedCount)) {
+      throw HttpException.ofConflict(
+          ("the cancelled job '%s' resumes only with its original SQL and parallelism %d;"
+                  + " delete its state or choose another name")
+              .formatted(job.name(), storedCount));
+    }
+    return new JobSubmission(
+        job.name(), job.plan(), job.parallelism(), job.hotKeyPolicy(), job.input(), job.results());
+  }
+
+  private static JobSubmission prepareNewJob(SubmitRequest request, ClusterSnapshot cluster)
+      throws TopicException {
+    int workerCount = cluster.status().countActiveWorkers();
+    if (workerCount == 0) {
+      throw HttpException.ofUnavailable("no worker has joined the cluster");
+    }
+    TopicAdministrator topics = new TopicAdministrator(Map.of());
+    InputTopic input = topics.describeInputTopic(request.plan().source());
+    Map<String, String> usersByTopicId = describeResultTopicUsers(cluster.jobs());
+    usersByTopicId.put(input.topicId(), "this job's source");
+    int defaultPartitionCount = JobDefaults.chooseResultPartitionCount(workerCount);
+    int maxTaskCount = JobDefaults.chooseSinkTaskCount(workerCount, defaultPartitionCount);
+    List<ResultTopic> results = new ArrayList<>();
+    for (SinkPlan sink : request.plan().sinks()) {
+      PreparedResultTopic prepared =
+          topics.prepareResultTopic(sink, defaultPartitionCount, maxTaskCount);
+      checkUnused(sink, prepared, usersByTopicId);
+      results.add(prepared.topic());
+    }
+    Integer aggregateCount = request.aggregateCount();
+    if (aggregateCount == null) {
+      int partitionCount =
+          results.isEmpty() ? defaultPartitionCount : results.get(0).startOffsets().size();
+      aggregateCount =
+          JobDefaults.chooseAggregateCount(cluster.status().countActiveLoops(), partitionCount);
+    }
+    return new JobSubmission(
+        request.name(),
+        request.plan(),
+        Parallelism.ofAggregateCount(aggregateCount),
+        HotKeyPolicy.DEFAULT,
+        input,
+        results);
+  }
+
+  private static Map<String, String> describeResultTopicUsers(List<JobStatus> jobs) {
+    Map<String, String> usersByTopicId = new HashMap<>();
+    for (JobStatus job : jobs) {
+      for (ResultTopic topic : job.topology().results()) {
+        usersByTopicId.put(topic.topicId(), "job '" + job.topology().name() + "'");
+      }
+    }
+    return usersByTopicId;
+  }
+
+  /** A new job starts at version 1, which would break P2 for the consumers of a used topic. */
+  private static void checkUnused(
+      SinkPlan sink, PreparedResultTopic prepared, Map<String, String> usersByTopicId) {
+    String user = usersByTopicId.put(prepared.topic().topicId(), "sink '" + sink.name() + "'");
+    if (user != null || prepared.holdsRecords()) {
+      throw HttpException.ofConflict(
+          ("result topic '%s' of sink '%s' %s, and a new job would lower its rows' versions;"
+                  + " use a new topic")
+              .formatted(
+                  sink.topic(),
+                  sink.name(),
+                  user != null ? "belongs to " + user : "already holds records"));
+    }
+  }
+}

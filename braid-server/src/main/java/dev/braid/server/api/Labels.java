@@ -1,0 +1,30 @@
+package dev.braid.server.api;
+
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.plan.ViewPlan;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.List;
+import java.util.Locale;
+
+/** How replies spell names and times. */
+final class Labels {
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+  private Labels() {}
+
+  static String formatEnum(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns ISO 8601 in UTC, always with three digits of milliseconds. */
+  static String formatTime(long wallMillis) {
+    return TIME.format(Instant.ofEpochMilli(wallMillis));
+  }
+
+  static List<String> listViewNames(JobTopology job) {
+    return job.plan().views().stream().map(ViewPlan::name).toList();
+  }
+}

@@ -1,0 +1,21 @@
+package dev.braid.server.api;
+
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.read.ReadRequest;
+import dev.braid.core.read.ReadResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A worker's task hosts, as its HTTP routes see them. No call blocks. */
+public interface LocalTasks {
+  int getLoopCount();
+
+  /** Reads any keys through the host of the loop {@code loopIndex}, and completes on that loop. */
+  CompletableFuture<List<ReadResult>> readRows(int loopIndex, ReadRequest request);
+
+  /** Completes with false if the task does not run on this worker. */
+  CompletableFuture<Boolean> restartTask(int jobId, TaskId task, long holdNanos);
+
+  CompletableFuture<List<TaskStatistics>> collectStatistics();
+}

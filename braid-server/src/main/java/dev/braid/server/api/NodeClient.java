@@ -1,0 +1,104 @@
+package dev.braid.server.api;
+
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Json;
+import dev.braid.server.http.RequestTarget;
+import dev.braid.server.http.Response;
+import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.Futures;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Makes HTTP requests of other nodes. No call blocks, and no reply completes on an event loop. */
+public final class NodeClient {
+  /** How long a request to several nodes waits for one that is paused or cut off. */
+  static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
+
+  static final byte[] NO_BODY = new byte[0];
+
+  private static final int MAX_REQUESTS_IN_FLIGHT = 8_192;
+
+  private final Executor executor;
+  private final CompletableFuture<HttpClient> client;
+  private final Semaphore permits = new Semaphore(MAX_REQUESTS_IN_FLIGHT);
+
+  /** Creates the JDK's client on {@code executor}, because that takes long enough to delay a start. */
+  public NodeClient(Executor executor) {
+    this.executor = executor;
+    client =
+        CompletableFuture.supplyAsync(
+            () ->
+                HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .proxy(HttpClient.Builder.NO_PROXY)
+                    .executor(executor)
+                    .build(),
+            executor);
+  }
+
+  /** Returns the node's reply, or a 503 reply if there is none within {@code timeout}. */
+  CompletableFuture<Response> sendRequest(
+      NodeInfo node, HttpMethod method, RequestTarget target, byte[] body, Duration timeout) {
+    if (!permits.tryAcquire()) {
+      return CompletableFuture.completedFuture(describeFailure(node, "too many open requests"));
+    }
+    return client
+        .thenComposeAsync(
+            http ->
+                http.sendAsync(
+                    HttpRequest.newBuilder(URI.create(node.url() + target.encode()))
+                        .method(method.name(), HttpRequest.BodyPublishers.ofByteArray(body))
+                        .timeout(timeout)
+                        .build(),
+                    HttpResponse.BodyHandlers.ofByteArray()),
+            executor)
+        // The request's own timeout closes the connection, but ends with the reply's headers.
+        .orTimeout(2 * timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .handleAsync(
+            (reply, failure) -> {
+              permits.release();
+              if (failure != null) {
+                FatalErrors.haltOnError(failure);
+                return describeFailure(node, (failure.getCause() == null ? failure : failure.getCause()).toString());
+              }
+              return Response.ofEncodedJson(
+                  HttpResponseStatus.valueOf(reply.statusCode()), reply.body());
+            },
+            executor);
+  }
+
+  /** Gets {@code target} from all {@code nodes} at once, and returns the successful replies. */
+  <T> CompletableFuture<List<T>> pollNodes(
+      Collection<NodeInfo> nodes, RequestTarget target, Class<T> replyType) {
+    List<CompletableFuture<Optional<T>>> replies =
+        nodes.stream()
+            .map(node -> sendRequest(node, HttpMethod.GET, target, NO_BODY, POLL_TIMEOUT))
+            .map(reply -> reply.thenApply(response -> decodeReply(response, replyType)))
+            .toList();
+    return Futures.joinAll(replies)
+        .thenApply(values -> values.stream().flatMap(Optional::stream).toList());
+  }
+
+  private static <T> Optional<T> decodeReply(Response response, Class<T> replyType) {
+    return response.hasStatus(HttpResponseStatus.OK)
+        ? Optional.of(Json.decodeValue(response.body(), replyType))
+        : Optional.empty();
+  }
+
+  private static Response describeFailure(NodeInfo node, String cause) {
+    return HttpException.ofUnavailable("no reply from " + node.id() + ": " + cause).getResponse();
+  }
+}

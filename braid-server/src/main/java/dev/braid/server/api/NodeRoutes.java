@@ -1,0 +1,74 @@
+package dev.braid.server.api;
+
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Json;
+import dev.braid.server.http.Response;
+import dev.braid.server.http.Route;
+import dev.braid.server.http.Router;
+import dev.braid.server.metrics.NodeMetrics;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The routes that describe the node itself: the index page, the probes and the metrics. */
+public final class NodeRoutes {
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(5);
+
+  private NodeRoutes() {}
+
+  public static void addRoutes(
+      Router router, String nodeId, BooleanSupplier isReady, NodeMetrics metrics) {
+    Response index = Response.ofText("Braid node " + nodeId + "\n\n" + formatRouteList() + "\n");
+    Response success = Response.ofText("ok\n");
+    Response notReady = HttpException.ofUnavailable(nodeId + " is not ready").getResponse();
+    router.addRoute(Routes.GET_INDEX, request -> CompletableFuture.completedFuture(index));
+    router.addRoute(Routes.GET_HEALTH, request -> CompletableFuture.completedFuture(success));
+    router.addRoute(
+        Routes.GET_READINESS,
+        request -> CompletableFuture.completedFuture(isReady.getAsBoolean() ? success : notReady));
+    router.addRoute(
+        Routes.GET_METRICS,
+        request ->
+            metrics
+                .scrapeText()
+                .thenApply(
+                    text -> new Response(HttpResponseStatus.OK, NodeMetrics.CONTENT_TYPE, text)));
+  }
+
+  /**
+   * Loads the HTTP client, the server's codecs and Jackson with a request to the node itself.
+   * Otherwise the first poll between nodes would spend its short timeout on loading classes.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public static void warmUp(NodeClient client, NodeInfo self) {
+    List<TaskStatistics> sample =
+        List.of(
+            new TaskStatistics(
+                0, TaskId.ofSource(0), 0, Map.of(TaskMetric.POSITION, 0L), List.of(), List.of()));
+    client
+        .sendRequest(
+            self,
+            HttpMethod.GET,
+            Routes.GET_HEALTH.createTarget(),
+            NodeClient.NO_BODY,
+            WARM_UP_TIMEOUT)
+        .thenRun(() -> Json.decodeValue(Json.encodeValue(sample), TaskStatistics[].class));
+  }
+
+  private static String formatRouteList() {
+    return Stream.of(Routes.WORKER_ROUTES, Routes.COORDINATOR_ROUTES, Routes.NODE_ROUTES)
+        .flatMap(List::stream)
+        .map(Route::formatSignature)
+        .collect(Collectors.joining("\n"));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.braid.server.api;
+
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.job.TaskStatistics.RejectedRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The highest count of rejected records that this coordinator has seen for each partition. A
+ * recovering source reports no count, and the job's total must not fall meanwhile.
+ */
+final class RejectionLedger {
+  record PartitionRejections(int partition, long count, List<RejectedRecord> recentRecords) {}
+
+  private final Map<Integer, Map<Integer, PartitionRejections>> partitionsByJob = new HashMap<>();
+
+  /** Returns the entries of those {@code sources} that report a count. */
+  static List<PartitionRejections> extractEntries(List<TaskStatistics> sources) {
+    return sources.stream()
+        .filter(source -> source.values().containsKey(TaskMetric.REJECTED_RECORDS))
+        .map(
+            source ->
+                new PartitionRejections(
+                    source.task().index(),
+                    source.values().getOrDefault(TaskMetric.REJECTED_RECORDS, 0L),
+                    source.recentRejections()))
+        .toList();
+  }
+
+  synchronized void mergeEntries(int jobId, List<PartitionRejections> entries) {
+    for (PartitionRejections entry : entries) {
+      partitionsByJob
+          .computeIfAbsent(jobId, id -> new TreeMap<>())
+          .merge(
+              entry.partition(),
+              entry,
+              (known, reported) -> reported.count() >= known.count() ? reported : known);
+    }
+  }
+
+  /** Returns the job's entries in the order of their partitions. */
+  synchronized List<PartitionRejections> listEntries(int jobId) {
+    return List.copyOf(partitionsByJob.getOrDefault(jobId, Map.of()).values());
+  }
+
+  synchronized void retainJobs(Set<Integer> jobIds) {
+    partitionsByJob.keySet().retainAll(jobIds);
+  }
+}

@@ -1,0 +1,51 @@
+package dev.braid.server.api;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import dev.braid.server.http.Route;
+import java.util.List;
+
+/** Every route. Those under {@code /internal} are for nodes only, and may change. */
+final class Routes {
+  static final String JOB = "{job}";
+  static final String VIEW = "{view}";
+  static final String TASK = "{task}";
+
+  static final Route GET_ROW = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/rows/{key}");
+  static final Route BATCH_GET = Route.ofQuery(POST, "/v1/jobs/{job}/views/{view}/batch-get");
+  static final Route GET_PATH = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/paths/{key}");
+
+  static final Route SUBMIT_JOB = Route.ofCommand(POST, "/v1/jobs");
+  static final Route LIST_JOBS = Route.ofQuery(GET, "/v1/jobs");
+  static final Route GET_JOB = Route.ofQuery(GET, "/v1/jobs/{job}");
+  static final Route CANCEL_JOB = Route.ofCommand(DELETE, "/v1/jobs/{job}");
+  static final Route LIST_TASKS = Route.ofQuery(GET, "/v1/jobs/{job}/tasks");
+  static final Route RESTART_TASK = Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart");
+  static final Route GET_CLUSTER = Route.ofQuery(GET, "/v1/cluster");
+
+  static final Route GET_METRICS = Route.ofQuery(GET, "/metrics");
+  static final Route GET_HEALTH = Route.ofQuery(GET, "/healthz");
+  static final Route GET_READINESS = Route.ofQuery(GET, "/readyz");
+  static final Route GET_INDEX = Route.ofQuery(GET, "/");
+
+  /** In the internal routes, {@code {job}} is the job's id and {@code {task}} a packed task id. */
+  static final Route GET_LOCAL_STATISTICS = Route.ofQuery(GET, "/internal/v1/jobs/{job}/statistics");
+
+  static final Route RESTART_LOCAL_TASK =
+      Route.ofCommand(POST, "/internal/v1/jobs/{job}/tasks/{task}/restart");
+  static final Route GET_KNOWN_REJECTIONS =
+      Route.ofQuery(GET, "/internal/v1/jobs/{job}/rejections");
+
+  /** What a worker answers itself, and a coordinator forwards. */
+  static final List<Route> WORKER_ROUTES = List.of(GET_ROW, BATCH_GET, GET_PATH);
+
+  /** What a coordinator answers itself, and a worker forwards. */
+  static final List<Route> COORDINATOR_ROUTES =
+      List.of(SUBMIT_JOB, LIST_JOBS, GET_JOB, CANCEL_JOB, LIST_TASKS, RESTART_TASK, GET_CLUSTER);
+
+  static final List<Route> NODE_ROUTES = List.of(GET_METRICS, GET_HEALTH, GET_READINESS);
+
+  private Routes() {}
+}

@@ -1,0 +1,167 @@
+package dev.braid.server.api;
+
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.read.ReadRequest;
+import dev.braid.core.read.ReadResult;
+import dev.braid.core.routing.KeyRouter;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Request;
+import dev.braid.server.http.Response;
+import dev.braid.server.http.Router;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's reads. Each stays on the event loop of its connection from request to reply. */
+final class RowRoutes {
+  static final long DEFAULT_TIMEOUT_MILLIS = 2_000;
+  static final long MAX_TIMEOUT_MILLIS = 240_000;
+
+  /** Leaves time for one round trip to the key's owner, also with {@code timeout_ms=0}. */
+  private static final long MIN_TIMEOUT_MILLIS = 25;
+
+  private static final int MAX_CACHED_CODECS = 1_024;
+  private static final int EXPECTED_ROW_BYTES = 256;
+  private static final Response ABSENT =
+      HttpException.ofNotFound("the key has no events").getResponse();
+  private static final Response UNAVAILABLE =
+      HttpException.ofUnavailable("the key is recovering, or its row is below min_version")
+          .getResponse();
+
+  private record KeyPath(String owner, List<String> partials, @Nullable String sink) {}
+
+  /** A request whose job and view this worker knows. */
+  private record ViewRequest(Request http, JobTopology job, int view, ViewCodec codec) {
+    byte[] encodePathKey() {
+      return codec.encodeKey(new ArrayList<>(http.getKeySegments()));
+    }
+
+    long getTimeoutMillis() {
+      return http.getLongParameter("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+    }
+  }
+
+  private final LocalTasks tasks;
+  private final Supplier<ClusterState> clusterState;
+  private final JobDirectory directory;
+  private final List<IdentityHashMap<ViewPlan, ViewCodec>> codecsByLoop = new ArrayList<>();
+
+  RowRoutes(LocalTasks tasks, Supplier<ClusterState> clusterState, JobDirectory directory) {
+    this.tasks = tasks;
+    this.clusterState = clusterState;
+    this.directory = directory;
+    for (int loop = 0; loop < tasks.getLoopCount(); loop++) {
+      codecsByLoop.add(new IdentityHashMap<>());
+    }
+  }
+
+  void addRoutes(Router router) {
+    router.addRoute(Routes.GET_ROW, request -> resolveView(request, this::getRow));
+    router.addRoute(Routes.BATCH_GET, request -> resolveView(request, this::getBatch));
+    router.addRoute(Routes.GET_PATH, request -> resolveView(request, this::getPath));
+  }
+
+  private CompletableFuture<Response> resolveView(
+      Request request, Function<ViewRequest, CompletableFuture<Response>> handler) {
+    String jobName = request.getSegment(Routes.JOB);
+    String viewName = request.getSegment(Routes.VIEW);
+    JobPlacement placement = clusterState.get().findRunningJob(jobName);
+    if (placement != null) {
+      JobTopology job = placement.getTopology();
+      for (int view = 0; view < job.plan().views().size(); view++) {
+        ViewPlan plan = job.plan().views().get(view);
+        if (plan.name().equals(viewName)) {
+          return handler.apply(
+              new ViewRequest(request, job, view, getCodec(request.loopIndex(), plan)));
+        }
+      }
+    }
+    return directory.explainMissing(jobName, viewName).thenApply(HttpException::getResponse);
+  }
+
+  private CompletableFuture<Response> getRow(ViewRequest request) {
+    byte[] key = request.encodePathKey();
+    long minimumVersion = request.http().getLongParameter("min_version", 0, Long.MAX_VALUE);
+    return readRows(request, List.of(key), minimumVersion, request.getTimeoutMillis())
+        .thenApply(results -> formatRow(request.codec(), key, results.get(0)));
+  }
+
+  private CompletableFuture<Response> getBatch(ViewRequest request) {
+    BatchGet batch = BatchGet.parseBody(request.http().body(), request.codec());
+    return readRows(request, batch.encodedKeys(), 0, batch.timeoutMillis())
+        .thenApply(
+            results ->
+                Response.ofEncodedJson(
+                    HttpResponseStatus.OK, batch.formatReply(results, request.codec())));
+  }
+
+  private CompletableFuture<Response> getPath(ViewRequest request) {
+    byte[] key = request.encodePathKey();
+    return readRows(request, List.of(key), 0, request.getTimeoutMillis())
+        .thenApply(results -> formatPath(request.job(), request.view(), key, results.get(0)));
+  }
+
+  private CompletableFuture<List<ReadResult>> readRows(
+      ViewRequest request, List<byte[]> keys, long minimumVersion, long timeoutMillis) {
+    if (keys.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis));
+    return tasks.readRows(
+        request.http().loopIndex(),
+        new ReadRequest(request.job().id(), request.view(), keys, minimumVersion, timeoutNanos));
+  }
+
+  private ViewCodec getCodec(int loopIndex, ViewPlan view) {
+    Map<ViewPlan, ViewCodec> codecs = codecsByLoop.get(loopIndex);
+    if (codecs.size() >= MAX_CACHED_CODECS) {
+      codecs.clear();
+    }
+    return codecs.computeIfAbsent(view, ViewCodec::new);
+  }
+
+  private static Response formatRow(ViewCodec codec, byte[] key, ReadResult result) {
+    return switch (result.status()) {
+      case ABSENT -> ABSENT;
+      case UNAVAILABLE -> UNAVAILABLE;
+      case OK -> {
+        ByteWriter json = new ByteWriter(EXPECTED_ROW_BYTES);
+        codec.writeRow(key, result, json);
+        yield Response.ofEncodedJson(HttpResponseStatus.OK, json.toByteArray());
+      }
+    };
+  }
+
+  private static Response formatPath(JobTopology job, int view, byte[] key, ReadResult result) {
+    if (result.status() == ReadResult.Status.UNAVAILABLE) {
+      return UNAVAILABLE;
+    }
+    KeyRouter router = new KeyRouter(job);
+    TaskId owner = router.getOwner(view, key);
+    List<String> partials =
+        IntStream.range(0, job.parallelism().fanOut())
+            .filter(candidate -> (result.candidateMask() >>> candidate & 1) != 0)
+            .mapToObj(candidate -> job.getTaskName(router.getCandidate(owner, candidate)))
+            .toList();
+    String sink =
+        IntStream.range(0, job.plan().sinks().size())
+            .filter(index -> job.plan().sinks().get(index).view() == view)
+            .mapToObj(index -> job.getTaskName(router.getSinkTask(index, key)))
+            .findFirst()
+            .orElse(null);
+    return Response.ofJson(new KeyPath(job.getTaskName(owner), partials, sink));
+  }
+}

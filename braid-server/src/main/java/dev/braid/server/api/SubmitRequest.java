@@ -1,0 +1,71 @@
+package dev.braid.server.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Json;
+import dev.braid.server.http.Request;
+import dev.braid.server.http.Response;
+import dev.braid.sql.JobCompiler;
+import dev.braid.sql.JobFileException;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated body of {@code POST /v1/jobs}.
+ *
+ * @param aggregateCount the requested number of aggregate tasks for each view, or null
+ */
+record SubmitRequest(String name, JobPlan plan, @Nullable Integer aggregateCount) {
+  private static final Pattern JOB_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+  private static final int MAX_AGGREGATE_COUNT = 100_000;
+
+  private record JobFileError(String error, int line, int column, String cause) {}
+
+  static SubmitRequest parseBody(byte[] body) {
+    JsonNode root = Json.parseObject(body);
+    String name = getText("name", root.path("name"));
+    if (!JOB_NAME.matcher(name).matches()) {
+      throw HttpException.ofBadRequest("name '%.100s' must match %s".formatted(name, JOB_NAME));
+    }
+    Integer aggregateCount = null;
+    if (root.hasNonNull("parallelism")) {
+      String text = root.get("parallelism").toString();
+      aggregateCount = (int) Request.parseLong("parallelism", text, 1, MAX_AGGREGATE_COUNT);
+    }
+    JobPlan plan = compileJob(getText("sql", root.path("sql")), getParameters(root));
+    return new SubmitRequest(name, plan, aggregateCount);
+  }
+
+  private static JobPlan compileJob(String sql, Map<String, String> parameters) {
+    try {
+      return JobCompiler.compileJob(sql, parameters);
+    } catch (JobFileException mistake) {
+      String message = String.valueOf(mistake.getMessage());
+      JobFileError error =
+          new JobFileError(message, mistake.getLine(), mistake.getColumn(), mistake.getReason());
+      throw new HttpException(message, Response.ofJson(HttpResponseStatus.BAD_REQUEST, error));
+    }
+  }
+
+  private static Map<String, String> getParameters(JsonNode root) {
+    if (root.hasNonNull("parameters") && !root.get("parameters").isObject()) {
+      throw HttpException.ofBadRequest("parameters must be an object");
+    }
+    Map<String, String> parameters = new LinkedHashMap<>();
+    for (Map.Entry<String, JsonNode> entry : root.path("parameters").properties()) {
+      parameters.put(entry.getKey(), getText("parameters." + entry.getKey(), entry.getValue()));
+    }
+    return parameters;
+  }
+
+  private static String getText(String field, JsonNode value) {
+    if (!value.isTextual()) {
+      throw HttpException.ofBadRequest(field + " must be a string");
+    }
+    return value.textValue();
+  }
+}

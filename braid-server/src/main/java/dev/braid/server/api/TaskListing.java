@@ -1,0 +1,68 @@
+package dev.braid.server.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.braid.core.coordinator.TaskStatus;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.plan.JobPlan;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The reply of {@code GET /v1/jobs/{job}/tasks}. docs/http.md defines the fields. */
+record TaskListing(List<Entry> tasks) {
+  record Entry(
+      String id,
+      String kind,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer partition,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String view,
+      @Nullable String worker,
+      int epoch,
+      String state,
+      String storagePrefix,
+      long restoredBytes,
+      @Nullable String cause,
+      Map<String, Long> metrics) {}
+
+  static TaskListing describeTasks(JobSnapshot snapshot, JobStatistics statistics) {
+    return new TaskListing(
+        snapshot.tasks().stream()
+            .map(task -> describeTask(snapshot.getTopology(), task, statistics))
+            .toList());
+  }
+
+  private static Entry describeTask(JobTopology job, TaskStatus status, JobStatistics statistics) {
+    TaskId task = status.task();
+    NodeInfo worker = status.worker();
+    TaskState state = status.state();
+    Map<TaskMetric, Long> values = statistics.getValues(task);
+    Map<String, Long> metrics = new TreeMap<>();
+    values.forEach((metric, value) -> metrics.put(Labels.formatEnum(metric), value));
+    return new Entry(
+        job.getTaskName(task),
+        Labels.formatEnum(task.kind()),
+        task.kind() == TaskKind.SOURCE ? task.index() : null,
+        findViewName(job.plan(), task),
+        worker == null ? null : worker.id(),
+        status.epoch(),
+        state == null ? "pending" : Labels.formatEnum(state),
+        job.getStoragePrefix(task),
+        // A lazy restore goes on after the task's last state transition.
+        Math.max(status.restoredBytes(), values.getOrDefault(TaskMetric.RESTORED_BYTES, 0L)),
+        status.cause(),
+        metrics);
+  }
+
+  private static @Nullable String findViewName(JobPlan plan, TaskId task) {
+    return switch (task.kind()) {
+      case SOURCE -> null;
+      case PARTIAL, AGGREGATE -> plan.views().get(task.stage()).name();
+      case SINK -> plan.views().get(plan.sinks().get(task.stage()).view()).name();
+    };
+  }
+}

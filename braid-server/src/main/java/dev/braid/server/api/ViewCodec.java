@@ -1,0 +1,73 @@
+package dev.braid.server.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.read.ReadResult;
+import dev.braid.core.record.KeyCodec;
+import dev.braid.core.record.RowFormatter;
+import dev.braid.server.http.HttpException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes one view's keys and writes its rows, for one event loop. */
+final class ViewCodec {
+  private static final byte[] TIME_FIELD = ",\"complete_through\":".getBytes(US_ASCII);
+  private static final byte[] NULL = "null".getBytes(US_ASCII);
+
+  /** The length of {@code 123Z} at the end of a time. */
+  private static final int MILLIS_SUFFIX_LENGTH = 4;
+
+  private final KeyCodec keyCodec;
+  private final RowFormatter rowFormatter;
+
+  /** Rows are fresh, so nearly all share the second, whose text is costly to compute. */
+  private long cachedSecond = -1;
+
+  private byte[] cachedSecondText = new byte[0];
+
+  ViewCodec(ViewPlan view) {
+    keyCodec = new KeyCodec(view);
+    rowFormatter = new RowFormatter(view);
+  }
+
+  byte[] encodeKey(List<@Nullable String> columns) {
+    try {
+      return keyCodec.encodeKey(columns);
+    } catch (IllegalArgumentException invalid) {
+      throw HttpException.ofBadRequest(String.valueOf(invalid.getMessage()));
+    }
+  }
+
+  void writeRow(byte[] key, ReadResult result, ByteWriter json) {
+    json.writeByte('{');
+    rowFormatter.writeFields(key, 0, key.length, result.row(), json);
+    writeRaw(TIME_FIELD, json);
+    if (result.completeThroughMillis() <= 0) {
+      writeRaw(NULL, json);
+    } else {
+      writeTime(result.completeThroughMillis(), json);
+    }
+    json.writeByte('}');
+  }
+
+  static void writeRaw(byte[] text, ByteWriter json) {
+    json.writeBytes(text, 0, text.length);
+  }
+
+  private void writeTime(long wallMillis, ByteWriter json) {
+    if (wallMillis / 1000 != cachedSecond) {
+      cachedSecond = wallMillis / 1000;
+      cachedSecondText = Labels.formatTime(wallMillis).getBytes(US_ASCII);
+    }
+    int millis = (int) (wallMillis % 1000);
+    json.writeByte('"');
+    json.writeBytes(cachedSecondText, 0, cachedSecondText.length - MILLIS_SUFFIX_LENGTH);
+    json.writeByte('0' + millis / 100);
+    json.writeByte('0' + millis / 10 % 10);
+    json.writeByte('0' + millis % 10);
+    json.writeByte('Z');
+    json.writeByte('"');
+  }
+}

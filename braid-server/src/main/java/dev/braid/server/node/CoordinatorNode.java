@@ -1,0 +1,101 @@
+package dev.braid.server.node;
+
+import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.server.api.CoordinatorAccess;
+import dev.braid.server.api.CoordinatorRoutes;
+import dev.braid.server.http.Router;
+import dev.braid.server.metrics.ClusterMetrics;
+import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.transport.Handshake;
+import dev.braid.server.transport.Transport;
+import dev.braid.server.transport.TransportOwner;
+import java.io.IOException;
+import java.util.List;
+
+/** Runs a {@link Coordinator} and its connections on one loop, and HTTP on another. */
+public final class CoordinatorNode {
+  private static final int SUBMISSION_THREAD_COUNT = 4;
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final Transport transport;
+  private final Coordinator coordinator;
+
+  /** Copies of the coordinator's fields after its last step, for other threads. */
+  private volatile ClusterState clusterState = ClusterState.EMPTY;
+
+  private volatile boolean isReady;
+
+  private CoordinatorNode(NodeRuntime runtime, int coordinatorCount) {
+    this.runtime = runtime;
+    loop = runtime.networkLoop;
+    transport = runtime.createTransport("control", loop, new ControlConnections());
+    coordinator =
+        new Coordinator(
+            CoreWiring.createControlEnvironment(transport),
+            runtime.objectStore.bindToLoop(loop),
+            runtime.info,
+            coordinatorCount,
+            CoordinatorIdentity.createToken(runtime.nodeAcceptor.getBoundAddress()),
+            message -> FatalErrors.haltProcess(new IllegalStateException(message)));
+  }
+
+  /** Returns once both ports are bound, without waiting for the store or for other nodes. */
+  public static Node start(NodeOptions options) throws IOException {
+    return NodeResources.startNode(
+        resources ->
+            new CoordinatorNode(
+                    new NodeRuntime(options, "", resources), options.coordinatorAddresses().size())
+                .startServing());
+  }
+
+  private Node startServing() {
+    loop.setStateMachine(this::stepCoordinator);
+    transport.acceptConnections(runtime.nodeAcceptor);
+    runtime.metrics.addSource(
+        () ->
+            loop.submitQuery(
+                () -> new ClusterMetrics(coordinator.getClusterStatus(), coordinator.listJobs())));
+    Router router = new Router();
+    new CoordinatorRoutes(
+            new CoordinatorAccess(coordinator, loop, runtime.httpExecutor),
+            () -> clusterState,
+            runtime.client,
+            runtime.startPool("submission", SUBMISSION_THREAD_COUNT))
+        .addRoutes(router);
+    return runtime.startServing(router, List.of(runtime.startLoop("http-io")), () -> isReady);
+  }
+
+  private long stepCoordinator() {
+    long deadlineNanos = coordinator.step();
+    clusterState = coordinator.getClusterState();
+    isReady = coordinator.isReady();
+    return deadlineNanos;
+  }
+
+  private final class ControlConnections implements TransportOwner {
+    @Override
+    public Handshake createHandshake() {
+      return new Handshake(runtime.getControlScope(), runtime.info.address());
+    }
+
+    @Override
+    public boolean deliverPacket(int stream, byte[] packet) {
+      return CoreWiring.offerMessage(loop, packet, coordinator::handleMessage);
+    }
+
+    /** A worker's listener takes task traffic only. */
+    @Override
+    public boolean canDial(String address) {
+      return clusterState.listCoordinatorNodes().stream()
+          .anyMatch(node -> node.address().equals(address));
+    }
+
+    @Override
+    public void handleDisconnect(String address) {
+      loop.execute(() -> coordinator.handleConnectionClosed(address));
+    }
+  }
+}

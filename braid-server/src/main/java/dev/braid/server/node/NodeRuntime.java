@@ -1,0 +1,114 @@
+package dev.braid.server.node;
+
+import dev.braid.connectors.storage.BlockingObjectStores;
+import dev.braid.connectors.storage.ObjectStorePool;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.server.api.NodeClient;
+import dev.braid.server.api.NodeRoutes;
+import dev.braid.server.http.HttpServer;
+import dev.braid.server.http.Router;
+import dev.braid.server.metrics.NodeMetrics;
+import dev.braid.server.runtime.BackgroundPool;
+import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.SocketAcceptor;
+import dev.braid.server.runtime.SystemClock;
+import dev.braid.server.transport.Transport;
+import dev.braid.server.transport.TransportOwner;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The parts that both roles have: the listeners, the object store, metrics and the HTTP client. */
+final class NodeRuntime {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
+  private static final int STORE_THREAD_COUNT = 32;
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
+  private static final int HTTP_THREAD_COUNT = 2;
+  private static final int RESOLVER_THREAD_COUNT = 8;
+
+  final NodeInfo info;
+  final Executor httpExecutor;
+  final NodeMetrics metrics;
+  final NodeClient client;
+  final ObjectStorePool objectStore;
+
+  /** Owns both listeners: a worker's loop for task traffic, or a coordinator's control loop. */
+  final EventLoop networkLoop;
+
+  final SocketAcceptor nodeAcceptor;
+
+  private final NodeOptions options;
+  private final NodeResources resources;
+  private final Executor resolver;
+  private final SocketAcceptor httpAcceptor;
+  private final String httpAddress;
+
+  /** Locks the data directory and binds both ports. All that it opens joins {@code resources}. */
+  NodeRuntime(NodeOptions options, String rack, NodeResources resources) throws IOException {
+    this.options = options;
+    this.resources = resources;
+    resources.addResource(DataDirectoryLock.acquire(options.dataDirectory()));
+    httpExecutor = startPool("http", HTTP_THREAD_COUNT);
+    resolver = startPool("resolver", RESOLVER_THREAD_COUNT);
+    client = new NodeClient(httpExecutor);
+    metrics = new NodeMetrics(httpExecutor);
+    objectStore =
+        resources.addResource(
+            new ObjectStorePool(
+                BlockingObjectStores.openStore(options.storage()),
+                STORE_THREAD_COUNT,
+                STORE_TIMEOUT,
+                FatalErrors.createThreadFactory(options.id() + "-store"),
+                metrics::countObjectStoreRequest));
+    networkLoop = startLoop("network");
+    nodeAcceptor = SocketAcceptor.bind(networkLoop, options.nodeAddress().resolveBindAddress());
+    httpAcceptor = SocketAcceptor.bind(networkLoop, options.httpAddress().resolveBindAddress());
+    httpAddress = options.httpAddress().formatAdvertised(httpAcceptor.getBoundAddress().getPort());
+    String address = options.nodeAddress().formatAdvertised(nodeAcceptor.getBoundAddress().getPort());
+    info = new NodeInfo(options.id(), address, rack, "http://" + httpAddress);
+  }
+
+  EventLoop startLoop(String name) {
+    return resources.addResource(EventLoop.start(options.id() + "-" + name, SystemClock.INSTANCE));
+  }
+
+  BackgroundPool startPool(String name, int threadCount) {
+    return resources.addResource(new BackgroundPool(options.id() + "-" + name, threadCount));
+  }
+
+  /** Creates a transport whose metrics have the label {@code plane}. */
+  Transport createTransport(String plane, EventLoop loop, TransportOwner owner) {
+    Transport transport = new Transport(loop, resolver, owner);
+    metrics.addTransport(plane, transport.getCounters());
+    return transport;
+  }
+
+  /** Names the store, so that a node which was given another one cannot join with empty state. */
+  String getControlScope() {
+    URI storage = options.storage().normalize();
+    return "control traffic for the storage %s://%s%s"
+        .formatted(
+            storage.getScheme(),
+            Objects.requireNonNullElse(storage.getAuthority(), ""),
+            storage.getPath().replaceAll("/+$", ""));
+  }
+
+  /** Adds the routes that every node has, serves them on {@code loops}, and returns the node. */
+  Node startServing(Router router, List<EventLoop> loops, BooleanSupplier isReady) {
+    NodeRoutes.addRoutes(router, info.id(), isReady, metrics);
+    metrics.addSampler(
+        samples ->
+            samples.addGauge("ready", "Whether the node is ready.", isReady.getAsBoolean() ? 1 : 0));
+    HttpServer.start(httpAcceptor, httpAddress, loops, router);
+    NodeRoutes.warmUp(client, info);
+    LOG.info("{} serves nodes at {} and HTTP at {}", info.id(), info.address(), info.url());
+    return new RunningNode(info, isReady, resources);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.braid.server.node;
+
+import dev.braid.core.host.HostAssignment;
+import dev.braid.core.host.TaskHost;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.read.ReadRequest;
+import dev.braid.core.read.ReadResult;
+import dev.braid.server.api.LocalTasks;
+import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A worker's task hosts. Each method may be called on any thread, and moves to the host's loop. */
+record TaskLoops(List<HostLoop> hostLoops) implements LocalTasks {
+  record HostLoop(EventLoop loop, TaskHost host) {}
+
+  void applyAssignment(int loopIndex, HostAssignment assignment) {
+    HostLoop target = hostLoops.get(loopIndex);
+    target.loop().execute(() -> target.host().applyAssignment(assignment));
+  }
+
+  /** Returns false if the inbox is full, or if only an earlier process had such a loop. */
+  boolean deliverPacket(int loopIndex, byte[] packet) {
+    if (loopIndex >= hostLoops.size()) {
+      return false;
+    }
+    HostLoop target = hostLoops.get(loopIndex);
+    return CoreWiring.offerMessage(target.loop(), packet, target.host()::handlePacket);
+  }
+
+  @Override
+  public int getLoopCount() {
+    return hostLoops.size();
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> readRows(int loopIndex, ReadRequest request) {
+    CompletableFuture<List<ReadResult>> results = new CompletableFuture<>();
+    HostLoop target = hostLoops.get(loopIndex);
+    target.loop().execute(() -> target.host().read(request, results::complete));
+    return results;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> restartTask(int jobId, TaskId task, long holdNanos) {
+    return callAllHosts(host -> host.restartTask(jobId, task, holdNanos))
+        .thenApply(outcomes -> outcomes.contains(true));
+  }
+
+  @Override
+  public CompletableFuture<List<TaskStatistics>> collectStatistics() {
+    return callAllHosts(TaskHost::collectStatistics)
+        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+  }
+
+  private <T> CompletableFuture<List<T>> callAllHosts(Function<TaskHost, T> call) {
+    return Futures.joinAll(
+        hostLoops.stream()
+            .map(target -> target.loop().submitQuery(() -> call.apply(target.host())))
+            .toList());
+  }
+}

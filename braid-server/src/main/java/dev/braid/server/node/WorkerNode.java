@@ -1,0 +1,197 @@
+package dev.braid.server.node;
+
+import dev.braid.connectors.cache.DirectoryDiskCache;
+import dev.braid.connectors.kafka.KafkaConnectors;
+import dev.braid.core.host.HostAssignment;
+import dev.braid.core.host.HostEnvironment;
+import dev.braid.core.host.HostListener;
+import dev.braid.core.host.TaskHost;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.source.BufferBudget;
+import dev.braid.core.task.TaskSettings;
+import dev.braid.core.worker.WorkerAgent;
+import dev.braid.server.api.WorkerRoutes;
+import dev.braid.server.http.Router;
+import dev.braid.server.metrics.SampleSet;
+import dev.braid.server.metrics.TaskMetrics;
+import dev.braid.server.node.TaskLoops.HostLoop;
+import dev.braid.server.runtime.BackgroundPool;
+import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.SystemClock;
+import dev.braid.server.transport.Handshake;
+import dev.braid.server.transport.Transport;
+import dev.braid.server.transport.TransportOwner;
+import dev.braid.state.store.LogStructuredStores;
+import dev.braid.state.store.StoreResources;
+import dev.braid.state.store.StoreSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Runs a {@link TaskHost} on each task loop. Those loops also serve HTTP. Traffic between tasks has
+ * one more loop, and the {@link WorkerAgent} has its own, with its own connections, so that no
+ * heartbeat waits behind data (R12).
+ */
+public final class WorkerNode {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long OUTPUT_BUFFER_BYTES = HEAP_BYTES / 4;
+  private static final long STATE_MEMORY_BYTES = HEAP_BYTES * 2 / 5;
+  private static final long DISK_CACHE_BYTES = 8L << 30;
+  private static final int MIN_BACKGROUND_THREAD_COUNT = 4;
+
+  private final NodeRuntime runtime;
+  private final KafkaConnectors kafka;
+  private final BackgroundPool background;
+  private final StoreResources storeResources;
+  private final BufferBudget bufferBudget = new BufferBudget(OUTPUT_BUFFER_BYTES);
+  private final TaskMetrics taskMetrics = new TaskMetrics();
+  private final Transport taskTransport;
+  private final TaskLoops taskLoops;
+  private final EventLoop heartbeatLoop;
+  private final WorkerAgent agent;
+
+  private WorkerNode(WorkerOptions options, NodeResources resources) throws IOException {
+    runtime = new NodeRuntime(options.node(), options.rack(), resources);
+    kafka = resources.addResource(new KafkaConnectors(Map.of()));
+    background =
+        runtime.startPool("background", Math.max(MIN_BACKGROUND_THREAD_COUNT, options.loopCount()));
+    storeResources =
+        new StoreResources(
+            StoreSettings.forMemoryBudget(STATE_MEMORY_BYTES),
+            new DirectoryDiskCache(
+                options.node().dataDirectory().resolve("cache"), DISK_CACHE_BYTES));
+    taskTransport = runtime.createTransport("data", runtime.networkLoop, new TaskConnections());
+    List<HostLoop> hostLoops = new ArrayList<>();
+    for (int loopIndex = 0; loopIndex < options.loopCount(); loopIndex++) {
+      hostLoops.add(startHost(loopIndex, resources));
+    }
+    taskLoops = new TaskLoops(List.copyOf(hostLoops));
+    // Opened last, so it closes first: the coordinators must not restart stopping tasks here.
+    heartbeatLoop = runtime.startLoop("heartbeat");
+    agent =
+        new WorkerAgent(
+            CoreWiring.createControlEnvironment(
+                runtime.createTransport("control", heartbeatLoop, new ControlConnections())),
+            runtime.info,
+            options.loopCount(),
+            options.node().coordinatorAddresses(),
+            this::applyAssignment);
+  }
+
+  /** Returns once both ports are bound, without waiting for the store or for other nodes. */
+  public static Node start(WorkerOptions options) throws IOException {
+    return NodeResources.startNode(resources -> new WorkerNode(options, resources).startServing());
+  }
+
+  private HostLoop startHost(int loopIndex, NodeResources resources) {
+    EventLoop loop = runtime.startLoop("tasks-" + loopIndex);
+    TaskHost host =
+        new TaskHost(
+            new HostEnvironment(
+                new Endpoint(runtime.info.address(), loopIndex),
+                SystemClock.INSTANCE,
+                CoreWiring.createRandom(),
+                this::sendPacket,
+                new LogStructuredStores(
+                    runtime.objectStore.bindToLoop(loop),
+                    SystemClock.INSTANCE,
+                    CoreWiring.createRandom(),
+                    background.bindToLoop(loop),
+                    storeResources),
+                background.bindToLoop(loop),
+                kafka.createConnectors(loop),
+                new ReportForwarder(),
+                bufferBudget,
+                TaskSettings.DEFAULT));
+    loop.setStateMachine(host::step);
+    resources.addResource(() -> loop.requestClose(host::close));
+    return new HostLoop(loop, host);
+  }
+
+  private Node startServing() {
+    taskTransport.acceptConnections(runtime.nodeAcceptor);
+    heartbeatLoop.setStateMachine(agent::step);
+    runtime.metrics.addSource(
+        () -> taskLoops.collectStatistics().thenApply(tasks -> samples -> addSamples(tasks, samples)));
+    Router router = new Router();
+    new WorkerRoutes(taskLoops, agent::getClusterState, runtime.client, runtime.httpExecutor)
+        .addRoutes(router);
+    List<EventLoop> loops = taskLoops.hostLoops().stream().map(HostLoop::loop).toList();
+    return runtime.startServing(router, loops, agent::isReady);
+  }
+
+  private void applyAssignment(int loopIndex, HostAssignment assignment) {
+    taskLoops.applyAssignment(loopIndex, assignment);
+    if (loopIndex == 0) {
+      background.execute(() -> assignment.jobs().forEach(job -> kafka.warmUp(job.getTopology())));
+    }
+  }
+
+  private void sendPacket(Endpoint destination, byte[] packet) {
+    if (!destination.address().equals(runtime.info.address())) {
+      taskTransport.sendPacket(destination.address(), destination.loop(), packet);
+    } else if (!taskLoops.deliverPacket(destination.loop(), packet)) {
+      taskTransport.getCounters().droppedPackets().increment();
+    }
+  }
+
+  private void addSamples(List<TaskStatistics> tasks, SampleSet samples) {
+    Map<Integer, String> jobNames =
+        agent.getClusterState().listRunningJobs().stream()
+            .map(JobPlacement::getTopology)
+            .collect(Collectors.toMap(JobTopology::id, JobTopology::name));
+    taskMetrics.addSamples(tasks, jobNames, samples);
+    samples.addGauge(
+        "state_memory_bytes", "Heap that task state uses.", storeResources.getUsedMemoryBytes());
+  }
+
+  private final class ReportForwarder implements HostListener {
+    @Override
+    public void handleTaskReport(TaskReport report) {
+      heartbeatLoop.execute(() -> agent.handleTaskReport(report));
+    }
+
+    @Override
+    public void handlePartitionCount(int jobId, int partitionCount) {
+      heartbeatLoop.execute(() -> agent.handlePartitionCount(jobId, partitionCount));
+    }
+  }
+
+  private final class TaskConnections implements TransportOwner {
+    /** Packets name jobs by an id that only the cluster's id makes unique. */
+    @Override
+    public Handshake createHandshake() {
+      String clusterId = Long.toHexString(agent.getClusterState().getClusterId());
+      return new Handshake("task traffic of the cluster " + clusterId, runtime.info.address());
+    }
+
+    @Override
+    public boolean deliverPacket(int stream, byte[] packet) {
+      return taskLoops.deliverPacket(stream, packet);
+    }
+
+    @Override
+    public void handleBrokenLink(String address) {
+      heartbeatLoop.execute(() -> agent.handleBrokenLink(address));
+    }
+  }
+
+  private final class ControlConnections implements TransportOwner {
+    @Override
+    public Handshake createHandshake() {
+      return new Handshake(runtime.getControlScope(), runtime.info.address());
+    }
+
+    @Override
+    public boolean deliverPacket(int stream, byte[] packet) {
+      return CoreWiring.offerMessage(heartbeatLoop, packet, agent::handleMessage);
+    }
+  }
+}
