@@ -1,0 +1,167 @@
+package dev.braid.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.SocketAcceptor;
+import dev.braid.server.runtime.SystemClock;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HttpServerTest {
+  @AutoClose private final EventLoop loop = EventLoop.start("http", SystemClock.INSTANCE);
+  @AutoClose private final Socket socket = new Socket();
+
+  @BeforeEach
+  void startServer() throws IOException {
+    Router router = new Router();
+    router.addRoute(
+        Route.ofQuery(HttpMethod.GET, "/echo/{key}"),
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> Response.ofText(request.getKeySegments().toString()),
+                CompletableFuture.delayedExecutor(
+                    request.getLongParameter("delay_ms", 0, 1_000), TimeUnit.MILLISECONDS)));
+    router.addRoute(
+        Route.ofCommand(HttpMethod.POST, "/count"),
+        request -> CompletableFuture.completedFuture(Response.ofText("[" + request.body().length + "]")));
+    router.addRoute(
+        Route.ofQuery(HttpMethod.GET, "/fail"),
+        request -> CompletableFuture.failedFuture(new IllegalStateException("private detail")));
+    SocketAcceptor acceptor = SocketAcceptor.bind(loop, new InetSocketAddress("127.0.0.1", 0));
+    HttpServer.start(acceptor, "proxy.example:80", List.of(loop), router);
+    socket.connect(acceptor.getBoundAddress());
+    socket.setSoTimeout(30_000);
+  }
+
+  @Test
+  void pipelinedRepliesKeepTheOrderOfTheirRequests() throws IOException {
+    List<String> keys = IntStream.range(0, 1_000).mapToObj(Integer::toString).toList();
+    String requests =
+        keys.stream()
+            .map(key -> formatGet("/echo/" + key + "?delay_ms=" + Math.floorMod(-7 * key.hashCode(), 20)))
+            .collect(Collectors.joining());
+    assertThat(findAll("\\[(\\d+)]", exchangeText(requests))).isEqualTo(keys);
+  }
+
+  @Test
+  void oversizedBodyIsRefusedInOrderAndTheConnectionGoesOn() throws IOException {
+    int length = HttpServer.MAX_BODY_BYTES + 1;
+    String replies =
+        exchangeText(formatGet("/echo/a?delay_ms=100") + formatPost(length) + formatPost(3));
+    assertThat(listStatuses(replies)).containsExactly("200", "413", "200");
+    assertThat(replies).endsWith("[3]");
+  }
+
+  @Test
+  void oversizedChunkedBodyIsRefused() throws IOException {
+    String chunk = "100000\r\n" + "x".repeat(1 << 20) + "\r\n";
+    String request =
+        "POST /count HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk.repeat(17) + "0\r\n\r\n";
+    assertThat(listStatuses(exchangeText(request))).containsExactly("413");
+  }
+
+  @Test
+  void bodiesOfTheMaximumSizeReleaseTheirBudget() throws IOException {
+    String replies = exchangeText(formatPost(HttpServer.MAX_BODY_BYTES).repeat(6));
+    assertThat(listStatuses(replies)).hasSize(6).containsOnly("200");
+  }
+
+  @Test
+  void clientThatExpectsContinueGetsIt() throws IOException {
+    sendText("POST /count HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
+    assertThat(new String(socket.getInputStream().readNBytes(12), ISO_8859_1)).endsWith("100");
+    assertThat(exchangeText("ab")).endsWith("[2]");
+  }
+
+  @Test
+  void oversizedRequestLineIsRefused() throws IOException {
+    String request = "GET /echo/" + "a".repeat(HttpServer.MAX_REQUEST_LINE_BYTES);
+    assertThat(listStatuses(exchangeText(request))).containsExactly("414");
+  }
+
+  @Test
+  void connectionCloseEndsTheConnectionAfterTheReply() throws IOException {
+    sendText("GET /echo/a/b HTTP/1.1\r\nConnection: close\r\n\r\n");
+    assertThat(readUntilClosed()).contains("connection: close").endsWith("[a, b]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET /missing, 404, no route",
+    "GET /echo, 404, no route",
+    "DELETE /count, 405, allow: POST",
+    "GET /echo/a?delay_ms=-1, 400, 'delay_ms must be an integer from 0 to 1000'",
+    "GET /echo/%ff, 400, percent-encoded UTF-8",
+    "GET /fail, 500, internal error",
+    "HEAD /echo/a, 200, content-length: 3",
+    "nonsense, 400, not valid HTTP"
+  })
+  void replyNamesTheCause(String requestLine, String status, String expectedText) throws IOException {
+    String reply = exchangeText(requestLine + " HTTP/1.1\r\n\r\n");
+    assertThat(listStatuses(reply)).containsExactly(status);
+    assertThat(reply).contains(expectedText).doesNotContain("private detail", "[a]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "127.0.0.1:1, , 200",
+    "localhost, , 200",
+    "[::1]:1, , 200",
+    "proxy.example, , 200",
+    "localhost:1, http://localhost:1, 200",
+    "localhost:1, http://localhost:2, 403",
+    "localhost:1, null, 403",
+    "127.0.0.1.other.example, , 403",
+    "other.example:1, http://other.example:1, 403"
+  })
+  void commandNeedsOwnHostAndOrigin(String host, String origin, String status) throws IOException {
+    String headers = "Host: " + host + (origin == null ? "" : "\r\nOrigin: " + origin);
+    assertThat(listStatuses(exchangeText("POST /count HTTP/1.1\r\n" + headers + "\r\n\r\n")))
+        .containsExactly(status);
+  }
+
+  private String exchangeText(String requests) throws IOException {
+    sendText(requests);
+    socket.shutdownOutput();
+    return readUntilClosed();
+  }
+
+  private void sendText(String text) throws IOException {
+    socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+  }
+
+  private String readUntilClosed() throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+  }
+
+  private static String formatGet(String target) {
+    return "GET " + target + " HTTP/1.1\r\n\r\n";
+  }
+
+  private static String formatPost(int length) {
+    return "POST /count HTTP/1.1\r\nContent-Length: " + length + "\r\n\r\n" + "x".repeat(length);
+  }
+
+  private static List<String> listStatuses(String replies) {
+    return findAll("HTTP/1.1 (\\d{3})", replies);
+  }
+
+  private static List<String> findAll(String regex, String text) {
+    return Pattern.compile(regex).matcher(text).results().map(match -> match.group(1)).toList();
+  }
+}

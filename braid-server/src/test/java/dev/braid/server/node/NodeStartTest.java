@@ -1,0 +1,74 @@
+package dev.braid.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NodeStartTest {
+  private static final ListenAddress FREE_PORT = ListenAddress.ofLoopback(0);
+
+  @TempDir Path directory;
+
+  @Test
+  void workerWithoutCoordinatorsAnswersUnavailableAndNeverNotFound() throws IOException {
+    try (Node worker = startWorker("a", FREE_PORT)) {
+      TestClient client = new TestClient(worker);
+      assertThat(client.get("/healthz").status()).isEqualTo(200);
+      assertThat(client.get("/").text()).contains("GET /v1/jobs/{job}/tasks");
+      assertThat(client.get("/metrics").text()).contains("braid_ready 0.0", "jvm_memory_used_bytes");
+      for (String path : List.of("/readyz", "/v1/jobs/j/views/v/rows/k", "/v1/jobs/j")) {
+        assertThat(client.get(path).status()).as(path).isEqualTo(503);
+        assertThat(client.get(path).headers().firstValue("Retry-After")).contains("1");
+      }
+    }
+  }
+
+  @Test
+  void dataDirectoryIsLockedUntilTheNodeCloses() throws IOException {
+    try (Node worker = startWorker("a", FREE_PORT)) {
+      assertThatIOException()
+          .isThrownBy(() -> startWorker("a", FREE_PORT))
+          .withMessageContaining("in use by another node");
+    }
+    startWorker("a", FREE_PORT).close();
+  }
+
+  @Test
+  void busyPortIsNamedAndTheFailedStartReleasesItsDirectory() throws IOException {
+    try (Node worker = startWorker("a", FREE_PORT)) {
+      assertThatIOException()
+          .isThrownBy(() -> startWorker("b", ListenAddress.parse(worker.getNodeAddress(), null)))
+          .withMessageContaining("cannot listen on " + worker.getNodeAddress());
+      startWorker("b", FREE_PORT).close();
+    }
+  }
+
+  @Test
+  void wildcardNeedsAnAdvertisedAddress() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> startWorker("a", new ListenAddress("0.0.0.0", 0, null)))
+        .withMessageContaining("advertised address is required");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "host", "host:", ":1", "host:70000", "http://host:1", "host:1/path"})
+  void malformedAddressIsRefused(String address) {
+    assertThatIllegalArgumentException().isThrownBy(() -> ListenAddress.parse(address, null));
+  }
+
+  private Node startWorker(String id, ListenAddress nodeAddress) throws IOException {
+    List<String> coordinators = TestCluster.allocateAddresses(1);
+    NodeOptions options =
+        new NodeOptions(
+            id, nodeAddress, FREE_PORT, coordinators, directory.toUri(), directory.resolve(id));
+    return WorkerNode.start(new WorkerOptions(options, "rack", 1));
+  }
+}

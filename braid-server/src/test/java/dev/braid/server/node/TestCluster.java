@@ -1,0 +1,98 @@
+package dev.braid.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+
+import dev.braid.localkafka.LocalKafka;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.awaitility.core.ThrowingRunnable;
+
+/** Three coordinators and two workers in this JVM, on real sockets, with a Kafka broker. */
+final class TestCluster implements AutoCloseable {
+  final List<Node> coordinators = new ArrayList<>();
+  final List<Node> workers = new ArrayList<>();
+  final LocalKafka kafka;
+
+  private final Path directory;
+
+  TestCluster(Path directory) throws IOException {
+    this.directory = directory;
+    kafka = LocalKafka.startCluster(directory.resolve("kafka"), 1);
+  }
+
+  void startNodes() throws IOException {
+    Files.createDirectory(directory.resolve("storage"));
+    List<String> addresses = allocateAddresses(3);
+    for (String address : addresses) {
+      String id = "coordinator-" + coordinators.size();
+      coordinators.add(
+          CoordinatorNode.start(createOptions(id, ListenAddress.parse(address, null), addresses)));
+    }
+    for (int index = 0; index < 2; index++) {
+      NodeOptions options =
+          createOptions("worker-" + index, ListenAddress.ofLoopback(0), addresses);
+      workers.add(WorkerNode.start(new WorkerOptions(options, "rack-" + index, 2)));
+    }
+    await().atMost(Duration.ofMinutes(1)).until(() -> listNodes().stream().allMatch(Node::isReady));
+  }
+
+  List<Node> listNodes() {
+    List<Node> nodes = new ArrayList<>(workers);
+    nodes.addAll(coordinators);
+    return nodes;
+  }
+
+  void produceRecords(String topic, int partition, List<String> values) {
+    Map<String, Object> settings = Map.of("bootstrap.servers", kafka.getBootstrapServers());
+    try (KafkaProducer<byte[], byte[]> producer =
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+      for (String value : values) {
+        var unused =
+            producer.send(new ProducerRecord<>(topic, partition, null, value.getBytes(UTF_8)));
+      }
+    }
+  }
+
+  static void waitUntilAsserted(ThrowingRunnable assertion) {
+    await().atMost(Duration.ofMinutes(1)).untilAsserted(assertion);
+  }
+
+  /** Returns distinct loopback addresses that were free during the call. */
+  static List<String> allocateAddresses(int count) throws IOException {
+    List<ServerSocket> sockets = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      sockets.add(new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1")));
+    }
+    for (ServerSocket socket : sockets) {
+      socket.close();
+    }
+    return sockets.stream().map(socket -> "127.0.0.1:" + socket.getLocalPort()).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listNodes().forEach(Node::close);
+    kafka.close();
+  }
+
+  private NodeOptions createOptions(String id, ListenAddress address, List<String> coordinators) {
+    return new NodeOptions(
+        id,
+        address,
+        ListenAddress.ofLoopback(0),
+        coordinators,
+        directory.resolve("storage").toUri(),
+        directory.resolve(id));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.braid.server.transport;
+
+import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.SocketAcceptor;
+import dev.braid.server.runtime.SystemClock;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** A transport on loopback that records what its owner is told. */
+final class TestPeer implements TransportOwner, AutoCloseable {
+  final BlockingQueue<Frame> received = new LinkedBlockingQueue<>();
+  final BlockingQueue<String> disconnects = new LinkedBlockingQueue<>();
+  final BlockingQueue<String> brokenLinks = new LinkedBlockingQueue<>();
+  final Transport transport;
+  final int port;
+  final String address;
+
+  private final EventLoop loop = EventLoop.start("peer", SystemClock.INSTANCE);
+  private final CompletableFuture<Void> resumption = new CompletableFuture<>();
+  private final String scope;
+
+  TestPeer(String scope, int requestedPort) throws IOException {
+    this.scope = scope;
+    SocketAcceptor acceptor =
+        SocketAcceptor.bind(loop, new InetSocketAddress("127.0.0.1", requestedPort));
+    port = acceptor.getBoundAddress().getPort();
+    address = "127.0.0.1:" + port;
+    transport = new Transport(loop, Runnable::run, this);
+    transport.acceptConnections(acceptor);
+  }
+
+  /** Stops the loop while its sockets stay open, as SIGSTOP would. */
+  void pauseLoop() {
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          paused.complete(null);
+          resumption.join();
+        });
+    paused.join();
+  }
+
+  void resumeLoop() {
+    resumption.complete(null);
+  }
+
+  /** Sends a packet on {@code stream} to {@code peer} repeatedly, and returns the first event. */
+  <T> T sendUntilEvent(TestPeer peer, int stream, BlockingQueue<T> events)
+      throws InterruptedException {
+    T event = null;
+    while (event == null) {
+      transport.sendPacket(peer.address, stream, new byte[1]);
+      event = events.poll(20, TimeUnit.MILLISECONDS);
+    }
+    return event;
+  }
+
+  @Override
+  public Handshake createHandshake() {
+    return new Handshake(scope, address);
+  }
+
+  @Override
+  public boolean deliverPacket(int stream, byte[] packet) {
+    return received.add(new Frame(stream, packet));
+  }
+
+  @Override
+  public void handleDisconnect(String peerAddress) {
+    disconnects.add(peerAddress);
+  }
+
+  @Override
+  public void handleBrokenLink(String peerAddress) {
+    brokenLinks.add(peerAddress);
+  }
+
+  @Override
+  public void close() {
+    resumeLoop();
+    loop.close();
+  }
+}

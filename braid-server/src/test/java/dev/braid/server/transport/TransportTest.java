@@ -1,0 +1,107 @@
+package dev.braid.server.transport;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.channel.PacketSender;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class TransportTest {
+  @AutoClose private final TestPeer sender = new TestPeer("cluster", 0);
+  @AutoClose private final TestPeer receiver = new TestPeer("cluster", 0);
+
+  TransportTest() throws IOException {}
+
+  @Test
+  void packetsOfAllSizesArriveUnalteredOnTheirStreams() throws InterruptedException {
+    Random random = new Random(1);
+    List<byte[]> packets = new ArrayList<>();
+    for (int stream = 0; stream <= 200; stream++) {
+      int sizeBytes =
+          stream == 200 ? PacketSender.MAX_PACKET_BYTES : random.nextInt(1 << (stream % 18));
+      packets.add(new byte[sizeBytes]);
+      random.nextBytes(packets.get(stream));
+      sender.transport.sendPacket(receiver.address, stream, packets.get(stream));
+    }
+    for (int stream = 0; stream < packets.size(); stream++) {
+      Frame frame = receiver.received.take();
+      assertThat(frame.stream()).isEqualTo(stream);
+      assertThat(frame.payload()).isEqualTo(packets.get(stream));
+    }
+  }
+
+  @Test
+  void replyUsesTheConnectionThatThePeerOpened() throws InterruptedException {
+    sender.sendUntilEvent(receiver, 1, receiver.received);
+    assertThat(receiver.sendUntilEvent(sender, 2, sender.received).stream()).isEqualTo(2);
+    assertThat(receiver.transport.getCounters().openedConnections().sum()).isEqualTo(1);
+  }
+
+  @Test
+  void deadPeerIsReportedAndItsSuccessorIsReached() throws Exception {
+    sender.sendUntilEvent(receiver, 1, receiver.received);
+    receiver.close();
+    assertThat(sender.disconnects.take()).isEqualTo(receiver.address);
+    assertThat(sender.sendUntilEvent(receiver, 1, sender.brokenLinks)).isEqualTo(receiver.address);
+
+    try (TestPeer successor = new TestPeer("cluster", receiver.port)) {
+      assertThat(sender.sendUntilEvent(successor, 1, successor.received).payload()).hasSize(1);
+    }
+  }
+
+  @Test
+  void silentPeerIsReportedButDoesNotWakeToADisconnect() throws InterruptedException {
+    sender.sendUntilEvent(receiver, 1, receiver.received);
+    receiver.pauseLoop();
+    assertThat(sender.sendUntilEvent(receiver, 1, sender.brokenLinks)).isEqualTo(receiver.address);
+
+    receiver.resumeLoop();
+    while (sender.sendUntilEvent(receiver, 2, receiver.received).stream() != 2) {
+      receiver.received.removeIf(frame -> frame.stream() == 1);
+    }
+    assertThat(receiver.disconnects).isEmpty();
+  }
+
+  @Test
+  void peerThatDoesNotReadCostsBoundedMemoryAndDelaysNoOtherPeer() throws Exception {
+    sender.sendUntilEvent(receiver, 1, receiver.received);
+    receiver.pauseLoop();
+    byte[] mebibyte = new byte[1 << 20];
+    for (int index = 0; index < 200; index++) {
+      sender.transport.sendPacket(receiver.address, 1, mebibyte);
+    }
+    assertThat(sender.transport.getCounters().droppedPackets().sum()).isGreaterThan(100);
+
+    try (TestPeer other = new TestPeer("cluster", 0)) {
+      sender.transport.sendPacket(other.address, 7, mebibyte);
+      assertThat(other.received.take().stream()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void nodeOfAnotherClusterGetsNoPacket() throws Exception {
+    try (TestPeer foreign = new TestPeer("other cluster", 0)) {
+      assertThat(sender.sendUntilEvent(foreign, 1, sender.brokenLinks)).isEqualTo(foreign.address);
+      assertThat(foreign.received).isEmpty();
+    }
+  }
+
+  @Test
+  void clientOfAnotherProtocolIsDisconnected() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getByName("127.0.0.1"), receiver.port)) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+      assertThat(socket.getInputStream().readAllBytes())
+          .hasSize(receiver.createHandshake().encodeFrame().getSizeBytes());
+    }
+    assertThat(receiver.received).isEmpty();
+  }
+}
