@@ -9,6 +9,8 @@ import dev.braid.cli.job.StatusCommand;
 import dev.braid.cli.job.SubmitCommand;
 import dev.braid.cli.job.TasksCommand;
 import dev.braid.cli.load.LoadCommand;
+import dev.braid.cli.node.CoordinatorCommand;
+import dev.braid.cli.node.WorkerCommand;
 import dev.braid.cli.output.TerminalText;
 import dev.braid.cli.run.RunCommand;
 import java.io.FileDescriptor;
@@ -36,6 +38,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DemoCommand.class,
       RunCommand.class,
       ClusterCommand.class,
+      CoordinatorCommand.class,
+      WorkerCommand.class,
       SubmitCommand.class,
       StatusCommand.class,
       GetCommand.class,

@@ -13,7 +13,13 @@ record ClusterReport(
   private static final String LIVE = "live";
 
   record WorkerEntry(
-      String id, String rack, String address, String url, String state, int loopCount, int taskCount) {}
+      String id,
+      String rack,
+      String address,
+      String url,
+      String state,
+      int loopCount,
+      int taskCount) {}
 
   record CoordinatorEntry(String id, String address, String url, String state) {}
 

@@ -20,7 +20,8 @@ public record CoordinatorAccess(Coordinator coordinator, EventLoop loop, Executo
   /** Evaluates {@code query}, or fails with 503 while the coordinator is not ready. */
   <T> CompletableFuture<T> submitQuery(Function<Coordinator, T> query) {
     return loop.submitQuery(
-            () -> coordinator.isReady() ? Optional.of(query.apply(coordinator)) : Optional.<T>empty())
+            () ->
+                coordinator.isReady() ? Optional.of(query.apply(coordinator)) : Optional.<T>empty())
         .thenApplyAsync(
             result ->
                 result.orElseThrow(

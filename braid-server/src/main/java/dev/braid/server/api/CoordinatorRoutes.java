@@ -89,7 +89,8 @@ public final class CoordinatorRoutes {
     String name = request.getSegment(Routes.JOB);
     boolean deletesState = request.getBooleanParameter("delete_state");
     return access
-        .runOperation((coordinator, callback) -> coordinator.cancelJob(name, deletesState, callback))
+        .runOperation(
+            (coordinator, callback) -> coordinator.cancelJob(name, deletesState, callback))
         .thenApply(
             job ->
                 Response.ofJson(
@@ -109,7 +110,8 @@ public final class CoordinatorRoutes {
     long holdMillis = TaskRestarter.getHoldMillis(request);
     String taskName = request.getSegment(Routes.TASK);
     return captureJob(request.getSegment(Routes.JOB))
-        .thenCompose(job -> new TaskRestarter(access, client).restartTask(job, taskName, holdMillis));
+        .thenCompose(
+            job -> new TaskRestarter(access, client).restartTask(job, taskName, holdMillis));
   }
 
   private CompletableFuture<Response> getCluster() {

@@ -58,7 +58,8 @@ final class Forwarder implements Router.Handler {
         .thenRun(
             () ->
                 firstReady.completeExceptionally(
-                    HttpException.ofUnavailable("this node can reach no " + role + " that is ready")));
+                    HttpException.ofUnavailable(
+                        "this node can reach no " + role + " that is ready")));
     return firstReady;
   }
 

@@ -67,6 +67,7 @@ final class JobDirectory {
   }
 
   private static HttpException describeUncertainty(String job) {
-    return HttpException.ofUnavailable("this node does not know the placement of job '" + job + "'");
+    return HttpException.ofUnavailable(
+        "this node does not know the placement of job '" + job + "'");
   }
 }

@@ -35,7 +35,9 @@ public final class NodeClient {
   private final CompletableFuture<HttpClient> client;
   private final Semaphore permits = new Semaphore(MAX_REQUESTS_IN_FLIGHT);
 
-  /** Creates the JDK's client on {@code executor}, because that takes long enough to delay a start. */
+  /**
+   * Creates the JDK's client on {@code executor}, because that takes long enough to delay a start.
+   */
   public NodeClient(Executor executor) {
     this.executor = executor;
     client =
@@ -72,7 +74,8 @@ public final class NodeClient {
               permits.release();
               if (failure != null) {
                 FatalErrors.haltOnError(failure);
-                return describeFailure(node, (failure.getCause() == null ? failure : failure.getCause()).toString());
+                return describeFailure(
+                    node, (failure.getCause() == null ? failure : failure.getCause()).toString());
               }
               return Response.ofEncodedJson(
                   HttpResponseStatus.valueOf(reply.statusCode()), reply.body());

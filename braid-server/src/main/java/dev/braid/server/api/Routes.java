@@ -31,7 +31,8 @@ final class Routes {
   static final Route GET_INDEX = Route.ofQuery(GET, "/");
 
   /** In the internal routes, {@code {job}} is the job's id and {@code {task}} a packed task id. */
-  static final Route GET_LOCAL_STATISTICS = Route.ofQuery(GET, "/internal/v1/jobs/{job}/statistics");
+  static final Route GET_LOCAL_STATISTICS =
+      Route.ofQuery(GET, "/internal/v1/jobs/{job}/statistics");
 
   static final Route RESTART_LOCAL_TASK =
       Route.ofCommand(POST, "/internal/v1/jobs/{job}/tasks/{task}/restart");

@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -126,7 +125,7 @@ final class RowRoutes {
   }
 
   private ViewCodec getCodec(int loopIndex, ViewPlan view) {
-    Map<ViewPlan, ViewCodec> codecs = codecsByLoop.get(loopIndex);
+    IdentityHashMap<ViewPlan, ViewCodec> codecs = codecsByLoop.get(loopIndex);
     if (codecs.size() >= MAX_CACHED_CODECS) {
       codecs.clear();
     }

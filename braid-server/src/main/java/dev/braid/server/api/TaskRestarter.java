@@ -60,6 +60,7 @@ record TaskRestarter(CoordinatorAccess access, NodeClient client) {
         .findFirst()
         .orElseThrow(
             () ->
-                HttpException.ofNotFound("job '" + job.name() + "' has no task '" + taskName + "'"));
+                HttpException.ofNotFound(
+                    "job '" + job.name() + "' has no task '" + taskName + "'"));
   }
 }

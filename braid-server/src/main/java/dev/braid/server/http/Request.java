@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loopIndex the index of the event loop that serves the connection and calls the handler
  */
-public record Request(
-    Route route, RequestTarget target, byte[] body, int loopIndex) {
+public record Request(Route route, RequestTarget target, byte[] body, int loopIndex) {
   /** Returns the path segment that the route's pattern calls {@code placeholder}. */
   public String getSegment(String placeholder) {
     return target.segments().get(route.indexOfPlaceholder(placeholder));

@@ -20,7 +20,9 @@ final class CoreWiring {
 
   private CoreWiring() {}
 
-  /** Queues {@code message} for {@code handler} on {@code loop}, or returns false if that is full. */
+  /**
+   * Queues {@code message} for {@code handler} on {@code loop}, or returns false if that is full.
+   */
   static boolean offerMessage(EventLoop loop, byte[] message, Consumer<byte[]> handler) {
     return loop.offerMessage(
         message.length,

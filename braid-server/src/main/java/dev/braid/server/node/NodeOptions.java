@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  *
  * @param nodeAddress the listener for traffic between nodes
  * @param coordinatorAddresses the {@code host:port} of every coordinator's node traffic as this
- *     node dials it, in the same order on every node
+ *     node dials it. A coordinator's list includes itself
  * @param dataDirectory is created and locked, and may be deleted between runs
  */
 public record NodeOptions(

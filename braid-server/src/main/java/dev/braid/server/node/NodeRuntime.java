@@ -71,7 +71,8 @@ final class NodeRuntime {
     nodeAcceptor = SocketAcceptor.bind(networkLoop, options.nodeAddress().resolveBindAddress());
     httpAcceptor = SocketAcceptor.bind(networkLoop, options.httpAddress().resolveBindAddress());
     httpAddress = options.httpAddress().formatAdvertised(httpAcceptor.getBoundAddress().getPort());
-    String address = options.nodeAddress().formatAdvertised(nodeAcceptor.getBoundAddress().getPort());
+    String address =
+        options.nodeAddress().formatAdvertised(nodeAcceptor.getBoundAddress().getPort());
     info = new NodeInfo(options.id(), address, rack, "http://" + httpAddress);
   }
 
@@ -105,7 +106,8 @@ final class NodeRuntime {
     NodeRoutes.addRoutes(router, info.id(), isReady, metrics);
     metrics.addSampler(
         samples ->
-            samples.addGauge("ready", "Whether the node is ready.", isReady.getAsBoolean() ? 1 : 0));
+            samples.addGauge(
+                "ready", "Whether the node is ready.", isReady.getAsBoolean() ? 1 : 0));
     HttpServer.start(httpAcceptor, httpAddress, loops, router);
     NodeRoutes.warmUp(client, info);
     LOG.info("{} serves nodes at {} and HTTP at {}", info.id(), info.address(), info.url());

@@ -119,7 +119,10 @@ public final class WorkerNode {
     taskTransport.acceptConnections(runtime.nodeAcceptor);
     heartbeatLoop.setStateMachine(agent::step);
     runtime.metrics.addSource(
-        () -> taskLoops.collectStatistics().thenApply(tasks -> samples -> addSamples(tasks, samples)));
+        () ->
+            taskLoops
+                .collectStatistics()
+                .thenApply(tasks -> samples -> addSamples(tasks, samples)));
     Router router = new Router();
     new WorkerRoutes(taskLoops, agent::getClusterState, runtime.client, runtime.httpExecutor)
         .addRoutes(router);

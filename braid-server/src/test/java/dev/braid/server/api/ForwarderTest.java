@@ -40,7 +40,8 @@ class ForwarderTest {
   @Test
   void commandReachesOnlyTheReadyNode() throws IOException {
     List<NodeInfo> nodes =
-        List.of(startNode(Condition.PAUSED), startNode(Condition.STARTING), startNode(Condition.READY));
+        List.of(
+            startNode(Condition.PAUSED), startNode(Condition.STARTING), startNode(Condition.READY));
     assertThat(forwardSubmission(nodes).body()).asString(StandardCharsets.UTF_8).isEqualTo("3");
     assertThat(receivers).containsExactly(Condition.READY);
   }

@@ -38,7 +38,8 @@ class HttpServerTest {
                     request.getLongParameter("delay_ms", 0, 1_000), TimeUnit.MILLISECONDS)));
     router.addRoute(
         Route.ofCommand(HttpMethod.POST, "/count"),
-        request -> CompletableFuture.completedFuture(Response.ofText("[" + request.body().length + "]")));
+        request ->
+            CompletableFuture.completedFuture(Response.ofText("[" + request.body().length + "]")));
     router.addRoute(
         Route.ofQuery(HttpMethod.GET, "/fail"),
         request -> CompletableFuture.failedFuture(new IllegalStateException("private detail")));
@@ -53,7 +54,10 @@ class HttpServerTest {
     List<String> keys = IntStream.range(0, 1_000).mapToObj(Integer::toString).toList();
     String requests =
         keys.stream()
-            .map(key -> formatGet("/echo/" + key + "?delay_ms=" + Math.floorMod(-7 * key.hashCode(), 20)))
+            .map(
+                key ->
+                    formatGet(
+                        "/echo/" + key + "?delay_ms=" + Math.floorMod(-7 * key.hashCode(), 20)))
             .collect(Collectors.joining());
     assertThat(findAll("\\[(\\d+)]", exchangeText(requests))).isEqualTo(keys);
   }
@@ -71,7 +75,9 @@ class HttpServerTest {
   void oversizedChunkedBodyIsRefused() throws IOException {
     String chunk = "100000\r\n" + "x".repeat(1 << 20) + "\r\n";
     String request =
-        "POST /count HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk.repeat(17) + "0\r\n\r\n";
+        "POST /count HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+            + chunk.repeat(17)
+            + "0\r\n\r\n";
     assertThat(listStatuses(exchangeText(request))).containsExactly("413");
   }
 
@@ -111,7 +117,8 @@ class HttpServerTest {
     "HEAD /echo/a, 200, content-length: 3",
     "nonsense, 400, not valid HTTP"
   })
-  void replyNamesTheCause(String requestLine, String status, String expectedText) throws IOException {
+  void replyNamesTheCause(String requestLine, String status, String expectedText)
+      throws IOException {
     String reply = exchangeText(requestLine + " HTTP/1.1\r\n\r\n");
     assertThat(listStatuses(reply)).containsExactly(status);
     assertThat(reply).contains(expectedText).doesNotContain("private detail", "[a]");

@@ -27,14 +27,17 @@ class TaskMetricsTest {
   @Test
   void counterDoesNotFallWhenATaskRestartsOrLeaves() {
     String counter = "braid_task_records_read_total" + LABELS;
-    assertThat(scrapeLines(createSource(0, 1, 10), createSource(1, 1, 30))).contains(counter + "40.0");
-    assertThat(scrapeLines(createSource(0, 2, 1), createSource(1, 1, 31))).contains(counter + "42.0");
+    assertThat(scrapeLines(createSource(0, 1, 10), createSource(1, 1, 30)))
+        .contains(counter + "40.0");
+    assertThat(scrapeLines(createSource(0, 2, 1), createSource(1, 1, 31)))
+        .contains(counter + "42.0");
     assertThat(scrapeLines()).contains(counter + "42.0");
   }
 
   private List<String> scrapeLines(TaskStatistics... tasks) {
     NodeMetrics metrics = new NodeMetrics(Runnable::run);
-    metrics.addSampler(samples -> taskMetrics.addSamples(List.of(tasks), Map.of(1, "shop"), samples));
+    metrics.addSampler(
+        samples -> taskMetrics.addSamples(List.of(tasks), Map.of(1, "shop"), samples));
     return new String(metrics.scrapeText().join(), StandardCharsets.UTF_8).lines().toList();
   }
 

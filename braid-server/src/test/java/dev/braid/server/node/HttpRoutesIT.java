@@ -82,14 +82,22 @@ class HttpRoutesIT {
         client.post(view + "/batch-get", Map.of("keys", List.of("b", 42, "a", "b"))).parseJson();
     assertThat(results.findValuesAsText("key")).containsExactly("b", "42", "a", "b");
     assertThat(results.findValuesAsText("status")).containsExactly("ok", "absent", "ok", "ok");
-    assertThat(client.post(view + "/batch-get", Map.of("keys", Collections.nCopies(10_000, "a"))).parseJson().get("results"))
+    assertThat(
+            client
+                .post(view + "/batch-get", Map.of("keys", Collections.nCopies(10_000, "a")))
+                .parseJson()
+                .get("results"))
         .hasSize(10_000);
-    assertThat(client.post(view + "/batch-get", Map.of("keys", Collections.nCopies(10_001, "a"))).text())
+    assertThat(
+            client
+                .post(view + "/batch-get", Map.of("keys", Collections.nCopies(10_001, "a")))
+                .text())
         .contains("the limit is 10000");
 
     String owner = client.get(view + "/paths/a").parseJson().get("owner").textValue();
     holdTask("batch", owner);
-    results = client.post(view + "/batch-get", Map.of("keys", keys, "timeout_ms", 1_000)).parseJson();
+    results =
+        client.post(view + "/batch-get", Map.of("keys", keys, "timeout_ms", 1_000)).parseJson();
     assertThat(results.findValuesAsText("status")).startsWith("unavailable").contains("ok");
     assertThat(client.get(view + "/rows/a?timeout_ms=50").status()).isEqualTo(503);
   }
@@ -109,7 +117,9 @@ class HttpRoutesIT {
               .containsExactlyInAnyOrder("\"star\"", "[\"star\",\"7\"]");
           assertThat(job.get("lag_offsets")).hasToString("0");
           String time =
-              readRow(client, "/v1/jobs/hot/views/shops/rows/star", 1).get("complete_through").asText();
+              readRow(client, "/v1/jobs/hot/views/shops/rows/star", 1)
+                  .get("complete_through")
+                  .asText();
           assertThat(time).matches(".*\\.\\d{3}Z");
           assertThat(Instant.parse(time)).isBetween(Instant.now().minusSeconds(60), Instant.now());
         });
@@ -153,7 +163,11 @@ class HttpRoutesIT {
     startJob("resume", List.of(formatEvent("a")));
     waitUntilAsserted(
         () ->
-            assertThat(client.get("/v1/jobs/resume/tasks").parseJson().findValuesAsText("rows_written"))
+            assertThat(
+                    client
+                        .get("/v1/jobs/resume/tasks")
+                        .parseJson()
+                        .findValuesAsText("rows_written"))
                 .contains("1"));
     assertThat(submitJob("resume", "resume", "resume-results").status()).isEqualTo(409);
     assertThat(client.delete("/v1/jobs/resume").status()).isEqualTo(200);
@@ -188,7 +202,8 @@ class HttpRoutesIT {
   void clusterListsItsNodes() {
     JsonNode report = client.get("/v1/cluster").parseJson();
     assertThat(report.findValuesAsText("url"))
-        .containsExactlyInAnyOrderElementsOf(cluster.listNodes().stream().map(Node::getUrl).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            cluster.listNodes().stream().map(Node::getUrl).toList());
     assertThat(new TestClient(cluster.coordinators.get(0)).get("/metrics").text())
         .contains("braid_live_workers 2.0", "braid_object_store_requests_total");
   }

@@ -1,0 +1,95 @@
+package dev.braid.cli.node;
+
+import dev.braid.cli.CommandException;
+import dev.braid.server.node.ListenAddress;
+import dev.braid.server.node.Node;
+import dev.braid.server.node.NodeOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** Runs one node until the process is told to exit. */
+abstract class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--id",
+      required = true,
+      paramLabel = "ID",
+      description = "Unique in the cluster.")
+  private String id;
+
+  @Option(
+      names = "--coordinators",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The node addresses of all coordinators.")
+  private List<String> coordinatorAddresses;
+
+  @Option(
+      names = "--storage",
+      required = true,
+      paramLabel = "URI",
+      description = "The object store that all nodes share.")
+  private URI storage;
+
+  @Option(
+      names = "--data-directory",
+      required = true,
+      paramLabel = "PATH",
+      description = "For caches. It may be deleted while the node is stopped.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:7401",
+      description = "The listener for other nodes. Default: ${DEFAULT-VALUE}.")
+  private String nodeAddress;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Where other nodes reach that listener. Default: its own address.")
+  private @Nullable String advertisedNodeAddress;
+
+  @Option(
+      names = "--http-listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:7400",
+      description = "The HTTP listener. Default: ${DEFAULT-VALUE}.")
+  private String httpAddress;
+
+  @Option(
+      names = "--http-advertise",
+      paramLabel = "HOST:PORT",
+      description = "Where others reach that listener. Default: its own address.")
+  private @Nullable String advertisedHttpAddress;
+
+  abstract Node startNode(NodeOptions options) throws IOException;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Node node;
+    try {
+      node =
+          startNode(
+              new NodeOptions(
+                  id,
+                  ListenAddress.parse(nodeAddress, advertisedNodeAddress),
+                  ListenAddress.parse(httpAddress, advertisedHttpAddress),
+                  coordinatorAddresses,
+                  storage,
+                  dataDirectory));
+    } catch (IOException | IllegalArgumentException e) {
+      throw new CommandException("cannot start " + id + ": " + e.getMessage(), e);
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown"));
+    node.awaitClose();
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.braid.cli.node;
+
+import dev.braid.server.node.Node;
+import dev.braid.server.node.NodeOptions;
+import dev.braid.server.node.WorkerNode;
+import dev.braid.server.node.WorkerOptions;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code braid worker}. */
+@Command(name = "worker", sortOptions = false, description = "Runs one worker in the foreground.")
+public final class WorkerCommand extends NodeCommand {
+  @Option(
+      names = "--rack",
+      paramLabel = "NAME",
+      description = "The failure domain. Default: ${DEFAULT-VALUE}.")
+  private String rack = "rack-0";
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Event loops. Default: one for each core.")
+  private int loopCount = WorkerOptions.getDefaultLoopCount();
+
+  @Override
+  Node startNode(NodeOptions options) throws IOException {
+    return WorkerNode.start(new WorkerOptions(options, rack, loopCount));
+  }
+}
