@@ -45,7 +45,7 @@ final class JobSubmitter {
         .submitQuery(
             coordinator ->
                 new ClusterSnapshot(coordinator.getClusterStatus(), coordinator.listJobs()))
-        .thenApplyAsync(cluster -> prepareJob(SubmitRequest.parseBody(body), cluster), executor)
+        .thenApplyAsync(cluster -> prepareJob(body, cluster), executor)
         .thenCompose(
             submission ->
                 access.runOperation(
@@ -53,8 +53,9 @@ final class JobSubmitter {
         .whenComplete((job, failure) -> permits.release());
   }
 
-  private static JobSubmission prepareJob(SubmitRequest request, ClusterSnapshot cluster) {
+  private static JobSubmission prepareJob(byte[] body, ClusterSnapshot cluster) {
     try {
+      SubmitRequest request = SubmitRequest.parseBody(body);
       for (JobStatus job : cluster.jobs()) {
         if (job.topology().name().equals(request.name())
             && job.state() != JobStatus.State.DELETING) {
@@ -67,8 +68,8 @@ final class JobSubmitter {
       throw failure.isTransient()
           ? HttpException.ofUnavailable(message)
           : HttpException.ofBadRequest(message);
-    } catch (IllegalArgumentException pastLimit) {
-      throw HttpException.ofBadRequest(String.valueOf(pastLimit.getMessage()));
+    } catch (IllegalArgumentException invalid) {
+      throw HttpException.ofBadRequest(String.valueOf(invalid.getMessage()));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.braid.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Json;
@@ -11,7 +12,6 @@ import dev.braid.sql.JobFileException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,17 +20,18 @@ import org.jspecify.annotations.Nullable;
  * @param aggregateCount the requested number of aggregate tasks for each view, or null
  */
 record SubmitRequest(String name, JobPlan plan, @Nullable Integer aggregateCount) {
-  private static final Pattern JOB_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   private static final int MAX_AGGREGATE_COUNT = 100_000;
 
   private record JobFileError(String error, int line, int column, String cause) {}
 
+  /**
+   * Throws {@link IllegalArgumentException} for an invalid name, and otherwise {@link
+   * HttpException}.
+   */
   static SubmitRequest parseBody(byte[] body) {
     JsonNode root = Json.parseObject(body);
     String name = getText("name", root.path("name"));
-    if (!JOB_NAME.matcher(name).matches()) {
-      throw HttpException.ofBadRequest("name '%.100s' must match %s".formatted(name, JOB_NAME));
-    }
+    JobSubmission.checkName(name);
     Integer aggregateCount = null;
     if (root.hasNonNull("parallelism")) {
       String text = root.get("parallelism").toString();

@@ -191,7 +191,7 @@ class HttpRoutesIT {
     Reply mistake = client.post("/v1/jobs", Map.of("name", "a", "sql", "\n  DROP VIEW a;"));
     assertThat(mistake.status()).isEqualTo(400);
     assertThat(mistake.parseJson().get("line")).hasToString("2");
-    assertThat(submitJob("../a", "input", "output").text()).contains("name '../a' must match");
+    assertThat(submitJob("../a", "input", "output").text()).contains("name '../a' does not match");
     assertThat(client.post("/v1/jobs", List.of()).text()).contains("must be a JSON object");
     Reply missingTopic = submitJob("a", "missing-topic", "output");
     assertThat(missingTopic.status()).isEqualTo(400);
