@@ -13,6 +13,7 @@ import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.runtime.SystemClock;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -63,7 +64,8 @@ class ForwarderTest {
   }
 
   private NodeInfo startNode(Condition condition) throws IOException {
-    SocketAcceptor acceptor = SocketAcceptor.bind(loop, new InetSocketAddress("127.0.0.1", 0));
+    SocketAcceptor acceptor =
+        SocketAcceptor.bind(loop, new InetSocketAddress(NetUtil.LOCALHOST4, 0));
     String address = "127.0.0.1:" + acceptor.getBoundAddress().getPort();
     Router router = new Router();
     NodeRoutes.addRoutes(router, "node", () -> condition == Condition.READY, new NodeMetrics(pool));

@@ -7,6 +7,7 @@ import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.runtime.SystemClock;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -43,7 +44,8 @@ class HttpServerTest {
     router.addRoute(
         Route.ofQuery(HttpMethod.GET, "/fail"),
         request -> CompletableFuture.failedFuture(new IllegalStateException("private detail")));
-    SocketAcceptor acceptor = SocketAcceptor.bind(loop, new InetSocketAddress("127.0.0.1", 0));
+    SocketAcceptor acceptor =
+        SocketAcceptor.bind(loop, new InetSocketAddress(NetUtil.LOCALHOST4, 0));
     HttpServer.start(acceptor, "proxy.example:80", List.of(loop), router);
     socket.connect(acceptor.getBoundAddress());
     socket.setSoTimeout(30_000);

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
 import dev.braid.localkafka.LocalKafka;
+import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,7 +72,7 @@ final class TestCluster implements AutoCloseable {
   static List<String> allocateAddresses(int count) throws IOException {
     List<ServerSocket> sockets = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1")));
+      sockets.add(new ServerSocket(0, 1, NetUtil.LOCALHOST4));
     }
     for (ServerSocket socket : sockets) {
       socket.close();

@@ -3,6 +3,7 @@ package dev.braid.server.transport;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.runtime.SystemClock;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.BlockingQueue;
@@ -26,7 +27,7 @@ final class TestPeer implements TransportOwner, AutoCloseable {
   TestPeer(String scope, int requestedPort) throws IOException {
     this.scope = scope;
     SocketAcceptor acceptor =
-        SocketAcceptor.bind(loop, new InetSocketAddress("127.0.0.1", requestedPort));
+        SocketAcceptor.bind(loop, new InetSocketAddress(NetUtil.LOCALHOST4, requestedPort));
     port = acceptor.getBoundAddress().getPort();
     address = "127.0.0.1:" + port;
     transport = new Transport(loop, Runnable::run, this);

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.PacketSender;
+import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,7 +97,7 @@ class TransportTest {
 
   @Test
   void clientOfAnotherProtocolIsDisconnected() throws Exception {
-    try (Socket socket = new Socket(InetAddress.getByName("127.0.0.1"), receiver.port)) {
+    try (Socket socket = new Socket(NetUtil.LOCALHOST4, receiver.port)) {
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
       assertThat(socket.getInputStream().readAllBytes())
           .hasSize(receiver.createHandshake().encodeFrame().getSizeBytes());
