@@ -12,7 +12,7 @@ One `SELECT` like the main job's, parsed once in a fresh JVM, three runs each:
 | | JSqlParser 5.4 | Calcite 1.42 |
 | --- | --- | --- |
 | First parse | 180, 183, 188 ms | 332, 348, 356 ms |
-| Class path | one jar of 2 MB | about 40 jars and 28 MB |
+| Class path | one jar of 2 MB | 46 jars, about 28 MB |
 | Refused as column names, of 14 tried | none | `value`, `year`, `day`, `count`, `timestamp`, `date`, `system`, `position`, `result`, `language` |
 
 Events often have fields called `value` or `timestamp`, so JSqlParser won on all three. Its price is that only some nodes
