@@ -33,7 +33,8 @@ look-up of field names (about 15%). Not tried: predicting the next field's name 
 replace both for names.
 
 `JsonScannerFuzzTest` compares the scanner with the Jackson version, which stays in the tests, for equal fields and equal
-rejections. It surrounds each record with other bytes, because the scanner reads whole words past the record's end.
+rejections. It surrounds each record with other bytes, because the scanner reads whole words past the record's end. One run of
+5 million records found no difference.
 
 ## Cases that JSON leaves open
 

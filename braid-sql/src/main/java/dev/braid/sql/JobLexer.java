@@ -41,7 +41,7 @@ final class JobLexer {
     List<Token> tokens = new ArrayList<>();
     int depth = 0;
     while (true) {
-      Token token = readToken(lexer, characters);
+      Token token = readToken(lexer, characters, text);
       checkToken(token);
       depth += token.image.equals("(") ? 1 : token.image.equals(")") && depth > 0 ? -1 : 0;
       if (depth > MAX_PARENTHESIS_DEPTH) {
@@ -58,18 +58,28 @@ final class JobLexer {
     }
   }
 
-  private static Token readToken(CCJSqlParserTokenManager lexer, SimpleCharStream characters)
+  private static Token readToken(
+      CCJSqlParserTokenManager lexer, SimpleCharStream characters, String text)
       throws JobFileException {
     try {
       Token token = lexer.getNextToken();
       token.image = token.image.replace(BACKSLASH_SUBSTITUTE, '\\');
       return token;
     } catch (TokenMgrException exception) {
-      throw new JobFileException(
-          characters.getBeginLine(),
-          characters.getBeginColumn(),
-          "unexpected character, or a quote or comment that is never closed");
+      int line = characters.getBeginLine();
+      int column = characters.getBeginColumn();
+      String lineText = text.lines().skip(line - 1L).findFirst().orElse("");
+      int character = column <= lineText.length() ? lineText.codePointAt(column - 1) : ' ';
+      throw new JobFileException(line, column, describeLexicalError(character));
     }
+  }
+
+  private static String describeLexicalError(int firstCharacter) {
+    return switch (firstCharacter) {
+      case '\'', '"', '`' -> "the quote is never closed";
+      case '/' -> "the comment is never closed";
+      default -> "unexpected character U+%04X".formatted(firstCharacter);
+    };
   }
 
   private static void checkToken(Token token) throws JobFileException {

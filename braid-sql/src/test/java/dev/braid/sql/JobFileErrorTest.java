@@ -95,7 +95,9 @@ class JobFileErrorTest {
           (n = 1 ^GROUP BY k | syntax error at 'GROUP'
           n ^// 2 | '//' is not SQL
           k = ^'open | never closed
-          k = ^§ | unexpected character
+          k = ^‘click’ | unexpected character U+2018
+          k =^\u00A0'x' | unexpected character U+00A0
+          b ^/* open | the comment is never closed
           n > ^${minimum} | a parameter must be inside quotes
           k = ^'${unset}' | pass --set unset=VALUE
           k = ^'${}' | a parameter has the form
