@@ -5,8 +5,11 @@ import dev.braid.core.control.ControlMessage;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.WorkerSession;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -93,19 +96,25 @@ final class BrokenLinkTracker {
         .orElse(null);
   }
 
-  /** Counts, for each session, its lasting broken links between healthy, eligible sessions. */
+  /**
+   * Counts the broken links between healthy, eligible sessions, for each end of a lasting one.
+   * Younger links count too, because the reports of one fault do not all start at the same moment.
+   */
   private Map<Integer, Integer> countLinks(IntPredicate isEligible) {
     IntPredicate isCounted = isEligible.and(detector::isHealthy);
     Map<Integer, Integer> linkCounts = new TreeMap<>();
+    Set<Integer> lastingEnds = new HashSet<>();
     links.forEach(
         (link, period) -> {
-          if (period.lastNanos() - period.firstNanos() >= MIN_LINK_AGE_NANOS
-              && isCounted.test(link.fromSession())
-              && isCounted.test(link.toSession())) {
-            linkCounts.merge(link.fromSession(), 1, Integer::sum);
-            linkCounts.merge(link.toSession(), 1, Integer::sum);
+          List<Integer> ends = List.of(link.fromSession(), link.toSession());
+          if (ends.stream().allMatch(isCounted::test)) {
+            ends.forEach(sessionId -> linkCounts.merge(sessionId, 1, Integer::sum));
+            if (period.lastNanos() - period.firstNanos() >= MIN_LINK_AGE_NANOS) {
+              lastingEnds.addAll(ends);
+            }
           }
         });
+    linkCounts.keySet().retainAll(lastingEnds);
     return linkCounts;
   }
 

@@ -37,7 +37,7 @@ final class FailureDetector {
     long lastHeartbeatNanos = NO_HEARTBEAT;
     boolean isDisconnected;
 
-    /** Whether another process asks to join in this worker's place. */
+    /** Whether another process asks to join as this worker. */
     boolean isSuperseded;
 
     Liveness(WorkerSession session, long joinNanos) {
@@ -103,7 +103,7 @@ final class FailureDetector {
 
   void recordClosedConnection(String address) {
     Liveness liveness = sessionsByAddress.get(address);
-    if (liveness != null && liveness.lastHeartbeatNanos >= observationStartNanos) {
+    if (liveness != null && isObserved(liveness)) {
       liveness.isDisconnected = true;
     }
   }
@@ -166,17 +166,26 @@ final class FailureDetector {
 
   /** Returns whether every healthy worker has had the time to send a heartbeat. */
   boolean hasObservedAllWorkers() {
-    return clock.getNanos() - observationStartNanos >= 2 * settings.heartbeatIntervalNanos();
+    return clock.getNanos() >= getWarmUpEndNanos();
   }
 
   private boolean isUnreachable(Liveness liveness, long now) {
     if (liveness.isDisconnected || liveness.isSuperseded) {
       return true;
     }
-    return liveness.lastHeartbeatNanos >= observationStartNanos
+    return isObserved(liveness)
         ? now - liveness.lastHeartbeatNanos >= settings.suspicionTimeoutNanos()
         : now - Math.max(observationStartNanos, liveness.joinNanos)
             >= Math.max(settings.suspicionTimeoutNanos(), settings.joinSettleNanos());
+  }
+
+  /** A heartbeat during the warm-up does not count, since it may have been queued in a pause. */
+  private boolean isObserved(Liveness liveness) {
+    return liveness.lastHeartbeatNanos >= getWarmUpEndNanos();
+  }
+
+  private long getWarmUpEndNanos() {
+    return observationStartNanos + 2 * settings.heartbeatIntervalNanos();
   }
 
   private boolean isIsolated(long now) {

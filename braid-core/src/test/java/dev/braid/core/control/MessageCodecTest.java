@@ -1,0 +1,93 @@
+package dev.braid.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.base.bytes.FormatException;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.SampleTopologies;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.lease.SendTime;
+import dev.braid.core.placement.ClusterHeader;
+import dev.braid.core.placement.CoordinatorRecord;
+import dev.braid.core.placement.JobDefinition;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.placement.WorkerRegistration;
+import dev.braid.core.placement.WorkerSession;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class MessageCodecTest {
+  static List<ControlMessage> listMessages() {
+    NodeInfo node = new NodeInfo("wörker", "host:1", "rack", "http://host:2");
+    WorkerRegistration registration = new WorkerRegistration(node, 8, 900, -5);
+    TaskId task = new TaskId(TaskKind.AGGREGATE, 1, 19_000);
+    JobTopology topology = SampleTopologies.createTopology(Parallelism.ofAggregateCount(8), 4, 2);
+    StateChange change =
+        new StateChange(
+            4,
+            5,
+            new ClusterHeader(-3, 3, 9, 2, 7),
+            List.of(new CoordinatorRecord(node, "token", 2, CoordinatorRecord.Admission.PENDING)),
+            List.of(new WorkerSession(9, registration, true)),
+            List.of(6),
+            List.of(JobDefinition.of(topology, JobDefinition.Phase.CANCELLED)),
+            List.of(2),
+            List.of(new TaskPlacement(1, task, 3, 8, 7, List.of(5, 9))));
+    ControlMessage.Heartbeat heartbeat = new ControlMessage.Heartbeat(9, new SendTime(1, -2), 3);
+    return List.of(
+        heartbeat,
+        new ControlMessage.Grant(heartbeat, 2, List.of(0, 4, 1), 5, 6),
+        new ControlMessage.JoinRequest(registration),
+        new ControlMessage.VersionNotice(5),
+        new ControlMessage.StateRequest(4),
+        new ControlMessage.StateUpdate(List.of(change)),
+        new ControlMessage.TaskReports(
+            9,
+            1,
+            3,
+            List.of(
+                new TaskReport(1, task, 3, TaskState.FAILED, 77, "cause"),
+                new TaskReport(1, task, 4, TaskState.RUNNING, 0, null))),
+        new ControlMessage.PartitionCount(1, 12),
+        new ControlMessage.BrokenLinks(9, List.of("host:3")),
+        new ControlMessage.StoredChange(change, "tag"),
+        new ControlMessage.PeerStatus(1, 2, 3, 4, true, List.of(5), List.of(6, 7)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMessages")
+  void messageSurvivesEncodingAndEveryTruncationIsRefused(ControlMessage message) {
+    Envelope envelope = new Envelope(42, "sender:1", message);
+    byte[] bytes = MessageCodec.encodeEnvelope(envelope);
+
+    assertThat(MessageCodec.decodeEnvelope(bytes)).isEqualTo(envelope);
+    for (int length = 0; length < bytes.length; length++) {
+      byte[] truncated = Arrays.copyOf(bytes, length);
+      assertThatThrownBy(() -> MessageCodec.decodeEnvelope(truncated))
+          .isInstanceOf(FormatException.class);
+    }
+  }
+
+  @Test
+  void everyMessageTypeIsCovered() {
+    assertThat(listMessages())
+        .<Class<?>>map(Object::getClass)
+        .containsExactlyInAnyOrder(ControlMessage.class.getPermittedSubclasses());
+  }
+
+  @Test
+  void otherFormatVersionIsRefused() {
+    assertThatThrownBy(() -> MessageCodec.decodeEnvelope(new byte[] {2}))
+        .hasMessageContaining("control message has format version 2");
+  }
+}

@@ -1,0 +1,180 @@
+package dev.braid.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.core.coordinator.OperationException.Reason;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.ViewPlan;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class JobOperationsTest {
+  private final TestCluster cluster = TestCluster.startWithJob(3, 4);
+  private final JobSubmission submission = TestCluster.createSubmission(TestCluster.JOB_NAME, 4, 8);
+  private final JobTopology topology = getJob().topology();
+  private final TestWorker worker = cluster.workers.get(0);
+  private final TestWorker.Epoch epoch = worker.epochs.get(0);
+  private final TaskId task = epoch.assignment.task();
+
+  @Test
+  void stoppedTaskRestartsInPlaceAfterOneRoundTripAndOneWrite() {
+    int writeCount = cluster.store.stateWriteCount;
+
+    worker.endEpoch(epoch, TaskState.STOPPED, "restart requested");
+
+    assertThat(cluster.awaitRunningJob(1000)).isLessThanOrEqualTo(TestStore.LATENCY_MILLIS + 10);
+    cluster.runFor(2000);
+    assertThat(cluster.store.stateWriteCount - writeCount).isEqualTo(1);
+    assertThat(cluster.listTasks())
+        .filteredOn(status -> status.epoch() != 1)
+        .containsExactly(
+            new TaskStatus(
+                task, worker.node, epoch.loop, 2, TaskState.RUNNING, "restart requested", 7));
+  }
+
+  @Test
+  void failedTaskStaysDownUntilAnOperatorRestartsIt() {
+    assertRefused(this::restartFailedTask, Reason.CONFLICT, "not a failed task");
+    worker.endEpoch(epoch, TaskState.FAILED, "offsets were deleted");
+    cluster.runFor(5000);
+    assertThat(getJob().state()).isEqualTo(JobStatus.State.FAILED);
+    assertThat(cluster.listEpochs()).containsOnly(1);
+
+    restartFailedTask();
+
+    cluster.awaitRunningJob(100);
+    assertThat(cluster.listEpochs()).containsOnlyOnce(2);
+  }
+
+  @Test
+  void cancelledJobResumesWithItsTopologyAndHigherEpochs() {
+    worker.endEpoch(epoch, TaskState.FAILED, "offsets were deleted");
+
+    cluster.cancelJob(false);
+    assertThat(getJob().state()).isEqualTo(JobStatus.State.CANCELLED);
+    assertThat(cluster.countTasksPerWorker()).containsOnly(0);
+    assertThat(worker.agent.getClusterState().findRunningJob(TestCluster.JOB_NAME)).isNull();
+
+    assertThat(cluster.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 9, 64)))
+        .isEqualTo(topology);
+    cluster.awaitRunningJob(1000);
+    assertThat(cluster.listEpochs()).hasSize(32).containsOnly(2);
+  }
+
+  @Test
+  void nameOrResultTopicOfAnotherJobIsRefused() {
+    assertRefused(() -> cluster.submitJob(submission), Reason.CONFLICT, "already running");
+    assertRefused(
+        () -> cluster.submitJob(editSubmission("other", submission.plan())),
+        Reason.CONFLICT,
+        "belongs to job job");
+
+    cluster.cancelJob(false);
+
+    assertRefused(() -> cluster.submitJob(createOtherPlan()), Reason.CONFLICT, "different plan");
+  }
+
+  @Test
+  void stateIsDeletedOnlyAfterEveryTaskIsFencedAndThenTheNameIsFree() {
+    String prefix = topology.getStoragePrefix(task);
+    IntStream.range(0, 50).forEach(index -> cluster.store.putObject(prefix + index, new byte[1]));
+    cluster.store.putObject("jobs/other/0", new byte[1]);
+    cluster.network.isolateProcesses(worker);
+    cluster.scheduler.scheduleEvent(
+        TestScheduler.toNanos(1500), () -> assertThat(cluster.store.objects).hasSize(52));
+
+    cluster.cancelJob(true);
+
+    assertThat(worker.agent.isReady()).isFalse();
+    assertThat(cluster.store.objects).containsOnlyKeys(StoredState.OBJECT_NAME, "jobs/other/0");
+    assertThat(cluster.getCoordinator().listJobs()).isEmpty();
+    assertRefused(() -> cluster.cancelJob(false), Reason.NOT_FOUND, "does not exist");
+    JobTopology second = cluster.submitJob(createOtherPlan());
+    assertThat(second.id()).isGreaterThan(topology.id());
+    assertThat(second.uniqueName()).isNotEqualTo(topology.uniqueName());
+  }
+
+  @Test
+  void discoveredPartitionsStartAtOffsetZeroAndRestartNothing() {
+    worker.agent.handlePartitionCount(topology.id(), 6);
+
+    cluster.runFor(300);
+
+    assertThat(getJob().topology().input().startOffsets()).containsExactly(5L, 5L, 5L, 5L, 0L, 0L);
+    assertThat(cluster.isJobRunning()).isTrue();
+    assertThat(cluster.listEpochs()).hasSize(34).containsOnly(1);
+  }
+
+  @Test
+  void operationFailsWithinSecondsWhileTheStoreIsUnreachable() {
+    cluster.store.isUnreachable = process -> true;
+    long startNanos = cluster.scheduler.getNanos();
+
+    assertRefused(() -> cluster.cancelJob(false), Reason.UNAVAILABLE, "store is unreachable");
+
+    assertThat(cluster.scheduler.getNanos() - startNanos).isLessThan(TestScheduler.toNanos(6000));
+  }
+
+  @Test
+  void writesThatFailAndLandLaterCreateEachJobOnce() {
+    cluster.store.faultProbability = 0.4;
+
+    for (int index = 0; index < 10; index++) {
+      cluster.submitJob(TestCluster.createSubmission("job-" + index, 1, 1));
+    }
+    cluster.runFor(6000);
+
+    assertThat(cluster.getCoordinator().listJobs())
+        .extracting(job -> job.topology().id())
+        .containsExactlyElementsOf(IntStream.rangeClosed(1, 11).boxed().toList());
+  }
+
+  @Test
+  void submissionPastALimitIsRefused() {
+    assertThatThrownBy(() -> TestCluster.createSubmission("../job", 1, 1))
+        .hasMessageContaining("job name '../job'");
+    assertThatThrownBy(() -> TestCluster.createSubmission("job", 1, Integer.MAX_VALUE))
+        .hasMessageContaining("the limit is 200000");
+  }
+
+  private JobStatus getJob() {
+    return cluster.getCoordinator().findJob(TestCluster.JOB_NAME);
+  }
+
+  private void restartFailedTask() {
+    cluster.runOperation(
+        (coordinator, callback) ->
+            coordinator.restartFailedTask(TestCluster.JOB_NAME, task, callback));
+  }
+
+  private JobSubmission createOtherPlan() {
+    JobPlan plan = submission.plan();
+    List<ViewPlan> swappedViews = List.of(plan.views().get(1), plan.views().get(0));
+    return editSubmission(
+        submission.name(), new JobPlan(plan.source(), swappedViews, plan.sinks()));
+  }
+
+  private JobSubmission editSubmission(String name, JobPlan plan) {
+    return new JobSubmission(
+        name,
+        plan,
+        submission.parallelism(),
+        submission.hotKeyPolicy(),
+        submission.input(),
+        submission.results());
+  }
+
+  private static void assertRefused(
+      Runnable operation, Reason expectedReason, String expectedText) {
+    assertThatThrownBy(operation::run)
+        .hasMessageContaining(expectedText)
+        .isInstanceOfSatisfying(
+            OperationException.class,
+            failure -> assertThat(failure.getReason()).isEqualTo(expectedReason));
+  }
+}

@@ -1,0 +1,174 @@
+package dev.braid.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.host.TaskAssignment;
+import dev.braid.core.host.TaskState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Scripted schedules in which a revoked worker keeps its lease for as long as it can. The cluster
+ * checks after every event that no successor is fenced while it does.
+ */
+class LeaseRaceTest {
+  private final TestCluster cluster = TestCluster.startWithJob(3, 4);
+  private final TestWorker victim = cluster.workers.get(0);
+  private final TestCoordinator first = cluster.coordinators.get(0);
+  private final TestCoordinator second = cluster.coordinators.get(1);
+  private final TestCoordinator third = cluster.coordinators.get(2);
+
+  /** Schedule 3. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void thirdEpochWaitsForTheRevokedSessionOfTheFirst(boolean movesAgain) {
+    revokeVictimUnnoticed();
+    TestWorker successor = cluster.workers.get(1);
+    TestWorker.Epoch waiting = successor.epochs.get(successor.epochs.size() - 1);
+    assertThat(waiting.assignment.isFenced()).isFalse();
+
+    if (movesAgain) {
+      cluster.killProcess(successor);
+    } else {
+      successor.endEpoch(waiting, TaskState.STOPPED, "restart");
+    }
+    cluster.runFor(100);
+
+    assertThat(victim.agent.isReady()).isTrue();
+    assertThat(listAssignments())
+        .filteredOn(task -> task.task().equals(waiting.assignment.task()) && task.epoch() == 3)
+        .singleElement()
+        .matches(task -> !task.isFenced());
+    cluster.awaitRunningJob(2000);
+  }
+
+  @Test
+  void restartedCoordinatorsWaitOutTheGrantsOfTheirPredecessors() {
+    revokeVictimUnnoticed();
+    IntStream.range(0, 3).forEach(cluster::restartCoordinator);
+
+    cluster.runFor(400);
+
+    assertThat(cluster.getCoordinator().isReady()).isTrue();
+    assertThat(victim.agent.isReady()).isTrue();
+    cluster.awaitRunningJob(2000);
+  }
+
+  /** Schedule 14, where the replaced coordinator does not even pause, so that it keeps granting. */
+  @Test
+  void replacementConfirmsNothingWhileItsPredecessorAndAnUninformedPeerGrant() {
+    cluster.store.isUnreachable = process -> process == first || process == third;
+    cluster.network.isolateProcesses(first, third, victim);
+    cluster.replaceCoordinator(0);
+    cluster.runFor(20_000);
+
+    assertThat(second.coordinator.getClusterState().listWorkerNodes()).doesNotContain(victim.node);
+    assertThat(victim.agent.isReady()).isTrue();
+
+    cluster.network.healLinks();
+    cluster.store.isUnreachable = process -> false;
+    cluster.awaitRunningJob(3000);
+    assertThat(first.fatalError).contains("was replaced");
+  }
+
+  /**
+   * The uninformed coordinator of schedule 14 knows of the replacement, but not of the revocation.
+   */
+  @Test
+  void workerStopsCountingAReplacedCoordinatorOnceAnotherKnowsOfIt() {
+    cluster.store.isUnreachable = process -> process == first;
+    cluster.network.cutLinks((from, to) -> to == first && from != victim);
+    TestCoordinator replacement = cluster.replaceCoordinator(0);
+    cluster.runFor(2000);
+
+    cluster.store.isUnreachable = process -> process == first || process == third;
+    cluster.network.isolateProcesses(first, third, victim);
+    cluster.runFor(5000);
+
+    assertThat(first.coordinator.isReady()).isTrue();
+    assertThat(third.coordinator.isReady()).isTrue();
+    assertThat(victim.agent.isReady()).isFalse();
+    assertThat(replacement.coordinator.findJob(TestCluster.JOB_NAME).state())
+        .isEqualTo(JobStatus.State.RUNNING);
+  }
+
+  @Test
+  void pausedMajorityThatWasReplacedGrantsNothingWhenItWakes() {
+    List<TestProcess> oldSide = List.of(first, second, third, victim);
+    oldSide.forEach(process -> process.pauseProcess(10_000));
+    cluster.network.isolateProcesses(first, second, third, victim);
+    cluster.store.isUnreachable = oldSide::contains;
+    IntStream.range(0, 3).forEach(cluster::replaceCoordinator);
+    cluster.runFor(1000);
+
+    cluster.awaitRunningJob(8000);
+
+    cluster.assertHoldsFor(15_000, () -> !victim.agent.isReady());
+  }
+
+  @Test
+  void runningMajorityThatWasReplacedStopsBeforeItsReplacementsConfirm() {
+    cluster.network.isolateProcesses(first, second, third, victim);
+    IntStream.range(0, 3).forEach(cluster::replaceCoordinator);
+
+    cluster.runFor(2000);
+
+    assertThat(List.of(first, second, third)).allMatch(process -> process.fatalError != null);
+    cluster.awaitRunningJob(8000);
+  }
+
+  /** Schedule 4: the worker gets every earlier update again, in reverse order. */
+  @Test
+  void delayedPlacementsAndGrantsRestartNothingOnTheFirstWorker() {
+    List<byte[]> recorded = new ArrayList<>();
+    TestWorker worker = cluster.startWorker(4);
+    cluster.network.addProcess(
+        new TestProcess(cluster, worker.node) {
+          @Override
+          void handleMessage(byte[] message) {
+            recorded.add(0, message);
+          }
+
+          @Override
+          long step() {
+            return NEVER;
+          }
+        });
+    cluster.runFor(500);
+    cluster.killProcess(victim);
+    cluster.awaitRunningJob(2000);
+    assertThat(worker.epochs).isNotEmpty();
+    worker.pauseProcess(4000);
+    cluster.runFor(5000);
+
+    List.copyOf(recorded)
+        .forEach(message -> worker.submitAction(0, () -> worker.handleMessage(message)));
+
+    cluster.assertHoldsFor(2000, () -> worker.epochs.isEmpty() && cluster.isJobRunning());
+  }
+
+  /** Gets the victim revoked right after a grant, and keeps it from hearing of that. */
+  private void revokeVictimUnnoticed() {
+    long receivedBytes = victim.receivedBytes;
+    cluster.runUntil(() -> victim.receivedBytes > receivedBytes, 200);
+    cluster.runFor(10);
+    cluster.network.isolateProcesses(victim);
+    for (TestCoordinator process : cluster.coordinators) {
+      process.submitAction(
+          0, () -> process.coordinator.handleConnectionClosed(victim.node.address()));
+    }
+    cluster.runFor(50);
+    assertThat(first.coordinator.getClusterState().listWorkerNodes()).doesNotContain(victim.node);
+  }
+
+  private List<TaskAssignment> listAssignments() {
+    return cluster.workers.stream()
+        .flatMap(worker -> worker.epochs.stream())
+        .map(epoch -> epoch.assignment)
+        .toList();
+  }
+}

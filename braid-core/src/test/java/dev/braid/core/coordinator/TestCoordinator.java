@@ -1,0 +1,36 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.placement.NodeInfo;
+
+/** A process that runs a {@link Coordinator}. */
+final class TestCoordinator extends TestProcess {
+  final Coordinator coordinator;
+  final String identityToken;
+  String fatalError;
+
+  TestCoordinator(TestCluster cluster, NodeInfo node, int coordinatorCount, String identityToken) {
+    super(cluster, node);
+    this.identityToken = identityToken;
+    coordinator =
+        new Coordinator(
+            createEnvironment(),
+            cluster.store.createClient(this),
+            node,
+            coordinatorCount,
+            identityToken,
+            message -> {
+              fatalError = message;
+              isAlive = false;
+            });
+  }
+
+  @Override
+  void handleMessage(byte[] message) {
+    coordinator.handleMessage(message);
+  }
+
+  @Override
+  long step() {
+    return coordinator.step();
+  }
+}

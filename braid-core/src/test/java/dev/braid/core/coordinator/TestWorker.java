@@ -1,0 +1,109 @@
+package dev.braid.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.host.HostAssignment;
+import dev.braid.core.host.TaskAssignment;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.lease.Lease;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.worker.WorkerAgent;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A process that runs a {@link WorkerAgent}, whose tasks only report their states. */
+final class TestWorker extends TestProcess {
+  static final int LOOP_COUNT = 2;
+
+  /** How long a task takes to stop after it has left the assignment. */
+  private static final long STOP_DELAY_NANOS = TestScheduler.toNanos(200);
+
+  final WorkerAgent agent;
+
+  /** The epochs that have started here and have not ended. */
+  final List<Epoch> epochs = new ArrayList<>();
+
+  private final Set<List<Object>> startedEpochs = new HashSet<>();
+
+  static final class Epoch {
+    final int loop;
+    final Lease lease;
+    TaskAssignment assignment;
+    boolean isStopping;
+
+    Epoch(int loop, Lease lease, TaskAssignment assignment) {
+      this.loop = loop;
+      this.lease = lease;
+      this.assignment = assignment;
+    }
+
+    boolean canPublish() {
+      return assignment.isFenced() && lease.isValid();
+    }
+  }
+
+  TestWorker(TestCluster cluster, NodeInfo node, List<String> coordinatorAddresses) {
+    super(cluster, node);
+    agent =
+        new WorkerAgent(
+            createEnvironment(), node, LOOP_COUNT, coordinatorAddresses, this::applyAssignment);
+  }
+
+  @Override
+  void handleMessage(byte[] message) {
+    agent.handleMessage(message);
+  }
+
+  @Override
+  long step() {
+    return agent.step();
+  }
+
+  /** Ends an epoch from inside the worker, as a crash of the task does. */
+  void endEpoch(Epoch epoch, TaskState state, String cause) {
+    if (epochs.remove(epoch)) {
+      reportState(epoch.assignment, state, cause);
+    }
+  }
+
+  private void applyAssignment(int loop, HostAssignment assignment) {
+    Map<List<Object>, TaskAssignment> assigned = new LinkedHashMap<>();
+    assignment.tasks().forEach(task -> assigned.put(identifyEpoch(task), task));
+    for (Epoch epoch : epochs) {
+      if (epoch.loop != loop || epoch.isStopping) {
+        continue;
+      }
+      TaskAssignment task = assigned.get(identifyEpoch(epoch.assignment));
+      if (task == null) {
+        epoch.isStopping = true;
+        submitAction(STOP_DELAY_NANOS, () -> endEpoch(epoch, TaskState.STOPPED, null));
+      } else if (!task.equals(epoch.assignment)) {
+        assertThat(task.isFenced()).as("a fence is never taken back").isTrue();
+        epoch.assignment = task;
+        reportState(task, TaskState.RUNNING, null);
+      }
+    }
+    assigned.forEach(
+        (identity, task) -> {
+          if (startedEpochs.add(identity)) {
+            cluster.recordEpochStart(identity);
+            epochs.add(new Epoch(loop, assignment.lease(), task));
+            reportState(task, task.isFenced() ? TaskState.RUNNING : TaskState.RESTORING, null);
+          }
+        });
+  }
+
+  private void reportState(TaskAssignment task, TaskState state, String cause) {
+    TaskReport report = new TaskReport(task.jobId(), task.task(), task.epoch(), state, 7, cause);
+    submitAction(0, () -> agent.handleTaskReport(report));
+  }
+
+  private static List<Object> identifyEpoch(TaskAssignment task) {
+    return List.of(task.jobId(), task.task(), task.epoch());
+  }
+}
