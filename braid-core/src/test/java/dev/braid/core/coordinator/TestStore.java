@@ -112,7 +112,10 @@ final class TestStore {
       boolean isLate = cluster.random.nextDouble() < faultProbability;
       if (isLate) {
         cluster.scheduler.scheduleEvent(
-            cluster.random.nextLong(TestScheduler.toNanos(5000)), request::get);
+            cluster.random.nextLong(TestScheduler.toNanos(5000)),
+            () -> {
+              T unused = request.get();
+            });
       }
       if (isLate || isUnreachable.test(process)) {
         process.submitAction(
