@@ -48,6 +48,12 @@ final class RowRoutes {
       return codec.encodeKey(new ArrayList<>(http.getKeySegments()));
     }
 
+    ReadRequest createRead(List<byte[]> keys, long minimumVersion, long timeoutMillis) {
+      long timeoutNanos =
+          TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis));
+      return new ReadRequest(job.id(), view, keys, minimumVersion, timeoutNanos);
+    }
+
     long getTimeoutMillis() {
       return http.getLongParameter("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
     }
@@ -56,6 +62,7 @@ final class RowRoutes {
   private final LocalTasks tasks;
   private final Supplier<ClusterState> clusterState;
   private final JobDirectory directory;
+  private final ReadLimiter limiter = new ReadLimiter(Runtime.getRuntime().maxMemory() / 8);
   private final List<IdentityHashMap<ViewPlan, ViewCodec>> codecsByLoop = new ArrayList<>();
 
   RowRoutes(LocalTasks tasks, Supplier<ClusterState> clusterState, JobDirectory directory) {
@@ -94,34 +101,37 @@ final class RowRoutes {
   private CompletableFuture<Response> getRow(ViewRequest request) {
     byte[] key = request.encodePathKey();
     long minimumVersion = request.http().getLongParameter("min_version", 0, Long.MAX_VALUE);
-    return readRows(request, List.of(key), minimumVersion, request.getTimeoutMillis())
-        .thenApply(results -> formatRow(request.codec(), key, results.get(0)));
+    return readRows(
+        request,
+        request.createRead(List.of(key), minimumVersion, request.getTimeoutMillis()),
+        results -> formatRow(request.codec(), key, results.get(0)));
   }
 
   private CompletableFuture<Response> getBatch(ViewRequest request) {
     BatchGet batch = BatchGet.parseBody(request.http().body(), request.codec());
-    return readRows(request, batch.encodedKeys(), 0, batch.timeoutMillis())
-        .thenApply(
-            results ->
-                Response.ofEncodedJson(
-                    HttpResponseStatus.OK, batch.formatReply(results, request.codec())));
+    return readRows(
+        request,
+        request.createRead(batch.encodedKeys(), 0, batch.timeoutMillis()),
+        results ->
+            Response.ofEncodedJson(
+                HttpResponseStatus.OK, batch.formatReply(results, request.codec())));
   }
 
   private CompletableFuture<Response> getPath(ViewRequest request) {
     byte[] key = request.encodePathKey();
-    return readRows(request, List.of(key), 0, request.getTimeoutMillis())
-        .thenApply(results -> formatPath(request.job(), request.view(), key, results.get(0)));
+    return readRows(
+        request,
+        request.createRead(List.of(key), 0, request.getTimeoutMillis()),
+        results -> formatPath(request.job(), request.view(), key, results.get(0)));
   }
 
-  private CompletableFuture<List<ReadResult>> readRows(
-      ViewRequest request, List<byte[]> keys, long minimumVersion, long timeoutMillis) {
-    if (keys.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
+  private CompletableFuture<Response> readRows(
+      ViewRequest request, ReadRequest read, Function<List<ReadResult>, Response> formatter) {
+    if (read.keys().isEmpty()) {
+      return CompletableFuture.completedFuture(formatter.apply(List.of()));
     }
-    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis));
-    return tasks.readRows(
-        request.http().loopIndex(),
-        new ReadRequest(request.job().id(), request.view(), keys, minimumVersion, timeoutNanos));
+    return limiter.runRead(
+        read.keys(), () -> tasks.readRows(request.http().loopIndex(), read).thenApply(formatter));
   }
 
   private ViewCodec getCodec(int loopIndex, ViewPlan view) {

@@ -1,5 +1,6 @@
 package dev.braid.server.node;
 
+import dev.braid.server.runtime.FatalErrors;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,6 +21,7 @@ final class NodeResources {
 
   /** Runs {@code assembly}, and closes what it has opened if it fails. */
   static Node startNode(Assembly assembly) throws IOException {
+    FatalErrors.installDefaultHandler();
     NodeResources resources = new NodeResources();
     try {
       return assembly.assembleNode(resources);

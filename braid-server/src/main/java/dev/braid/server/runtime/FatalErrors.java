@@ -27,6 +27,13 @@ public final class FatalErrors {
     };
   }
 
+  /** Covers the threads that libraries and connectors start, unless a default handler is set. */
+  public static void installDefaultHandler() {
+    if (Thread.getDefaultUncaughtExceptionHandler() == null) {
+      Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
+    }
+  }
+
   /** Ends the process if a library has caught an {@link Error} and passed it on as a value. */
   public static void haltOnError(Throwable failure) {
     if (failure instanceof Error || failure.getCause() instanceof Error) {

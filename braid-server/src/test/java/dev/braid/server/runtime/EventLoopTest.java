@@ -24,7 +24,9 @@ class EventLoopTest {
 
   @AutoClose private final EventLoop loop = EventLoop.start("test", CLOCK);
 
-  /** A process in which a step throws, or background work runs out of memory. */
+  /**
+   * A process in which a step or a foreign thread throws, or background work runs out of memory.
+   */
   static final class FailingProcess {
     public static void main(String[] arguments) throws InterruptedException {
       EventLoop loop = EventLoop.start("failing", CLOCK);
@@ -33,6 +35,9 @@ class EventLoopTest {
             () -> {
               throw new IllegalStateException("injected");
             });
+      } else if (arguments[0].equals("NumberFormatException")) {
+        FatalErrors.installDefaultHandler();
+        new Thread(() -> System.out.println(Integer.parseInt("x"))).start();
       } else {
         new BackgroundPool("failing", 1)
             .bindToLoop(loop)
@@ -94,7 +99,7 @@ class EventLoopTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"IllegalStateException", "OutOfMemoryError"})
+  @ValueSource(strings = {"IllegalStateException", "NumberFormatException", "OutOfMemoryError"})
   void failedThreadEndsTheProcess(String failure) throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(
