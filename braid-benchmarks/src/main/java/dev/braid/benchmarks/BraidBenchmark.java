@@ -37,7 +37,6 @@ public final class BraidBenchmark implements Callable<Integer> {
   private static final String THROUGHPUT = "throughput";
 
   @Spec
-  @SuppressWarnings("NullAway.Init")
   private CommandSpec spec;
 
   @Parameters(

@@ -29,7 +29,6 @@ public final class DemoCommand implements Callable<Integer> {
   private static final Duration CELEBRITY_PERIOD = Duration.ofSeconds(20);
 
   @Spec
-  @SuppressWarnings("NullAway.Init")
   private CommandSpec spec;
 
   @Option(

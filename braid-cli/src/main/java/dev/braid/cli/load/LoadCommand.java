@@ -27,7 +27,6 @@ public final class LoadCommand implements Callable<Integer> {
   private static final int MAX_THREAD_COUNT = 64;
 
   @Spec
-  @SuppressWarnings("NullAway.Init")
   private CommandSpec spec;
 
   @Option(names = "--count", paramLabel = "N", description = "Ends after this many events.")
