@@ -36,8 +36,7 @@ public final class BraidBenchmark implements Callable<Integer> {
   private static final String FRESHNESS = "freshness";
   private static final String THROUGHPUT = "throughput";
 
-  @Spec
-  private CommandSpec spec;
+  @Spec private CommandSpec spec;
 
   @Parameters(
       arity = "0..1",

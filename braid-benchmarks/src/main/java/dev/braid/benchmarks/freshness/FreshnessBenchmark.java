@@ -62,7 +62,7 @@ public final class FreshnessBenchmark {
         HttpPoller poller =
             new HttpPoller(keys, httpTracker, violations, cluster::listLiveWorkers)) {
       poller.startPolling();
-      Timeline timeline = runTimeline();
+      Timeline timeline = runTimeline(verifier);
       waitUntilProbesAreIncluded();
       poller.close();
 
@@ -76,7 +76,7 @@ public final class FreshnessBenchmark {
     }
   }
 
-  private Timeline runTimeline() throws IOException, InterruptedException {
+  private Timeline runTimeline(ResultVerifier verifier) throws IOException, InterruptedException {
     ProbeWriter probeWriter =
         new ProbeWriter(keys, openWriters(1).get(0), List.of(httpTracker, topicTracker));
     LoadRunner load =
@@ -92,7 +92,9 @@ public final class FreshnessBenchmark {
       output.println("warming up");
       Thread.sleep(options.warmUp().toMillis());
       paths = new PathIndex(cluster.openClient(), keys, generator);
-      var unusedWarmUpLag = load.takeMaxLagNanos();
+      // The lags of the warm-up do not count.
+      load.takeMaxLagNanos();
+      verifier.takeMaxReaderLagRows();
       windows =
           new FaultSequence(
                   cluster,
@@ -107,7 +109,12 @@ public final class FreshnessBenchmark {
     }
     probeLoad.awaitCompletion();
     return new Timeline(
-        windows, paths, load.awaitCompletion(), load.takeMaxLagNanos(), probeWriter.listProbes());
+        windows,
+        paths,
+        load.awaitCompletion(),
+        load.takeMaxLagNanos(),
+        verifier.takeMaxReaderLagRows(),
+        probeWriter.listProbes());
   }
 
   /** A probe that no row includes would be missing from the percentiles, so it fails the run. */
@@ -133,12 +140,19 @@ public final class FreshnessBenchmark {
                 .mapToLong(probe -> probe.getAcknowledgedNanos() - probe.getDueNanos()));
     List<String> lines = new ArrayList<>();
     lines.add(
-        "freshness rate=%s generator_lag=%s ack=%s failed_requests=%s other_restarts=%s"
+        "driver lag=%s ack=%s reader_lag_rows=%s undecoded=%s failed_requests=%s"
             .formatted(
-                workload.eventsPerSecond(),
                 TimeUnit.NANOSECONDS.toMillis(timeline.maxLagNanos()),
                 acknowledgement.formatTail(),
-                failedRequestCount,
+                timeline.maxReaderLagRows(),
+                TimeUnit.NANOSECONDS.toMillis(
+                    Math.max(
+                        httpTracker.getMaxUndecodedNanos(), topicTracker.getMaxUndecodedNanos())),
+                failedRequestCount));
+    lines.add(
+        "freshness rate=%s other_restarts=%s"
+            .formatted(
+                workload.eventsPerSecond(),
                 timeline.windows().stream().mapToInt(Window::otherRestartCount).sum()));
     lines.addAll(
         new FreshnessReport(
@@ -165,5 +179,6 @@ public final class FreshnessBenchmark {
       PathIndex paths,
       long eventCount,
       long maxLagNanos,
+      long maxReaderLagRows,
       List<Probe> probes) {}
 }

@@ -12,4 +12,9 @@ interface InclusionDecoder {
   List<Probe> decodeRow(Row row);
 
   int getPendingCount();
+
+  /** Returns false if the last row may include probes that {@link #decodeRow} did not return. */
+  default boolean isLastRowDecoded() {
+    return true;
+  }
 }

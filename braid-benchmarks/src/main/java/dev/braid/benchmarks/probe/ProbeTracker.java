@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Matches the rows that arrive over one channel with the probes. Thread-safe. */
 public final class ProbeTracker implements RowListener {
@@ -15,6 +16,7 @@ public final class ProbeTracker implements RowListener {
   private final Map<View, Map<Integer, KeyState>> keyStates = new EnumMap<>(View.class);
 
   private final List<Inclusion> inclusions = new ArrayList<>();
+  private long maxUndecodedNanos;
 
   public ProbeTracker(ProbeKeys keys) {
     for (View view : View.values()) {
@@ -47,6 +49,11 @@ public final class ProbeTracker implements RowListener {
         .sum();
   }
 
+  /** Returns the longest run of undecodable rows, which bounds the overstatement of any probe. */
+  public synchronized long getMaxUndecodedNanos() {
+    return maxUndecodedNanos;
+  }
+
   synchronized void addProbe(Probe probe) {
     keyStates.forEach(
         (view, states) -> {
@@ -67,8 +74,16 @@ public final class ProbeTracker implements RowListener {
     // Concurrent requests can be answered out of order.
     if (row.version() > state.version) {
       state.version = row.version();
+      if (state.firstUndecodedNanos != null) {
+        maxUndecodedNanos = Math.max(maxUndecodedNanos, arrivalNanos - state.firstUndecodedNanos);
+      }
       for (Probe probe : state.decoder.decodeRow(row)) {
         inclusions.add(new Inclusion(probe, view, arrivalNanos));
+      }
+      if (state.decoder.isLastRowDecoded()) {
+        state.firstUndecodedNanos = null;
+      } else if (state.firstUndecodedNanos == null) {
+        state.firstUndecodedNanos = arrivalNanos;
       }
     }
   }
@@ -76,6 +91,7 @@ public final class ProbeTracker implements RowListener {
   private static final class KeyState {
     final InclusionDecoder decoder;
     long version;
+    @Nullable Long firstUndecodedNanos;
 
     KeyState(InclusionDecoder decoder) {
       this.decoder = decoder;

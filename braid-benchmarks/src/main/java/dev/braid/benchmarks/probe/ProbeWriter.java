@@ -68,7 +68,7 @@ public final class ProbeWriter implements EventWriter {
     long hotSequence = index / HOT_PROBE_PERIOD;
     if (index % HOT_PROBE_PERIOD == 0) {
       return keys.createHotEvent(
-          index, RevenueDecoder.createAmount(hotSequence, new SplittableRandom(index)));
+          index, AmountCode.createAmount(hotSequence, new SplittableRandom(index)));
     }
     long coldSequence = index - hotSequence - 1;
     return keys.createColdEvent((int) (coldSequence % ProbeKeys.COLD_SELLER_COUNT), index);

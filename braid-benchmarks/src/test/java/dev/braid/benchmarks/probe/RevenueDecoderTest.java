@@ -46,15 +46,27 @@ class RevenueDecoderTest {
   }
 
   @Test
+  void partitionsThatLagByDifferentTimesAreDecoded() {
+    for (int round = 0; round < 200; round++) {
+      addProbes(10);
+
+      List<Probe> expected = includeProbes(sequence -> sequence < probeCount - sequence % 8 * 30);
+
+      assertThat(decodeRevenue()).containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+
+  @Test
   void aRowThatFitsNoCandidateIncludesNothingUntilALaterOneDoes() {
     addProbes(200);
-    includeProbes(sequence -> sequence % 2 == 0);
+    includeProbes(sequence -> sequence % 5 == 0);
 
     assertThat(decodeRevenue()).isEmpty();
+    assertThat(decoder.isLastRowDecoded()).isFalse();
 
     includeProbes(sequence -> sequence < 190);
 
-    assertThat(decodeRevenue()).hasSize(195);
+    assertThat(decodeRevenue()).hasSize(192);
   }
 
   @Test
@@ -69,7 +81,7 @@ class RevenueDecoderTest {
 
   private void addProbes(int count) {
     for (int index = 0; index < count; index++, probeCount++) {
-      long amount = RevenueDecoder.createAmount(probeCount, random);
+      long amount = AmountCode.createAmount(probeCount, random);
       Probe probe = new Probe(new ProbeKeys(0, 1).createHotEvent(probeCount, amount), 0, 0);
       pendingProbes.add(probe);
       decoder.addProbe(probe);

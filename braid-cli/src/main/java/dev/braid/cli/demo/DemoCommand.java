@@ -24,12 +24,11 @@ import picocli.CommandLine.Spec;
         "Runs the main job on a local cluster under load, kills a worker, and checks every count.")
 public final class DemoCommand implements Callable<Integer> {
   private static final ClusterSettings SETTINGS =
-      ClusterSettings.DEFAULT.withWorkerCount(3).withPartitionCount(4);
+      ClusterSettings.DEFAULT.withWorkerCount(3).withWorkerThreadCount(1).withPartitionCount(4);
   private static final int SELLER_COUNT = 20_000;
   private static final Duration CELEBRITY_PERIOD = Duration.ofSeconds(20);
 
-  @Spec
-  private CommandSpec spec;
+  @Spec private CommandSpec spec;
 
   @Option(
       names = "--duration",

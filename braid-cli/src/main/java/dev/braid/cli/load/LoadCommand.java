@@ -26,8 +26,7 @@ public final class LoadCommand implements Callable<Integer> {
 
   private static final int MAX_THREAD_COUNT = 64;
 
-  @Spec
-  private CommandSpec spec;
+  @Spec private CommandSpec spec;
 
   @Option(names = "--count", paramLabel = "N", description = "Ends after this many events.")
   private @Nullable Long count;

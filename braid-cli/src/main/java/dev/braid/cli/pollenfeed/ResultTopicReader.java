@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -28,6 +29,7 @@ final class ResultTopicReader {
   private final RowListener listener;
   private final Map<TopicPartition, Long> lastRowOffsets = new HashMap<>();
   private final FutureTask<Map<TopicPartition, Long>> task = new FutureTask<>(this::readTopic);
+  private final LongAccumulator maxLagRows = new LongAccumulator(Math::max, 0);
   private volatile boolean isFinishing;
 
   ResultTopicReader(String kafka, View view, ViewVerifier verifier, RowListener listener) {
@@ -41,6 +43,10 @@ final class ResultTopicReader {
     Thread thread = new Thread(task, "reader-" + view.getTopic());
     thread.setDaemon(true);
     thread.start();
+  }
+
+  long takeMaxLagRows() {
+    return maxLagRows.getThenReset();
   }
 
   boolean hasEnded() {
@@ -71,6 +77,10 @@ final class ResultTopicReader {
       consumer.seekToBeginning(partitions);
       while (!isFinishing) {
         acceptRecords(consumer.poll(POLL_TIMEOUT));
+        maxLagRows.accumulate(
+            partitions.stream()
+                .mapToLong(partition -> consumer.currentLag(partition).orElse(0))
+                .sum());
       }
       for (Map.Entry<TopicPartition, Long> end : consumer.endOffsets(partitions).entrySet()) {
         while (consumer.position(end.getKey()) < end.getValue()) {

@@ -56,6 +56,11 @@ public final class ResultVerifier implements AutoCloseable {
     expectedEventCount += eventCount;
   }
 
+  /** Returns the most committed rows that a topic's reader was behind, since the previous call. */
+  public long takeMaxReaderLagRows() {
+    return checks.stream().mapToLong(check -> check.reader().takeMaxLagRows()).max().orElse(0);
+  }
+
   /** Waits until the topics cover all counted events, and compares every key. */
   public Verification verifyResults(List<BraidClient> workers) throws InterruptedException {
     Map<TopicPartition, Long> lastRowOffsets = new HashMap<>();

@@ -1,0 +1,117 @@
+package dev.braid.benchmarks.probe;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Amounts from whose sum the probes can be identified. Probe number {@code sequence} is in lane
+ * {@code sequence mod 8}, which is its partition if the topic has 8.
+ *
+ * <pre>
+ * bits 63..24  a random signed 29-bit number, which confirms a candidate set
+ * bits 23..0   three tag bits for each lane; the lane's probes set one of them in turn
+ * </pre>
+ *
+ * <p>The tags guide a search through the two kinds of set that failures and lag produce.
+ */
+final class AmountCode {
+  private static final int LANE_COUNT = 8;
+  private static final int TAGS_PER_LANE = 3;
+  private static final int TAG_COUNT = LANE_COUNT * TAGS_PER_LANE;
+  private static final long TAG_MASK = (1L << TAG_COUNT) - 1;
+
+  /** With this bound an hour of probes adds up to about 2^60, which fits a BIGINT. */
+  private static final long RANDOM_BOUND = 1L << 28;
+
+  /** Bounds the time of a search by lane, and its chance of a false match. */
+  private static final int MAX_SEARCH_STEPS = 20_000;
+
+  private final List<Probe> probes;
+  private int remainingSteps = MAX_SEARCH_STEPS;
+
+  private AmountCode(List<Probe> probes) {
+    this.probes = probes;
+  }
+
+  static long createAmount(long sequence, RandomGenerator random) {
+    long tag = sequence % LANE_COUNT * TAGS_PER_LANE + sequence / LANE_COUNT % TAGS_PER_LANE;
+    return random.nextLong(-RANDOM_BOUND, RANDOM_BOUND) << TAG_COUNT | 1L << tag;
+  }
+
+  /** Returns those of {@code probes}, oldest first, that add up to {@code sum}, or none. */
+  static List<Probe> findProbes(List<Probe> probes, long sum) {
+    AmountCode search = new AmountCode(probes);
+    List<Probe> matches = search.searchWindows(sum);
+    return matches.isEmpty() ? search.searchLanes(sum) : matches;
+  }
+
+  /**
+   * Finds any subset of 24 consecutive probes, with none or all of the older ones. That covers a
+   * healthy cluster, and probes that are stuck behind a task and then released together.
+   */
+  private List<Probe> searchWindows(long sum) {
+    long olderSum = probes.stream().mapToLong(AmountCode::getAmount).sum();
+    // The newest window comes first, because it is the usual one behind a long outage.
+    for (int start = probes.size() - 1; start >= 0; start--) {
+      olderSum -= getAmount(probes.get(start));
+      List<Probe> matches = matchWindow(start, sum);
+      if (!matches.isEmpty()) {
+        return matches;
+      }
+      matches = matchWindow(start, sum - olderSum);
+      if (!matches.isEmpty()) {
+        return Stream.concat(probes.subList(0, start).stream(), matches.stream()).toList();
+      }
+    }
+    return List.of();
+  }
+
+  private List<Probe> matchWindow(int start, long sum) {
+    List<Probe> matches = new ArrayList<>();
+    long remainder = sum;
+    for (Probe probe : probes.subList(start, Math.min(probes.size(), start + TAG_COUNT))) {
+      if ((remainder & getAmount(probe) & TAG_MASK) != 0) {
+        remainder -= getAmount(probe);
+        matches.add(probe);
+      }
+    }
+    return remainder == 0 ? matches : List.of();
+  }
+
+  /** Finds a prefix of each lane. That covers sources that lag by different times. */
+  private List<Probe> searchLanes(long sum) {
+    List<List<Probe>> lanes =
+        Stream.<List<Probe>>generate(ArrayList::new).limit(LANE_COUNT).toList();
+    for (Probe probe : probes) {
+      lanes.get(Long.numberOfTrailingZeros(getAmount(probe)) / TAGS_PER_LANE).add(probe);
+    }
+    List<Probe> matches = new ArrayList<>();
+    matchLanes(lanes, 0, sum, matches);
+    return matches;
+  }
+
+  /** Adds to {@code matches} and returns true if prefixes from {@code lane} on fit {@code sum}. */
+  private boolean matchLanes(List<List<Probe>> lanes, int lane, long sum, List<Probe> matches) {
+    if (lane == LANE_COUNT || remainingSteps-- <= 0) {
+      return lane == LANE_COUNT && sum == 0;
+    }
+    List<Probe> laneProbes = lanes.get(lane);
+    long remainder = sum;
+    for (int length = 0; length <= laneProbes.size(); length++) {
+      remainder -= length == 0 ? 0 : getAmount(laneProbes.get(length - 1));
+      // Later lanes cannot change this lane's tag bits, so the right prefix clears them.
+      if (Long.numberOfTrailingZeros(remainder) >= (lane + 1) * TAGS_PER_LANE
+          && matchLanes(lanes, lane + 1, remainder, matches)) {
+        matches.addAll(laneProbes.subList(0, length));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long getAmount(Probe probe) {
+    return probe.getEvent().amountCents();
+  }
+}
