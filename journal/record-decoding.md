@@ -40,9 +40,9 @@ rejections. It surrounds each record with other bytes, because the scanner reads
 
 - **Duplicate fields.** The last one counts. Rejecting would drop valid JSON, and an independent count with a common parser
   would disagree.
-- **Half a surrogate pair** rejects the record. In a key it has no UTF-8 form, and a replacement character would merge
-  different keys. The rule covers undeclared fields too, so that it does not depend on the schema. The cost is that a
-  producer which truncates an emoji in an unused field gets that record rejected.
+- **Half a surrogate pair** in a declared column rejects the record. In a key it has no UTF-8 form, and a replacement
+  character would merge different keys. At first the rule covered undeclared fields too. That dropped a valid JSON event
+  whenever a producer truncated an emoji in a field that the job never reads.
 - **Timestamps** have a fixed grammar, so that no change in the JDK's formatters can change a replay.
 
 ## Keys

@@ -104,8 +104,8 @@ final class JsonScanner {
     if (first == '"') {
       int position = scanString(bytes, start);
       if (field != null && position != FAILED) {
-        field.setJsonType(JsonType.STRING);
-        strings.extractText(bytes, start + 1, position - 1, field.value);
+        boolean isUnicode = strings.extractText(bytes, start + 1, position - 1, field.value);
+        field.setJsonType(isUnicode ? JsonType.STRING : JsonType.MALFORMED_STRING);
       }
       return position;
     }

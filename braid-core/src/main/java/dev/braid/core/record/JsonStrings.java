@@ -41,20 +41,21 @@ final class JsonStrings {
       return "invalid JSON: unterminated string";
     }
     if (bytes[position] == '\\') {
-      return readCodeUnit(bytes, position, end) < 0
-          ? "invalid JSON: unknown escape"
-          : "unpaired surrogate";
+      return "invalid JSON: unknown escape";
     }
     return bytes[position] < 0 ? "invalid UTF-8" : "invalid JSON: control character in a string";
   }
 
-  /** Stores the text of the string that was scanned last, whose content has the given range. */
-  void extractText(byte[] bytes, int start, int end, Value target) {
+  /**
+   * Stores the text of the string that was scanned last, whose content has the given range. Returns
+   * false if it has half a surrogate pair, which JSON allows but UTF-8 does not.
+   */
+  boolean extractText(byte[] bytes, int start, int end, Value target) {
     if (hasEscapes) {
-      unescapeText(bytes, start, end, target);
-    } else {
-      target.setText(bytes, start, end - start);
+      return unescapeText(bytes, start, end, target);
     }
+    target.setText(bytes, start, end - start);
+    return true;
   }
 
   /** Returns the text of {@link #extractText} in a holder that the next call reuses. */
@@ -113,7 +114,7 @@ final class JsonStrings {
     int second = readCodeUnit(bytes, start + UNICODE_ESCAPE_BYTES, end);
     return second >= 0 && Character.isSurrogatePair((char) first, (char) second)
         ? 2 * UNICODE_ESCAPE_BYTES
-        : 0;
+        : UNICODE_ESCAPE_BYTES;
   }
 
   /** Returns the value of an escape with four hexadecimal digits, or -1. */
@@ -149,7 +150,8 @@ final class JsonStrings {
     return isValid ? length : 0;
   }
 
-  private void unescapeText(byte[] bytes, int start, int end, Value target) {
+  private boolean unescapeText(byte[] bytes, int start, int end, Value target) {
+    boolean isUnicode = true;
     int textStart = unescaped.size();
     for (int position = start; position < end; ) {
       if (bytes[position] != '\\') {
@@ -165,10 +167,12 @@ final class JsonStrings {
         int second = readCodeUnit(bytes, position + UNICODE_ESCAPE_BYTES, end);
         codePoint = Character.toCodePoint((char) codePoint, (char) second);
       }
+      isUnicode &= length != UNICODE_ESCAPE_BYTES || !Character.isSurrogate((char) codePoint);
       JsonText.writeCodePoint(codePoint, unescaped);
       position += length;
     }
     // If the writer later replaces its array, this one keeps the text.
     target.setText(unescaped.getArray(), textStart, unescaped.size() - textStart);
+    return isUnicode;
   }
 }

@@ -8,6 +8,7 @@ enum JsonType {
   INTEGER("an integer"),
   DECIMAL("a number with a fraction or exponent"),
   STRING("a string"),
+  MALFORMED_STRING("a string with an unpaired surrogate"),
   ARRAY("an array"),
   OBJECT("an object");
 

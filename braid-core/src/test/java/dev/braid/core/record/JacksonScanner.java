@@ -11,11 +11,19 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The reference for {@link JsonScanner}, built on the JDK UTF-8 decoder and Jackson. */
 final class JacksonScanner {
   private static final String INVALID = "invalid JSON";
+
+  /** Jackson refuses half a surrogate pair in a name, so it gets this private-use character. */
+  private static final char HALF_PAIR_MARKER = 0xE123;
+
+  private static final Pattern ESCAPE =
+      Pattern.compile(
+          "\\\\u[dD][89abAB]\\p{XDigit}{2}\\\\u[dD][c-fC-F]\\p{XDigit}{2}|(\\\\u[dD][89a-fA-F]\\p{XDigit}{2})|\\\\.");
 
   private final JsonFactory factory =
       JsonFactory.builder()
@@ -49,22 +57,23 @@ final class JacksonScanner {
       return "invalid UTF-8";
     }
     int start = characters.get(0) == 0xFEFF ? 1 : 0;
-    try (JsonParser parser =
-        factory.createParser(characters.array(), start, characters.position() - start)) {
+    String text =
+        ESCAPE
+            .matcher(characters.flip().position(start))
+            .replaceAll(
+                escape -> escape.group(1) == null ? "$0" : String.valueOf(HALF_PAIR_MARKER));
+    try (JsonParser parser = factory.createParser(text)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return "not a JSON object";
       }
       for (String name; (name = parser.nextFieldName()) != null; ) {
-        checkSurrogates(parser);
         JsonToken token = parser.nextToken();
-        checkSurrogates(parser);
         Field field = fieldsByName.get(name);
         if (field != null) {
           setField(field, token, parser);
         }
         for (int depth = token.isStructStart() ? 1 : 0; depth > 0; ) {
           token = parser.nextToken();
-          checkSurrogates(parser);
           depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
         }
       }
@@ -74,21 +83,13 @@ final class JacksonScanner {
     }
   }
 
-  private static void checkSurrogates(JsonParser parser) throws IOException {
-    char[] text = parser.getTextCharacters();
-    int end = parser.getTextOffset() + parser.getTextLength();
-    for (int index = parser.getTextOffset(); index < end; index++) {
-      if (Character.isSurrogate(text[index])
-          && (++index == end || !Character.isSurrogatePair(text[index - 1], text[index]))) {
-        throw new IOException("unpaired surrogate");
-      }
-    }
-  }
-
   private void setField(Field field, JsonToken token, JsonParser parser) throws IOException {
     field.setJsonType(
         switch (token) {
-          case VALUE_STRING -> JsonType.STRING;
+          case VALUE_STRING ->
+              parser.getText().indexOf(HALF_PAIR_MARKER) < 0
+                  ? JsonType.STRING
+                  : JsonType.MALFORMED_STRING;
           case VALUE_NUMBER_INT -> JsonType.INTEGER;
           case VALUE_NUMBER_FLOAT -> JsonType.DECIMAL;
           case VALUE_TRUE, VALUE_FALSE -> JsonType.BOOLEAN;
