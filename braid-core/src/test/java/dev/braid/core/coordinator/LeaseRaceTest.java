@@ -114,8 +114,14 @@ class LeaseRaceTest {
   void runningMajorityThatWasReplacedStopsBeforeItsReplacementsConfirm() {
     cluster.network.isolateProcesses(first, second, third, victim);
     IntStream.range(0, 3).forEach(cluster::replaceCoordinator);
+    // A second process with the victim's id gets it revoked at once. Both stay under the R6 check.
+    cluster.startWorker(0);
+    cluster.workers.add(victim);
+    cluster.store.isUnreachable = List.of(first, second, third)::contains;
+    cluster.runFor(1500);
+    cluster.store.isUnreachable = process -> false;
 
-    cluster.runFor(2000);
+    cluster.runFor(500);
 
     assertThat(List.of(first, second, third)).allMatch(process -> process.fatalError != null);
     cluster.awaitRunningJob(8000);
