@@ -1,7 +1,6 @@
 package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.state.table.KeyHash;
 import java.util.Arrays;
@@ -97,7 +96,7 @@ public final class EntryCursor {
         other.keyOffset + other.keyLength);
   }
 
-  void copyEntry(ByteWriter target) {
-    target.writeBytes(getArray(), entryOffset, reader.getPosition() - entryOffset);
+  void copyEntry(long hash, RunBuilder target) {
+    target.addEntry(hash, getArray(), entryOffset, reader.getPosition() - entryOffset);
   }
 }

@@ -2,9 +2,7 @@ package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.table.KeyHash;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -55,45 +53,56 @@ public final class RowBatch {
     return target.toByteArray();
   }
 
-  /** Encodes the rows as one run. */
+  /**
+   * Encodes the rows as one run. They are encoded before they are sorted, so that the pass in hash
+   * order reads one short range for each row.
+   */
   public List<EncodedSegment> encodeRun(int segmentBytes, int blockBytes) {
+    ByteWriter encoded = new ByteWriter(keys.size() + rowCount * (width + 2));
+    EntryWriter entries = new EntryWriter(encoded);
     long[] hashes = new long[rowCount];
-    int[] order = new int[rowCount];
+    long[] ranges = new long[rowCount];
     for (int row = 0; row < rowCount; row++) {
+      int offset = encoded.size();
+      writeEntry(row, entries);
       hashes[row] = KeyHash.hashKey(keys.getArray(), keyOffsets[row], getKeyLength(row));
-      order[row] = row;
+      ranges[row] = ((long) offset << Integer.SIZE) | (encoded.size() - offset);
     }
-    LongArrays.radixSortIndirect(order, hashes, false);
-    sortCollisions(order, hashes);
+    LongArrays.radixSort(hashes, ranges);
+    sortCollisions(hashes, ranges, encoded.getArray());
     RunBuilder run = new RunBuilder(segmentBytes, blockBytes);
-    for (int row : order) {
-      writeEntry(row, run.addEntry(hashes[row]));
+    for (int index = 0; index < rowCount; index++) {
+      run.addEntry(
+          hashes[index], encoded.getArray(), getOffset(ranges[index]), (int) ranges[index]);
     }
     run.finishRun();
     return run.takeSegments();
   }
 
-  private void sortCollisions(int[] order, long[] hashes) {
+  private static void sortCollisions(long[] hashes, long[] ranges, byte[] encoded) {
     int start = 0;
-    for (int end = 1; end <= rowCount; end++) {
-      if (end == rowCount || hashes[order[end]] != hashes[order[start]]) {
+    for (int end = 1; end <= hashes.length; end++) {
+      if (end == hashes.length || hashes[end] != hashes[start]) {
         if (end - start > 1) {
-          IntArrays.quickSort(order, start, end, this::compareKeys);
+          LongArrays.quickSort(
+              ranges,
+              start,
+              end,
+              (left, right) -> openEntry(encoded, left).compareKeys(openEntry(encoded, right)));
         }
         start = end;
       }
     }
   }
 
-  private int compareKeys(int left, int right) {
-    byte[] bytes = keys.getArray();
-    return Arrays.compareUnsigned(
-        bytes,
-        keyOffsets[left],
-        keyOffsets[left + 1],
-        bytes,
-        keyOffsets[right],
-        keyOffsets[right + 1]);
+  private static EntryCursor openEntry(byte[] encoded, long range) {
+    EntryCursor entry = new EntryCursor(encoded, getOffset(range), (int) range);
+    entry.advanceEntry();
+    return entry;
+  }
+
+  private static int getOffset(long range) {
+    return (int) (range >>> Integer.SIZE);
   }
 
   private void writeEntry(int row, EntryWriter entries) {

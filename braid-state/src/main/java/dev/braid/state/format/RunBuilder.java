@@ -14,7 +14,6 @@ final class RunBuilder {
   private final int segmentBytes;
   private final int blockBytes;
   private final ByteWriter data = new ByteWriter();
-  private final EntryWriter entries = new EntryWriter(data);
   private final ByteWriter blockEntries = new ByteWriter();
   private final LongArrayList hashes = new LongArrayList();
   private final List<EncodedSegment> segments = new ArrayList<>();
@@ -26,8 +25,8 @@ final class RunBuilder {
     this.blockBytes = blockBytes;
   }
 
-  /** Returns the writer to which the caller must write one entry whose key has {@code hash}. */
-  EntryWriter addEntry(long hash) {
+  /** Adds the encoded entry at {@code offset}, whose key has {@code hash}. */
+  void addEntry(long hash, byte[] entry, int offset, int length) {
     if (data.size() - blockOffset >= blockBytes && hash != lastHash) {
       finishBlock();
       if (data.size() >= segmentBytes) {
@@ -39,12 +38,7 @@ final class RunBuilder {
     }
     hashes.add(hash);
     lastHash = hash;
-    return entries;
-  }
-
-  void copyEntry(long hash, EntryCursor entry) {
-    addEntry(hash);
-    entry.copyEntry(data);
+    data.writeBytes(entry, offset, length);
   }
 
   /** Completes the last segment. */

@@ -1,5 +1,6 @@
 package dev.braid.state.format;
 
+import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.table.RowMerger;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +16,8 @@ public final class RunMerger {
   private final Input[] inputs;
   private final long[] mergedValue;
   private final long[] entryValue;
+  private final ByteWriter mergedEntry = new ByteWriter();
+  private final EntryWriter mergedEntryWriter = new EntryWriter(mergedEntry);
 
   private static final class Input {
     EntryCursor cursor = new EntryCursor(new byte[0], 0, 0);
@@ -115,15 +118,16 @@ public final class RunMerger {
       }
     }
     if (entry.isDelta()) {
-      EntryWriter writer = output.addEntry(newest.hash);
-      writer.writeKey(
+      mergedEntry.clear();
+      mergedEntryWriter.writeKey(
           entry.getArray(),
           entry.getKeyOffset(),
           entry.getKeyLength(),
           isDelta && !includesOldestRun);
-      writer.writeValue(mergedValue, 0, mergedValue.length);
+      mergedEntryWriter.writeValue(mergedValue, 0, mergedValue.length);
+      output.addEntry(newest.hash, mergedEntry.getArray(), 0, mergedEntry.size());
     } else {
-      output.copyEntry(newest.hash, entry);
+      entry.copyEntry(newest.hash, output);
     }
     newest.advanceEntry();
   }

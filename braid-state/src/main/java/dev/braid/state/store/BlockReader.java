@@ -21,6 +21,7 @@ final class BlockReader {
   private static final int MAX_RUNNING_FETCHES = 64;
   private static final int MAX_RUNNING_BACKGROUND_FETCHES = 48;
   private static final int MAX_QUEUE_POLLS_PER_STEP = 4096;
+  private static final long BUDGET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** Readers may run the request budget further into debt, so they go first across all stores. */
   private static final long READER_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -129,7 +130,7 @@ final class BlockReader {
             nowNanos, isForReader ? READER_BURST_NANOS : BACKGROUND_BURST_NANOS)) {
           startFetch(read);
         } else {
-          return nowNanos + StoreContext.POLL_NANOS;
+          return nowNanos + BUDGET_POLL_NANOS;
         }
       }
       queue.remove();

@@ -24,7 +24,7 @@ final class CompactionPolicy {
 
   /** Returns whether {@code inputs} take only a moment to merge or to download. */
   boolean isSmall(List<Run> inputs) {
-    return sumBytes(inputs) <= (long) SMALL_COMPACTION_SEGMENTS * segmentBytes;
+    return Run.sumBytes(inputs) <= (long) SMALL_COMPACTION_SEGMENTS * segmentBytes;
   }
 
   /** Returns the sublist of {@code runs} to merge next, which may be empty. */
@@ -42,7 +42,7 @@ final class CompactionPolicy {
             && (isSmall(inputs) || keepsRecentChangesApart(inputs, nowNanos))) {
           return inputs;
         }
-        if (cheapest.isEmpty() || sumBytes(inputs) < sumBytes(cheapest)) {
+        if (cheapest.isEmpty() || Run.sumBytes(inputs) < Run.sumBytes(cheapest)) {
           cheapest = inputs;
         }
       }
@@ -56,15 +56,11 @@ final class CompactionPolicy {
    */
   private static boolean isBalanced(List<Run> inputs, boolean includesOldestRun) {
     long largestBytes = inputs.stream().mapToLong(run -> run.sizeBytes).max().orElseThrow();
-    return sumBytes(inputs) >= largestBytes * (includesOldestRun ? 2 : 3);
+    return Run.sumBytes(inputs) >= largestBytes * (includesOldestRun ? 2 : 3);
   }
 
   private static boolean keepsRecentChangesApart(List<Run> inputs, long nowNanos) {
     return nowNanos - inputs.get(0).newestChangeNanos >= RECENT_NANOS
         || nowNanos - inputs.get(inputs.size() - 1).oldestChangeNanos <= 2 * RECENT_NANOS;
-  }
-
-  private static long sumBytes(List<Run> runs) {
-    return runs.stream().mapToLong(run -> run.sizeBytes).sum();
   }
 }

@@ -15,8 +15,8 @@ import dev.braid.state.table.PagedRowTable;
 import dev.braid.state.table.RowMerger;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +36,13 @@ final class MemoryTable {
   private final MemoryAccount memory;
   private final Int2ObjectMap<Lookup> lookups = new Int2ObjectOpenHashMap<>(0);
 
-  /** The rows with {@link #dirtyFlag}, and the former numbers of those that have moved. */
-  private IntArrayList dirtyRows = new IntArrayList();
+  /** The rows with {@link #dirtyFlag}. A snapshot reads them in memory order. */
+  private BitSet dirtyRows = new BitSet();
 
+  private int dirtyRowCount;
   private int dirtyFlag = DIRTY_EVEN;
-  private IntArrayList uncapturedRows = new IntArrayList();
-  private int nextUncapturedIndex;
+  private BitSet snapshotRows = new BitSet();
+  private int nextSnapshotRow;
   private @Nullable RowBatch snapshot;
 
   /** Whether every stored key has a row, so that a key without one is new. */
@@ -73,7 +74,7 @@ final class MemoryTable {
         captureRow(row);
         flags = rows.getFlags(row);
       }
-      dirtyRows.add(row);
+      addDirtyRow(row);
     }
     rows.setFlags(row, flags | dirtyFlag | REFERENCED);
     merger.merge(rows.getPage(row), rows.getValueOffset(row), delta, 0);
@@ -100,7 +101,7 @@ final class MemoryTable {
 
   /** Returns an estimate of the memory that a checkpoint would make evictable. */
   long getDirtyBytes() {
-    return rows.getMemoryBytes() * dirtyRows.size() / Math.max(1, rows.getRowCount());
+    return rows.getMemoryBytes() * dirtyRowCount / Math.max(1, rows.getRowCount());
   }
 
   @Nullable Lookup getLookup(int row) {
@@ -126,7 +127,7 @@ final class MemoryTable {
       memory.addBufferBytes(-lookup.getMemoryBytes());
     }
     if ((includesDelta || (flags & STORED_DELTA) != 0) && (flags & DIRTY) == 0) {
-      dirtyRows.add(row);
+      addDirtyRow(row);
       flags |= dirtyFlag;
     }
     rows.setFlags(row, (flags | WHOLE) & ~(LOADING | STORED_DELTA));
@@ -176,43 +177,49 @@ final class MemoryTable {
   boolean compactRow(int row) {
     int target = rows.compactRow(row);
     if (target != row && hasFlag(target, DIRTY)) {
-      dirtyRows.add(target);
+      dirtyRows.clear(row);
+      dirtyRows.set(target);
     }
     return target != row;
   }
 
   /** Returns the batch that {@link #captureRows} fills with the dirty rows as they are now. */
   RowBatch beginSnapshot() {
-    uncapturedRows = dirtyRows;
-    nextUncapturedIndex = 0;
-    dirtyRows = new IntArrayList();
-    dirtyFlag ^= DIRTY;
-    RowBatch batch = new RowBatch(width, uncapturedRows.size());
+    RowBatch batch = new RowBatch(width, dirtyRowCount);
     snapshot = batch;
+    snapshotRows = dirtyRows;
+    nextSnapshotRow = snapshotRows.nextSetBit(0);
+    dirtyRows = new BitSet(snapshotRows.length());
+    dirtyRowCount = 0;
+    dirtyFlag ^= DIRTY;
     return batch;
   }
 
   /** Copies some more rows to the snapshot, and returns whether it is complete. */
   boolean captureRows() {
-    int end = Math.min(uncapturedRows.size(), nextUncapturedIndex + CAPTURED_ROWS_PER_STEP);
-    for (; nextUncapturedIndex < end; nextUncapturedIndex++) {
-      int row = uncapturedRows.getInt(nextUncapturedIndex);
-      if (rows.containsRow(row) && hasFlag(row, dirtyFlag ^ DIRTY)) {
-        captureRow(row);
+    for (int count = 0; count < CAPTURED_ROWS_PER_STEP && nextSnapshotRow >= 0; count++) {
+      if (hasFlag(nextSnapshotRow, dirtyFlag ^ DIRTY)) {
+        captureRow(nextSnapshotRow);
       }
+      nextSnapshotRow = snapshotRows.nextSetBit(nextSnapshotRow + 1);
     }
-    return end == uncapturedRows.size();
+    return nextSnapshotRow < 0;
   }
 
   /** Declares that the snapshot's rows are in the newest run. */
   void endSnapshot() {
     snapshot = null;
-    uncapturedRows = new IntArrayList();
+    snapshotRows = new BitSet();
   }
 
   /** Returns whether some values are in a snapshot but in no run yet. */
   boolean hasOpenSnapshot() {
     return snapshot != null;
+  }
+
+  private void addDirtyRow(int row) {
+    dirtyRows.set(row);
+    dirtyRowCount++;
   }
 
   private void captureRow(int row) {

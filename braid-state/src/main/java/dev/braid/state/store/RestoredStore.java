@@ -51,8 +51,7 @@ final class RestoredStore {
     RowMerger merger = context.specification.merger();
     this.runSet = new RunSet(context.specification.epoch(), sequence, runs);
     this.table = new MemoryTable(merger, context.memory, runs.isEmpty());
-    long runBytes = runs.stream().mapToLong(run -> run.sizeBytes).sum();
-    this.blocks = new BlockReader(context, cache, segments, runBytes);
+    this.blocks = new BlockReader(context, cache, segments, Run.sumBytes(runs));
     this.loader = new RowLoader(context, table, runSet, segments, blocks);
     this.lazyRows = new LazyRows(table, loader, merger.getWidth());
     this.evictor = new RowEvictor(table, context.memory, this::reportMemory);

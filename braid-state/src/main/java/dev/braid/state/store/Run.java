@@ -26,6 +26,10 @@ final class Run {
     this.newestChangeNanos = newestChangeNanos;
   }
 
+  static long sumBytes(List<Run> runs) {
+    return runs.stream().mapToLong(run -> run.sizeBytes).sum();
+  }
+
   /** Returns the only segment that can hold a key with {@code hash}. */
   Segment findSegment(long hash) {
     int low = 0;

@@ -12,6 +12,7 @@ final class Segment {
   private final MemoryAccount memory;
   private @Nullable SegmentIndex index;
   private byte @Nullable [] data;
+  private boolean hasLoadedIndex;
 
   /** Whether the segment was restored, and the download has not verified it yet. */
   boolean isDownloadPending;
@@ -46,6 +47,12 @@ final class Segment {
         (newIndex == null ? 0L : newIndex.getBytes().length)
             - (index == null ? 0 : index.getBytes().length));
     index = newIndex;
+    hasLoadedIndex |= newIndex != null;
+  }
+
+  /** Returns whether the index is in memory, or was until it was dropped. */
+  boolean hasLoadedIndex() {
+    return hasLoadedIndex;
   }
 
   /** Returns an array that starts with the verified blocks, while they are in memory. */

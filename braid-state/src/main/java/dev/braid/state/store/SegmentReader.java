@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Reads the indexes and the data of segments from memory, the disk cache or the object store. */
@@ -17,6 +18,7 @@ final class SegmentReader {
   static final int MAX_READ_ATTEMPTS = 3;
 
   private static final int MAX_RUNNING_INDEX_FETCHES = 16;
+  private static final long BYTE_BUDGET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final StoreContext context;
   private final SegmentCache cache;
@@ -81,7 +83,10 @@ final class SegmentReader {
         });
   }
 
-  /** Starts the queued index fetches. They count against the byte budget but do not wait for it. */
+  /**
+   * Starts the queued index fetches. A restore's first fetch of an index counts against the byte
+   * budget but does not wait for it. Repeated ones do not count, or they could starve the download.
+   */
   void startIndexFetches(long nowNanos) {
     while (!queuedIndexFetches.isEmpty() && runningIndexFetchCount < MAX_RUNNING_INDEX_FETCHES) {
       Segment segment = queuedIndexFetches.remove();
@@ -89,7 +94,9 @@ final class SegmentReader {
         continue;
       }
       SegmentRange<SegmentIndex> range = SegmentRange.ofIndex(segment.descriptor);
-      context.resources.restoreBytes.reserveUnits(nowNanos, range.length());
+      if (segment.isDownloadPending && !segment.hasLoadedIndex()) {
+        context.resources.restoreBytes.reserveUnits(nowNanos, range.length());
+      }
       runningIndexFetchCount++;
       fetchRange(
           segment,
@@ -156,9 +163,21 @@ final class SegmentReader {
     Consumer<byte[]> onFetched =
         data ->
             cache.writeSegment(segment, () -> joinContent(data, index), () -> onRead.accept(data));
-    context.scheduleAction(
-        context.resources.restoreBytes.reserveUnits(context.getNanos(), range.length()),
-        () -> fetchRange(segment, range, onFetched, () -> {}));
+    long ticket = context.resources.restoreBytes.reserveUnits(context.getNanos(), range.length());
+    awaitByteBudget(ticket, () -> fetchRange(segment, range, onFetched, () -> {}));
+  }
+
+  /** Polls, since the budget may be raised meanwhile. */
+  private void awaitByteBudget(long ticket, Runnable action) {
+    long nowNanos = context.getNanos();
+    long waitNanos = context.resources.restoreBytes.computeWaitNanos(nowNanos, ticket);
+    if (waitNanos == 0) {
+      action.run();
+    } else {
+      context.scheduleAction(
+          nowNanos + Math.min(waitNanos, BYTE_BUDGET_POLL_NANOS),
+          () -> awaitByteBudget(ticket, action));
+    }
   }
 
   private void completeIndexRead(Segment segment, SegmentIndex index) {

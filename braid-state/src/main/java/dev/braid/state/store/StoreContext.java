@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
  * runs after the store has closed or failed, and each is followed by a step.
  */
 final class StoreContext {
-  /** The interval at which a store polls for a budget that another thread may release. */
-  static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreContext.class);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MAX_BACKOFF_DOUBLINGS = 7;

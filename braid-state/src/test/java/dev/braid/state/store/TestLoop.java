@@ -15,6 +15,9 @@ final class TestLoop implements Clock, BackgroundExecutor {
   static final long SECOND = 1_000 * MILLISECOND;
   private static final long TIMEOUT_NANOS = 600 * SECOND;
 
+  /** A store keeps a loaded row only for a caller who polls within 500 ms. */
+  private static final long MAX_POLL_NANOS = 250 * MILLISECOND;
+
   final SplittableRandom random;
   long maxBackgroundNanos = MILLISECOND;
   int backgroundJobCount;
@@ -64,14 +67,14 @@ final class TestLoop implements Clock, BackgroundExecutor {
     nowNanos = endNanos;
   }
 
-  /** Polls {@code condition} every millisecond. */
+  /** Polls {@code condition} every millisecond at first, and less often as the wait grows. */
   void runUntil(String description, BooleanSupplier condition) {
-    long deadlineNanos = nowNanos + TIMEOUT_NANOS;
+    long startNanos = nowNanos;
     while (!condition.getAsBoolean()) {
-      if (nowNanos > deadlineNanos) {
+      if (nowNanos - startNanos > TIMEOUT_NANOS) {
         throw new AssertionError("timeout while waiting until " + description);
       }
-      runFor(MILLISECOND);
+      runFor(Math.min(MAX_POLL_NANOS, MILLISECOND + (nowNanos - startNanos) / 20));
     }
   }
 

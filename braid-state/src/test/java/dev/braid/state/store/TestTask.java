@@ -180,6 +180,15 @@ final class TestTask {
     return index;
   }
 
+  /** Changes the same keys and checkpoints, {@code checkpointCount} times, 50 ms apart. */
+  void repeatCheckpoints(int checkpointCount, int firstKey, int endKey) {
+    for (int count = 0; count < checkpointCount; count++) {
+      mergeKeys(firstKey, endKey);
+      completeCheckpoint();
+      loop.runFor(50 * TestLoop.MILLISECOND);
+    }
+  }
+
   void close() {
     isClosed = true;
     store.close();

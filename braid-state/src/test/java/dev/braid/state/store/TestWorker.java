@@ -39,4 +39,16 @@ final class TestWorker {
     task.awaitRestore();
     return task;
   }
+
+  /** Runs an epoch that stores keys 0 to {@code keyCount} in one checkpoint. */
+  void storeKeys(int keyCount) {
+    TestTask task = restoreTask();
+    task.mergeKeys(0, keyCount);
+    task.completeCheckpoint();
+    task.close();
+  }
+
+  long sumStoredBytes() {
+    return objects.objects.values().stream().mapToLong(content -> content.length).sum();
+  }
 }

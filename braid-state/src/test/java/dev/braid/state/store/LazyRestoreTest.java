@@ -1,0 +1,156 @@
+package dev.braid.state.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LazyRestoreTest {
+  private static final int KEY_COUNT = 40_000;
+  private static final int ACTIVE_KEY_COUNT = 200;
+  private static final long SLOW_BYTES_PER_SECOND = 50_000;
+  private static final StoreSettings SETTINGS =
+      new StoreSettings(1L << 30, 32 << 10, 256, TestLoop.SECOND);
+
+  private final TestWorker worker = new TestWorker(1, SETTINGS);
+  private final TestLoop loop = worker.loop;
+  private final TestObjectStore objects = worker.objects;
+  private long stateBytes;
+
+  @BeforeEach
+  void storeState() {
+    TestTask task = worker.restoreTask();
+    task.mergeKeys(0, KEY_COUNT);
+    task.completeCheckpoint();
+    task.repeatCheckpoints(1, 0, ACTIVE_KEY_COUNT);
+    task.close();
+    stateBytes = worker.sumStoredBytes();
+    worker.replaceMachine(SETTINGS);
+    objects.latencyNanos = 30 * TestLoop.MILLISECOND;
+    objects.requests.clear();
+  }
+
+  @Test
+  void activeKeysAreReadableBeforeAnySegmentObjectArrives() {
+    objects.holdCondition = request -> request.name().endsWith(".run");
+
+    TestTask task = worker.restoreTask();
+    task.mergeKeys(0, ACTIVE_KEY_COUNT);
+
+    assertThat(IntStream.range(0, ACTIVE_KEY_COUNT)).allMatch(task::pollKey);
+    assertThat(task.pollKey(KEY_COUNT - 1)).isFalse();
+  }
+
+  @Test
+  void aColdKeyIsFetchedAheadOfTheDownloadAndContinuesFromItsOldTotals() {
+    worker.resources.setRestoreBudget(SLOW_BYTES_PER_SECOND, 100);
+    TestTask task = worker.restoreTask();
+    long startNanos = loop.getNanos();
+
+    task.mergeKey(30_001);
+    task.awaitKeys(List.of(30_001));
+
+    assertThat(loop.getNanos() - startNanos).isLessThan(100 * TestLoop.MILLISECOND);
+    assertThat(task.store.getRestoredBytes()).isLessThan(stateBytes / 5);
+  }
+
+  @Test
+  void filtersAnswerForNewKeys() {
+    worker.resources.setRestoreBudget(1, 1);
+    TestTask task = worker.restoreTask();
+    List<Integer> newKeys = IntStream.range(KEY_COUNT, KEY_COUNT + 2000).boxed().toList();
+    newKeys.forEach(task::pollKey);
+
+    loop.runFor(200 * TestLoop.MILLISECOND);
+
+    assertThat(newKeys.stream().filter(task::pollKey).count()).isGreaterThan(1900);
+  }
+
+  @Test
+  void waitingReadersGoBeforeOtherLoadsWithinTheRequestBudget() {
+    worker.resources.setRestoreBudget(1, 20);
+    TestTask task = worker.restoreTask();
+    IntStream.range(1000, 3000).forEach(key -> task.pollRow(key, task.mergeKey(key)));
+    loop.runFor(TestLoop.SECOND);
+    objects.requests.clear();
+    long startNanos = loop.getNanos();
+
+    task.awaitKeys(List.of(2999, 30_001));
+    assertThat(loop.getNanos() - startNanos).isLessThan(50 * TestLoop.MILLISECOND);
+
+    loop.runFor(2 * TestLoop.SECOND);
+    assertThat(objects.listRequests("GET")).hasSizeBetween(30, 45);
+  }
+
+  @Test
+  void aRestoreReadsAtMostATenthMoreThanTheState() {
+    worker.resources.setRestoreBudget(SLOW_BYTES_PER_SECOND, 100_000);
+    TestTask task = worker.restoreTask();
+
+    task.verifyAllRows();
+    loop.runFor(60 * TestLoop.SECOND);
+
+    assertThat(objects.sumRequestBytes("GET"))
+        .isEqualTo(task.store.getRestoredBytes())
+        .isBetween(stateBytes, stateBytes * 11 / 10);
+    assertThat(objects.requests).allMatch(request -> request.name().startsWith(TestWorker.PREFIX));
+  }
+
+  @Test
+  void theDownloadFollowsTheByteBudgetAsItChanges() {
+    worker.resources.setRestoreBudget(stateBytes / 20, 1);
+    TestTask task = worker.restoreTask();
+
+    loop.runFor(10 * TestLoop.SECOND);
+    assertThat(task.store.getRestoredBytes()).isBetween(stateBytes * 4 / 10, stateBytes * 6 / 10);
+
+    worker.resources.setRestoreBudget(1L << 30, 1);
+    loop.runFor(TestLoop.SECOND);
+    assertThat(task.store.getRestoredBytes()).isGreaterThan(stateBytes * 99 / 100);
+  }
+
+  @Test
+  void stateThatFitsInMemoryNeedsNoLookupAfterTheDownload() {
+    TestTask task = worker.restoreTask();
+    loop.runFor(5 * TestLoop.SECOND);
+    objects.requests.clear();
+    worker.disk.readCount = 0;
+
+    assertThat(IntStream.range(0, 2 * KEY_COUNT))
+        .allMatch(key -> task.pollRow(key, task.mergeKey(key)));
+    loop.runFor(TestLoop.SECOND);
+
+    assertThat(objects.requests).isEmpty();
+    assertThat(worker.disk.readCount).isZero();
+  }
+
+  @Test
+  void deltasWhoseBaseIsUnknownSurviveCheckpointsAndCompactions() {
+    objects.holdCondition =
+        request -> request.method().equals("GET") && request.name().endsWith(".run");
+    for (int epoch = 0; epoch < 3; epoch++) {
+      TestTask task = worker.restoreTask();
+      task.pollKey(5000);
+      task.repeatCheckpoints(6, 5000, 5100);
+      task.close();
+    }
+
+    objects.releaseRequests();
+
+    worker.restoreTask().verifyAllRows();
+  }
+
+  @Test
+  void aRestartOnTheSameWorkerReadsOnlyTheCheckpointObject() {
+    TestTask first = worker.restoreTask();
+    loop.runFor(5 * TestLoop.SECOND);
+    first.close();
+    objects.requests.clear();
+
+    worker.restoreTask().verifyAllRows();
+
+    assertThat(objects.listRequests("GET")).hasSize(1);
+  }
+}
