@@ -25,15 +25,34 @@ These were reasoned through, and only the last two were built.
 ## The hottest key's amounts
 
 Decoding a sum is a subset-sum problem, and a 20 s outage leaves 2,000 probes outstanding. But the sets that occur have a
-structure: a short run of recent probes in any order, and older ones that are either all stuck or all released. So the
-low 20 bits of an amount hold a tag that names members of a run directly, and 32 random bits above them confirm the
+structure. So the low bits of an amount hold a tag that guides a search, and random bits above them confirm the
 candidate. Tags alone would not do, since nearly every number is a sum of distinct powers of two. A wrong candidate
-passes with a probability of about 2^-32, and would make every later row undecodable, which fails the run.
+passes with a probability of about 2^-29, and would make every later row undecodable, which fails the run.
 
-The cost is that the celebrity's own amounts are zero in this benchmark. At 3,750 payments a second they would have
-taken over 30 of the 63 bits. A row in the middle of a catch-up, with some stuck probes and not others, fits no
-candidate. Its probes count as stale until a later row fits, so the error is an overstatement of at most the catch-up's
-length.
+The first version knew one structure: any subset of 20 consecutive probes, with the older ones all stuck or all released.
+I expected it to fail only briefly, in the middle of a catch-up. In the first run, on a machine with a load average of
+110, a worker kill gave 9.7 s for the hottest key over HTTP, against 2.5 s for cold keys on the same path. The likely
+cause is that sources lagged by different times for seconds, which fits no single window. That run did not record
+undecoded rows, so this is not proven. Two changes followed:
+
+- A second search takes a prefix of each partition's probes. Each partition has three adjacent tag bits, so about one
+  prefix length in 8 survives at each level.
+- The summary prints `undecoded`, the longest run of rows that fit neither search, which bounds the overstatement.
+
+In the next run (load average 40) the hottest key had 1.5 s and cold keys 1.6 s, with `undecoded` at 563 ms. The lower
+load confounds that comparison. A stuck partial task together with unevenly lagging sources still fits neither search.
+
+The code's cost is that the celebrity's own amounts are zero in this benchmark. At 3,750 payments a second they would
+have taken over 30 of the 63 bits.
+
+## The driver can be the slow part
+
+That first run also showed 29 s in the topics with 45 ms over HTTP, and a generator 27 s behind its schedule. Nothing in
+the output could tell a slow sink from a slow reader, so the summary now has the readers' lag too. The driver then ran G1
+with a pause goal of 10 ms. It now uses the parallel collector with 4 threads and a fixed young generation, and the next
+run had a generator lag of 47 ms and 104 ms in the topics. The collector and the machine's load changed together, so
+their shares are unknown. At 500,000 events/s the busier reader takes about 0.4 cores, and generating and producing
+about 0.9. Alone, the generator wrote 10 million events at 2.6 million a second with 4 producers.
 
 ## Smaller decisions
 
