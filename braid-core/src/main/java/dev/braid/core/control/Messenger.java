@@ -25,13 +25,18 @@ public final class Messenger {
   }
 
   public void sendMessage(String address, ControlMessage message) {
-    transport.sendMessage(address, encodeMessage(message));
+    sendEncodedMessage(address, encodeMessage(message));
+  }
+
+  /** Sends a result of {@link #encodeMessage}. */
+  public void sendEncodedMessage(String address, byte[] bytes) {
+    transport.sendMessage(address, bytes);
   }
 
   /** Encodes {@code message} once and sends it to all {@code addresses}. */
   public void broadcastMessage(Collection<String> addresses, ControlMessage message) {
     byte[] bytes = encodeMessage(message);
-    addresses.forEach(address -> transport.sendMessage(address, bytes));
+    addresses.forEach(address -> sendEncodedMessage(address, bytes));
   }
 
   /** Decodes a received message. Returns null if it belongs to another cluster. */
@@ -53,7 +58,7 @@ public final class Messenger {
     return null;
   }
 
-  private byte[] encodeMessage(ControlMessage message) {
+  public byte[] encodeMessage(ControlMessage message) {
     return MessageCodec.encodeEnvelope(new Envelope(clusterId, ownAddress, message));
   }
 }

@@ -11,7 +11,6 @@ import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PeerStatus;
 import dev.braid.core.control.ControlMessage.StateRequest;
-import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
 import dev.braid.core.control.ControlMessage.VersionNotice;
@@ -29,9 +28,7 @@ import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
 import dev.braid.state.object.ObjectStore;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +52,7 @@ public final class Coordinator {
   private final PauseDetector pauses;
   private final StoreProbe probe;
   private final StateReplica replica;
+  private final StatePublisher publisher;
   private final Membership membership;
   private final GrantLog grants = new GrantLog();
   private final FailureDetector detector;
@@ -96,6 +94,7 @@ public final class Coordinator {
     pauses = new PauseDetector(clock, settings.getPauseThresholdNanos());
     probe = new StoreProbe(store, environment, this::requestRound, this::haltProcess);
     replica = new StateReplica(store, clock, settings, new ReplicaListener());
+    publisher = new StatePublisher(messenger, replica);
     membership =
         new Membership(environment, node, coordinatorCount, identityToken, this::haltProcess);
     detector = new FailureDetector(clock, settings);
@@ -137,7 +136,7 @@ public final class Coordinator {
     } else if (message instanceof JoinRequest request) {
       handleJoinRequest(sender, request.registration());
     } else if (message instanceof StateRequest request) {
-      handleStateRequest(sender, request.knownVersion());
+      publisher.handleStateRequest(sender, request.knownVersion());
     } else if (message instanceof PartitionCount count) {
       planner.recordPartitionCount(count, getClusterState());
     } else if (message instanceof BrokenLinks links) {
@@ -261,12 +260,6 @@ public final class Coordinator {
     }
   }
 
-  private void handleStateRequest(String sender, long knownVersion) {
-    if (knownVersion < getClusterState().getVersion()) {
-      messenger.sendMessage(sender, new StateUpdate(replica.listChangesAfter(knownVersion)));
-    }
-  }
-
   private void runRound(boolean isTick) {
     StateDraft draft = operations.advanceOperations(isReady());
     if (isHalted) {
@@ -286,10 +279,11 @@ public final class Coordinator {
     if (!membership.isRegistered() || isReady()) {
       membership.editDraft(draft);
     }
-    boolean hasOwnEdits = !draft.isEmpty();
-    if (isReady()
-        ? planner.completeDraft(draft, getClusterState(), membership.getSlot())
-        : hasOwnEdits) {
+    boolean shouldWrite =
+        isReady()
+            ? planner.completeDraft(draft, getClusterState(), membership.getSlot())
+            : !draft.isEmpty();
+    if (shouldWrite) {
       replica.writeChange(draft.createChange());
     }
   }
@@ -365,11 +359,7 @@ public final class Coordinator {
     @Override
     public void handleOwnWrite(StateChange change, String tag) {
       messenger.broadcastMessage(listPeerAddresses(), new StoredChange(change, tag));
-      Set<String> workerAddresses = new LinkedHashSet<>();
-      getClusterState()
-          .getSessions()
-          .forEach(each -> workerAddresses.add(each.getNode().address()));
-      messenger.broadcastMessage(workerAddresses, new StateUpdate(List.of(change)));
+      publisher.publishChange(change);
       change.sessions().stream()
           .filter(WorkerSession::isRevoked)
           .forEach(each -> LOG.info("Revoked session {} of {}", each.id(), each.getNode().id()));

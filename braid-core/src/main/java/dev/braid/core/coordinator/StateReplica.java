@@ -65,10 +65,9 @@ final class StateReplica {
     return state;
   }
 
-  /** Returns what takes a worker from {@code knownVersion} to the current version. */
+  /** Returns the changes after {@code knownVersion}, or none if they are no longer kept. */
   List<StateChange> listChangesAfter(long knownVersion) {
-    List<StateChange> changes = history.listChangesAfter(knownVersion);
-    return changes.isEmpty() ? List.of(state.createSnapshot()) : changes;
+    return history.listChangesAfter(knownVersion);
   }
 
   /** Asks for a read that starts after this call, and returns its number. */
