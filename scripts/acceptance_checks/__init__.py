@@ -1,0 +1,1 @@
+"""The parts of scripts/acceptance. They use only the public interfaces of Braid."""
