@@ -1,6 +1,6 @@
 # Starts a main class of a Maven module, and builds the module first if its sources have changed.
 #
-# Each build is copied to a new directory under .launcher/ and never modified, so a later build or
+# Each build is moved to a new directory under .launcher/ and never modified, so a later build or
 # `mvn clean` does not affect running processes. In a distribution, lib/ holds the jars instead.
 
 braid_home=$(CDPATH='' cd -P "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)
@@ -16,16 +16,23 @@ exit_with_error() {
   exit 1
 }
 
-# Succeeds if the last build of module $1 is complete and no source file or directory is newer.
-is_build_current() {
-  local class_path_file=$snapshot_root/$1.classpath entries entry
-  [[ -f $class_path_file ]] || return 1
-  IFS=: read -ra entries <"$class_path_file"
+# Prints the snapshot directory for module $1 and the present sources. Its name depends on their
+# content, because copies and clock skew make modification times unreliable.
+get_snapshot_directory() {
+  local checksum
+  checksum=$({ find "$braid_home"/{pom.xml,bin/lib,examples} "$braid_home"/braid-*/{pom.xml,src/main} \
+    -type f -exec cksum {} + 2>/dev/null || true; } | LC_ALL=C sort | cksum)
+  echo "$snapshot_root/$1-${checksum// /-}"
+}
+
+# Succeeds if snapshot $1 is complete, and the local Maven repository still has its libraries.
+is_snapshot_usable() {
+  local entries entry
+  [[ -f $1/classpath ]] || return 1
+  IFS=: read -ra entries <"$1/classpath"
   for entry in "${entries[@]}"; do
     [[ -f $entry ]] || return 1
   done
-  [[ -z $(find "$braid_home"/{pom.xml,bin/lib,examples} "$braid_home"/braid-*/{pom.xml,src/main} \
-    -newer "$class_path_file" -print -quit 2>/dev/null) ]]
 }
 
 # The lock is a symbolic link to its owner's pid, because flock(1) is not available everywhere.
@@ -49,47 +56,62 @@ release_build_lock() {
   rm -f "$snapshot_root/lock"
 }
 
+# The launcher profile has its own output directory, so it does not disturb a concurrent `mvn verify`.
 build_module() {
-  local module=$1 start_marker=$snapshot_root/started snapshot entries entry class_path=
   command -v mvn >/dev/null || exit_with_error "the first use in a checkout needs Maven, but mvn is not on PATH"
-  echo "braid: building $module" >&2
-  touch "$start_marker"
-  # The launcher profile has its own output directory, so it does not disturb a concurrent `mvn verify`.
-  (cd "$braid_home" && mvn -B -q -T 1C -Dquick -Dlauncher -Dmaven.test.skip -pl "$module" -am \
+  echo "braid: building $1" >&2
+  rm -rf "$braid_home"/braid-*/target/launcher
+  (cd "$braid_home" && mvn -B -q -T 1C -Dquick -Dlauncher -Dmaven.test.skip -pl "$1" -am \
     package dependency:build-classpath -DincludeScope=runtime \
     -Dmdep.outputFile=target/launcher/classpath) >&2 </dev/null ||
-    exit_with_error "the build of $module failed"
+    exit_with_error "the build of $1 failed"
+}
 
-  snapshot=$(mktemp -d "$snapshot_root/build-XXXXXXXX")
-  chmod 755 "$snapshot"
-  IFS=: read -ra entries <<<"$(<"$braid_home/$module/target/launcher/classpath")"
-  for entry in "$braid_home/$module/target/launcher/$module.jar" "${entries[@]}"; do
+# Moves the project's jars from the build of module $1 into snapshot $2.
+store_snapshot() {
+  local output=$braid_home/$1/target/launcher snapshot=$2 entries entry class_path=
+  find "$snapshot_root" -mindepth 1 -maxdepth 1 -type d -mtime "+$SNAPSHOT_RETENTION_DAYS" -exec rm -rf {} +
+  mkdir -p "$snapshot"
+  IFS=: read -ra entries <<<"$(<"$output/classpath")"
+  for entry in "$output/$1.jar" "${entries[@]}"; do
     if [[ $entry == "$braid_home"/braid-* ]]; then
-      cp "$entry" "$snapshot"
+      mv "$entry" "$snapshot"
       entry=$snapshot/${entry##*/}
     fi
     class_path+=${class_path:+:}$entry
   done
-  echo "$class_path" >"$snapshot/classpath"
-  # A source file that was edited during the build must count as newer.
-  touch -r "$start_marker" "$snapshot/classpath"
-  mv "$snapshot/classpath" "$snapshot_root/$module.classpath"
-  find "$snapshot_root" -maxdepth 1 -name 'build-*' -mtime "+$SNAPSHOT_RETENTION_DAYS" -exec rm -rf {} +
+  echo "$class_path" >"$snapshot/classpath.tmp"
+  mv "$snapshot/classpath.tmp" "$snapshot/classpath"
+}
+
+# Sets `snapshot` to a usable snapshot of module $1.
+prepare_snapshot() {
+  local built_snapshot
+  snapshot=$(get_snapshot_directory "$1")
+  is_snapshot_usable "$snapshot" && return
+  acquire_build_lock
+  until is_snapshot_usable "$snapshot"; do
+    build_module "$1"
+    built_snapshot=$snapshot
+    # If a source file was edited during the build, the build matches neither name.
+    snapshot=$(get_snapshot_directory "$1")
+    if [[ $snapshot == "$built_snapshot" ]]; then
+      store_snapshot "$1" "$snapshot"
+      break
+    fi
+  done
+  release_build_lock
 }
 
 # Usage: launch_module MODULE MAIN_CLASS [ARGUMENT]...
 launch_module() {
-  local module=$1 main_class=$2 java_command=${JAVA_HOME:+$JAVA_HOME/bin/}java class_path user_options
+  local module=$1 main_class=$2 java_command=${JAVA_HOME:+$JAVA_HOME/bin/}java snapshot class_path user_options
   shift 2
   command -v "$java_command" >/dev/null ||
     exit_with_error "$java_command not found: install JDK 17 or later, or correct JAVA_HOME"
   if [[ -f $braid_home/pom.xml ]]; then
-    if ! is_build_current "$module"; then
-      acquire_build_lock
-      is_build_current "$module" || build_module "$module"
-      release_build_lock
-    fi
-    class_path=$(<"$snapshot_root/$module.classpath")
+    prepare_snapshot "$module"
+    class_path=$(<"$snapshot/classpath")
   else
     class_path="$braid_home/lib/*"
   fi
@@ -99,5 +121,5 @@ launch_module() {
   esac
   read -ra user_options <<<"${BRAID_JAVA_OPTIONS:-}"
   exec "$java_command" ${jvm_options[@]+"${jvm_options[@]}"} ${user_options[@]+"${user_options[@]}"} \
-    "-Dbraid.home=$braid_home" -cp "$class_path" "$main_class" "$@"
+    -cp "$class_path" "$main_class" "$@"
 }
