@@ -71,6 +71,8 @@ class BraidTest {
     "restart job task --hold 5, 2, is not a duration",
     "cluster up --dir target/unused --worker-memory 4, 2, is not a size",
     "cluster up --dir target/unused --workers 0, 1, --workers is 0",
+    "cluster up --dir target/unused --kafka broker, 1, expected HOST:PORT",
+    "cluster up --dir target/unused --storage /path, 1, invalid --storage",
     "submit target/missing.sql --url ftp://host, 1, missing.sql does not exist",
     "status --url ftp://host, 1, must have the form http://HOST:PORT"
   })

@@ -46,19 +46,28 @@ record ClusterDirectory(Path root) {
   }
 
   /**
-   * Creates the directory of a {@code file:} store. Only a new cluster may: for an existing one, a
-   * missing directory is an outage.
+   * Validates the store's URI. Only a new cluster creates the directory of a {@code file:} store:
+   * an existing one would silently start without its jobs.
    */
-  void createStorage(ClusterSettings settings) throws IOException {
+  void prepareStorage(ClusterSettings settings, boolean isNewCluster) throws IOException {
     String storage = formatStorageUri(settings);
+    URI uri;
     try {
-      URI uri = URI.create(storage);
-      if ("file".equals(uri.getScheme())) {
-        Files.createDirectories(Path.of(uri));
-      }
+      uri = URI.create(storage);
       BlockingObjectStores.openStore(uri);
     } catch (IllegalArgumentException e) {
-      throw new CommandException("--storage is '" + storage + "': " + e.getMessage(), e);
+      throw new CommandException("invalid --storage: " + e.getMessage(), e);
+    }
+    if (!"file".equalsIgnoreCase(uri.getScheme())) {
+      return;
+    }
+    if (isNewCluster) {
+      Files.createDirectories(Path.of(uri));
+    } else if (!Files.isDirectory(Path.of(uri))) {
+      throw new CommandException(
+          "the cluster's storage "
+              + storage
+              + " is missing; restore it, or create it to start without jobs");
     }
   }
 

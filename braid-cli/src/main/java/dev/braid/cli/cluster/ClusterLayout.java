@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The content of {@code layout.json}: the settings and ports with which a cluster resumes. A job's
@@ -26,9 +25,7 @@ record ClusterLayout(int version, ClusterSettings settings, List<NodeLayout> nod
       addedCount += countNodes(newSettings, role);
     }
     Set<Integer> reservedPorts =
-        nodes.stream()
-            .flatMap(node -> Stream.of(node.clientPort(), node.peerPort()))
-            .collect(Collectors.toSet());
+        nodes.stream().flatMap(node -> node.listPorts().stream()).collect(Collectors.toSet());
     int port = LoopbackPorts.findFreeRange(2 * addedCount, reservedPorts);
     List<NodeLayout> newNodes = new ArrayList<>();
     for (NodeRole role : NodeRole.values()) {

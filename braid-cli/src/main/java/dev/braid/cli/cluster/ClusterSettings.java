@@ -3,6 +3,7 @@ package dev.braid.cli.cluster;
 import dev.braid.cli.CommandException;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ public record ClusterSettings(
     @Nullable Integer workerMemoryMebibytes,
     @Nullable Integer workerThreadCount,
     List<String> jvmOptions) {
+  private static final Pattern BOOTSTRAP_SERVERS =
+      Pattern.compile("[^\\s,]+:[0-9]{1,5}(,[^\\s,]+:[0-9]{1,5})*");
+
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(4, 3, 2, 8, null, null, null, null, List.of());
 
@@ -35,6 +39,9 @@ public record ClusterSettings(
     checkRange("--partitions", partitionCount, 1, 4096);
     checkRange("--worker-memory (in MiB)", workerMemoryMebibytes, 128, 1 << 22);
     checkRange("--worker-threads", workerThreadCount, 1, 256);
+    if (kafka != null && !BOOTSTRAP_SERVERS.matcher(kafka).matches()) {
+      throw new CommandException("--kafka is '" + kafka + "', expected HOST:PORT[,HOST:PORT...]");
+    }
     jvmOptions = List.copyOf(jvmOptions);
   }
 

@@ -115,9 +115,7 @@ public final class LocalCluster {
         storedLayout
             .map(stored -> stored.applySettings(settings))
             .orElseGet(() -> ClusterLayout.createLayout(settings));
-    if (storedLayout.isEmpty()) {
-      directory.createStorage(settings);
-    }
+    directory.prepareStorage(settings, storedLayout.isEmpty());
     directory.writeLayout(layout);
     try {
       NodeStarter.startNodes(openNodes(layout));

@@ -1,5 +1,7 @@
 package dev.braid.cli.cluster;
 
+import java.util.List;
+
 /**
  * What stays the same across the restarts of a node.
  *
@@ -10,6 +12,10 @@ package dev.braid.cli.cluster;
 record NodeLayout(NodeRole role, int index, int clientPort, int peerPort) {
   String formatId() {
     return role.getLabel() + "-" + index;
+  }
+
+  List<Integer> listPorts() {
+    return List.of(clientPort, peerPort);
   }
 
   String formatClientAddress() {

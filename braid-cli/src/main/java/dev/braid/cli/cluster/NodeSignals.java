@@ -18,28 +18,27 @@ final class NodeSignals {
 
   /** Lets the nodes shut down, paused ones too, and kills those that take too long. */
   static void stopNodes(List<NodeProcess> nodes) {
-    listProcesses(nodes).forEach(ProcessHandle::destroy);
+    List<RunningNode> running = listRunningNodes(nodes);
+    running.forEach(node -> node.process().destroy());
     sendSignal(nodes, "CONT");
-    if (!waitForExit(nodes, SHUTDOWN_TIMEOUT)) {
+    if (!waitForExit(running, SHUTDOWN_TIMEOUT)) {
       killNodes(nodes);
     }
   }
 
   static void killNodes(List<NodeProcess> nodes) {
-    listProcesses(nodes).forEach(ProcessHandle::destroyForcibly);
-    if (!waitForExit(nodes, KILL_TIMEOUT)) {
+    List<RunningNode> running = listRunningNodes(nodes);
+    running.forEach(node -> node.process().destroyForcibly());
+    if (!waitForExit(running, KILL_TIMEOUT)) {
       throw new CommandException(
-          "the processes %s still run %d s after SIGKILL"
-              .formatted(listProcesses(nodes), KILL_TIMEOUT.toSeconds()));
+          "one of the processes %s still runs %d s after SIGKILL"
+              .formatted(formatPids(running), KILL_TIMEOUT.toSeconds()));
     }
   }
 
   /** Sends a signal for which Java has no method, such as {@code STOP}. */
   static void sendSignal(List<NodeProcess> nodes, String signalName) {
-    String pids =
-        listProcesses(nodes).stream()
-            .map(process -> Long.toString(process.pid()))
-            .collect(Collectors.joining(" "));
+    String pids = formatPids(listRunningNodes(nodes));
     if (pids.isEmpty()) {
       return;
     }
@@ -64,11 +63,31 @@ final class NodeSignals {
     }
   }
 
-  private static boolean waitForExit(List<NodeProcess> nodes, Duration timeout) {
-    return new Deadline(timeout).waitUntil(() -> listProcesses(nodes).isEmpty());
+  private static boolean waitForExit(List<RunningNode> nodes, Duration timeout) {
+    return new Deadline(timeout).waitUntil(() -> nodes.stream().allMatch(RunningNode::hasExited));
   }
 
-  private static List<ProcessHandle> listProcesses(List<NodeProcess> nodes) {
-    return nodes.stream().flatMap(node -> findProcess(node).stream()).toList();
+  private static List<RunningNode> listRunningNodes(List<NodeProcess> nodes) {
+    return nodes.stream()
+        .flatMap(node -> findProcess(node).map(process -> new RunningNode(node, process)).stream())
+        .toList();
+  }
+
+  private static String formatPids(List<RunningNode> nodes) {
+    return nodes.stream()
+        .map(node -> Long.toString(node.process().pid()))
+        .collect(Collectors.joining(" "));
+  }
+
+  private record RunningNode(NodeProcess node, ProcessHandle process) {
+    /**
+     * An exiting process loses its command line before it closes its sockets, and counts as alive
+     * until it is reaped, which in some containers is never.
+     */
+    boolean hasExited() {
+      return !process.isAlive()
+          || (findProcess(node).isEmpty()
+              && node.getLayout().listPorts().stream().allMatch(LoopbackPorts::isFree));
+    }
   }
 }

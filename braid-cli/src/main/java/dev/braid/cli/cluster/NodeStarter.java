@@ -58,7 +58,7 @@ final class NodeStarter {
       return;
     }
     NodeLayout layout = node.getLayout();
-    for (int port : List.of(layout.clientPort(), layout.peerPort())) {
+    for (int port : layout.listPorts()) {
       if (!new Deadline(PORT_TIMEOUT).waitUntil(() -> LoopbackPorts.isFree(port))) {
         throw new CommandException(
             "cannot start " + layout.formatId() + ": another process uses its port " + port);
