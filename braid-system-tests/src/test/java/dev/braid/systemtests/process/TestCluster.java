@@ -1,0 +1,110 @@
+package dev.braid.systemtests.process;
+
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.cluster.ClusterManifest;
+import dev.braid.cli.cluster.LocalCluster;
+import dev.braid.cli.cluster.NodeRole;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.TestWatcher;
+
+/**
+ * One local cluster for a test class. Every test starts with all nodes running. After a failure the
+ * cluster's directory stays under target/, with the nodes' logs.
+ */
+final class TestCluster
+    implements BeforeAllCallback, BeforeEachCallback, AfterAllCallback, TestWatcher {
+  private final List<String> options;
+  private final Thread shutdownHook = new Thread(this::stopNodes);
+  private BraidScript braid;
+  private boolean hasFailure;
+
+  /** Takes the options of {@code braid cluster up}, separated by spaces. */
+  TestCluster(String options) {
+    this.options = List.of(options.split(" "));
+  }
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException {
+    String prefix = context.getRequiredTestClass().getSimpleName() + "-";
+    braid = new BraidScript(Files.createTempDirectory(Path.of("target"), prefix).toAbsolutePath());
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    runClusterCommand("up", options.toArray(String[]::new)).expectSuccess();
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) {
+    LocalCluster nodes = openNodes();
+    if (readManifest().nodes().stream().anyMatch(node -> nodes.findProcess(node.id()).isEmpty())) {
+      runClusterCommand("up").expectSuccess();
+    }
+  }
+
+  @Override
+  public void testFailed(ExtensionContext context, Throwable cause) {
+    hasFailure = true;
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws IOException {
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    stopNodes();
+    if (!hasFailure && context.getExecutionException().isEmpty()) {
+      deleteDirectory(braid.directory());
+    }
+  }
+
+  /** Returns a script for which this is the default cluster. */
+  BraidScript getScript() {
+    return braid;
+  }
+
+  Path getDirectory() {
+    return braid.directory().resolve("cluster");
+  }
+
+  BraidScript.Result runClusterCommand(String subcommand, String... arguments) {
+    List<String> command = new ArrayList<>(List.of("cluster", subcommand, "--dir", "cluster"));
+    command.addAll(List.of(arguments));
+    return braid.runCommand(command.toArray(String[]::new));
+  }
+
+  /** Returns the handle through which tests inject faults. */
+  LocalCluster openNodes() {
+    return LocalCluster.openCluster(getDirectory());
+  }
+
+  ClusterManifest readManifest() {
+    return openNodes().readManifest();
+  }
+
+  /** Returns one client for each worker whose process runs. */
+  List<BraidClient> openWorkerClients() {
+    return readManifest().listNodes(NodeRole.WORKER).stream()
+        .filter(worker -> openNodes().findProcess(worker.id()).isPresent())
+        .map(worker -> new BraidClient(List.of(URI.create(worker.url()))))
+        .toList();
+  }
+
+  static void deleteDirectory(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  private void stopNodes() {
+    runClusterCommand("down").expectSuccess();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.braid.systemtests.process;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** Writes and reads text records with Kafka's stock clients. */
+record Topics(String kafka) {
+  void createTopic(String topic, int partitionCount)
+      throws ExecutionException, InterruptedException {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka))) {
+      admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1))).all().get();
+    }
+  }
+
+  /** Returns the offsets of {@code values} once they are acknowledged. */
+  long[] sendValues(String topic, int partition, List<String> values)
+      throws ExecutionException, InterruptedException {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", kafka), new StringSerializer(), new StringSerializer())) {
+      List<Future<RecordMetadata>> results =
+          values.stream()
+              .map(value -> producer.send(new ProducerRecord<>(topic, partition, null, value)))
+              .toList();
+      long[] offsets = new long[values.size()];
+      for (int index = 0; index < offsets.length; index++) {
+        offsets[index] = results.get(index).get().offset();
+      }
+      return offsets;
+    }
+  }
+
+  /** Returns each key's last committed value. */
+  Map<String, String> readLastValues(String topic) {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            kafka,
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "earliest");
+    Map<String, String> values = new HashMap<>();
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(info -> new TopicPartition(topic, info.partition()))
+              .toList();
+      consumer.assign(partitions);
+      for (Map.Entry<TopicPartition, Long> end : consumer.endOffsets(partitions).entrySet()) {
+        while (consumer.position(end.getKey()) < end.getValue()) {
+          consumer
+              .poll(Duration.ofMillis(100))
+              .forEach(record -> values.put(record.key(), record.value()));
+        }
+      }
+    }
+    return values;
+  }
+}
