@@ -108,6 +108,10 @@ final class MemoryTable {
     return lookups.get(row);
   }
 
+  int getLookupCount() {
+    return lookups.size();
+  }
+
   void addLookup(Lookup lookup) {
     lookups.put(lookup.row, lookup);
     memory.addBufferBytes(lookup.getMemoryBytes());

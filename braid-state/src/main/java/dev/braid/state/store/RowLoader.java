@@ -14,6 +14,11 @@ import java.util.function.Consumer;
 final class RowLoader {
   private static final int RESUMED_LOOKUPS_PER_STEP = 256;
 
+  /** A store may have one lookup for this many bytes of its share, and readers as many again. */
+  private static final int SHARE_BYTES_PER_LOOKUP = 2048;
+
+  private static final int MIN_LOOKUP_LIMIT = 256;
+
   /** A loaded row is safe from eviction until it is polled, for one to two of these periods. */
   private static final long AWAIT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -53,7 +58,9 @@ final class RowLoader {
       table.rows.copyKey(row, keyBuffer);
       lookup = new Lookup(row, keyBuffer.toByteArray(), entryValue.length, onResumable);
       lookup.hasReader = hasReader;
-      if (!continueSearch(lookup)) {
+      if (table.getLookupCount() >= getLookupLimit(hasReader)) {
+        completeIfNew(lookup);
+      } else if (!continueSearch(lookup)) {
         table.addLookup(lookup);
         context.requestStep();
       }
@@ -79,6 +86,27 @@ final class RowLoader {
       }
     }
     return !resumableLookups.isEmpty();
+  }
+
+  /** Past the limit a caller's poll starts no lookup, and a later poll will. */
+  private long getLookupLimit(boolean hasReader) {
+    long limit =
+        Math.max(MIN_LOOKUP_LIMIT, context.memory.getShareBytes() / SHARE_BYTES_PER_LOOKUP);
+    return hasReader ? 2 * limit : limit;
+  }
+
+  /** Completes the row if the filters in memory exclude its key, which needs no waiting lookup. */
+  private void completeIfNew(Lookup lookup) {
+    if (table.hasFlag(lookup.row, RowFlags.STORED_DELTA)) {
+      return;
+    }
+    for (Run run : runSet.getRuns()) {
+      SegmentIndex index = run.findSegment(lookup.hash).getIndex();
+      if (index == null || index.findBlock(lookup.hash) != SegmentIndex.NO_BLOCK) {
+        return;
+      }
+    }
+    table.completeRow(lookup.row, lookup.value, false);
   }
 
   /** Searches until the row is complete, and returns true, or until the lookup has to wait. */

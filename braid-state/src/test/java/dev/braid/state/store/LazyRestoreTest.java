@@ -69,6 +69,26 @@ class LazyRestoreTest {
   }
 
   @Test
+  void waitingLookupsAreBoundedAndHoldUpNeitherNewKeysNorReaders() {
+    long budgetBytes = 8 << 20;
+    worker.replaceMachine(new StoreSettings(budgetBytes, 32 << 10, 256, TestLoop.SECOND));
+    worker.resources.setRestoreBudget(1, 20);
+    TestTask task = worker.restoreTask();
+    IntStream.range(0, KEY_COUNT).forEach(key -> task.pollRow(key, task.mergeKey(key)));
+    loop.runFor(TestLoop.SECOND);
+    IntStream.range(0, KEY_COUNT).forEach(key -> task.pollRow(key, task.mergeKey(key)));
+    loop.runFor(TestLoop.MILLISECOND);
+
+    assertThat(worker.resources.getUsedMemoryBytes()).isLessThan(budgetBytes);
+    assertThat(
+            IntStream.range(KEY_COUNT, KEY_COUNT + 100)
+                .filter(key -> task.pollRow(key, task.mergeKey(key))))
+        .hasSizeGreaterThan(90);
+    task.awaitKeys(List.of(KEY_COUNT - 1));
+    assertThat(task.store.getRestoredBytes()).isLessThan(stateBytes / 2);
+  }
+
+  @Test
   void waitingReadersGoBeforeOtherLoadsWithinTheRequestBudget() {
     worker.resources.setRestoreBudget(1, 20);
     TestTask task = worker.restoreTask();
