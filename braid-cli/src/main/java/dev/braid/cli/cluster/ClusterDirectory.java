@@ -54,7 +54,7 @@ record ClusterDirectory(Path root) {
     URI uri;
     try {
       uri = URI.create(storage);
-      BlockingObjectStores.openStore(uri);
+      BlockingObjectStores.openStore(uri).close();
     } catch (IllegalArgumentException e) {
       throw new CommandException("invalid --storage: " + e.getMessage(), e);
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The operations of {@link ObjectStore}, with the same contract, as blocking and thread-safe calls.
  * A store that cannot be reached throws {@link IOException}, and never reports an object as absent.
  */
-public interface BlockingObjectStore {
+public interface BlockingObjectStore extends AutoCloseable {
   Optional<StoredObject> get(String name) throws IOException;
 
   Optional<byte[]> getRange(String name, long offset, int length) throws IOException;
@@ -25,4 +25,11 @@ public interface BlockingObjectStore {
   List<ObjectSummary> list(String prefix) throws IOException;
 
   void delete(String name) throws IOException;
+
+  /** Does the work that would otherwise delay the first request. */
+  default void warmUp() {}
+
+  /** Releases the client's connections and threads. */
+  @Override
+  default void close() {}
 }

@@ -13,9 +13,12 @@ public final class BlockingObjectStores {
    * @throws IllegalArgumentException if {@code uri} is malformed or its scheme is not supported
    */
   public static BlockingObjectStore openStore(URI uri) {
+    if ("s3".equalsIgnoreCase(uri.getScheme())) {
+      return S3ObjectStore.openStore(uri);
+    }
     if (!"file".equalsIgnoreCase(uri.getScheme())) {
       throw new IllegalArgumentException(
-          "storage URI '" + uri + "' is not supported: this release accepts only file:///PATH");
+          "storage URI '" + uri + "' must have the form file:///PATH or s3://BUCKET/PREFIX");
     }
     try {
       return new DirectoryObjectStore(Path.of(uri));

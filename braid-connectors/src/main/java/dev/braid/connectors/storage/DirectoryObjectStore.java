@@ -72,9 +72,7 @@ public final class DirectoryObjectStore implements BlockingObjectStore {
 
   @Override
   public List<ObjectSummary> list(String prefix) throws IOException {
-    if (!prefix.endsWith("/")) {
-      throw new IllegalArgumentException("prefix '" + prefix + "' does not end with a slash");
-    }
+    ObjectNames.checkPrefix(prefix);
     Path directory = root.resolveName(prefix.substring(0, prefix.length() - 1));
     List<ObjectSummary> objects = listDirectory(directory, prefix);
     objects.sort(Comparator.comparing(ObjectSummary::name));

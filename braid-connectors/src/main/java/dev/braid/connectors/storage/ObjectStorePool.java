@@ -53,6 +53,7 @@ public final class ObjectStorePool implements AutoCloseable {
             threadFactory);
     timer = new ScheduledThreadPoolExecutor(1, threadFactory);
     timer.setRemoveOnCancelPolicy(true);
+    threads.execute(store::warmUp);
   }
 
   /** Returns a view of the store whose callbacks run on {@code loop}. */
@@ -65,6 +66,7 @@ public final class ObjectStorePool implements AutoCloseable {
   public void close() {
     threads.shutdownNow();
     timer.shutdownNow();
+    store.close();
   }
 
   /** One request. Its result, its timeout or its rejection completes it, whichever is first. */

@@ -11,13 +11,10 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The root directory of a store, which is never created here, and the directories below it. */
 final class StorageRoot {
-  private static final Pattern SEGMENT = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9._-]+");
-
   private final Path path;
   private final AtomicReference<@Nullable Object> firstFileKey = new AtomicReference<>();
 
@@ -31,12 +28,7 @@ final class StorageRoot {
 
   /** Returns the file of the object {@code name}, which always lies below the root. */
   Path resolveName(String name) {
-    for (String segment : name.split("/", -1)) {
-      if (!SEGMENT.matcher(segment).matches()) {
-        throw new IllegalArgumentException(
-            "object name '" + name + "' has the invalid segment '" + segment + "'");
-      }
-    }
+    ObjectNames.checkName(name);
     return path.resolve(name);
   }
 

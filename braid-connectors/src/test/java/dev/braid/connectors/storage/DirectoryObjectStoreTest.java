@@ -113,7 +113,7 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"s3://bucket/prefix", "relative/path", "file://host/path"})
+  @ValueSource(strings = {"gs://bucket/prefix", "relative/path", "file://host/path"})
   void unsupportedUriIsRefused(String uri) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> BlockingObjectStores.openStore(URI.create(uri)))

@@ -1,0 +1,196 @@
+package dev.braid.connectors.storage;
+
+import static dev.braid.connectors.storage.S3Clients.hasErrorCode;
+
+import dev.braid.state.object.ObjectStore.ObjectSummary;
+import dev.braid.state.object.ObjectStore.StoredObject;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * An object store below a prefix of an S3 bucket. A tag is the object's ETag.
+ *
+ * <p>Only the error code {@code NoSuchKey} means that an object is absent. A missing bucket has the
+ * same HTTP status, and so may the reply of a misconfigured proxy. Both are outages.
+ */
+final class S3ObjectStore implements BlockingObjectStore {
+  private static final Logger LOG = LoggerFactory.getLogger(S3ObjectStore.class);
+  private static final String NO_SUCH_KEY = "NoSuchKey";
+  private static final String WARM_UP_NAME = "cluster/warm-up";
+
+  private final S3Location location;
+  private final S3Client client;
+  private final S3Uploader uploader;
+
+  S3ObjectStore(S3Location location, S3Client client) {
+    this.location = location;
+    this.client = client;
+    uploader = new S3Uploader(client, location.bucket());
+  }
+
+  /** Takes the endpoint, the region and the credentials from the SDK's standard sources. */
+  static BlockingObjectStore openStore(URI uri) {
+    S3Location location = S3Location.parseUri(uri);
+    try {
+      return new S3ObjectStore(
+          location, S3Clients.buildClient(S3Client.builder(), S3Clients.Timeouts.DEFAULT));
+    } catch (SdkException misconfigured) {
+      throw new IllegalArgumentException(
+          "storage URI '%s' needs valid AWS settings, such as AWS_REGION: %s"
+              .formatted(uri, misconfigured.getMessage()),
+          misconfigured);
+    }
+  }
+
+  @Override
+  public Optional<StoredObject> get(String name) throws IOException {
+    return readObject(location.resolveName(name), null);
+  }
+
+  @Override
+  public Optional<byte[]> getRange(String name, long offset, int length) throws IOException {
+    // HTTP cannot express an empty range, and a server ignores a range that is malformed.
+    String range = "bytes=" + offset + "-" + (offset + Math.max(1, length) - 1);
+    return readObject(location.resolveName(name), range)
+        .map(object -> length == 0 ? new byte[0] : object.content());
+  }
+
+  @Override
+  public String put(String name, byte[] content) throws IOException {
+    String key = location.resolveName(name);
+    try {
+      return uploader.uploadObject(key, content);
+    } catch (SdkException failure) {
+      throw describeFailure("PUT", key, failure);
+    }
+  }
+
+  @Override
+  public Optional<String> compareAndSwap(String name, @Nullable String expectedTag, byte[] content)
+      throws IOException {
+    String key = location.resolveName(name);
+    PutObjectRequest.Builder request = PutObjectRequest.builder().key(key);
+    try {
+      return Optional.of(
+          uploader.uploadWhole(
+              expectedTag == null ? request.ifNoneMatch("*") : request.ifMatch(expectedTag),
+              content));
+    } catch (SdkException failure) {
+      if (!hasErrorCode(failure, "PreconditionFailed") && !hasErrorCode(failure, NO_SUCH_KEY)) {
+        throw describeFailure("conditional PUT", key, failure);
+      }
+      if (!Integer.valueOf(1).equals(failure.numAttempts())) {
+        // The write that made the condition false may be an earlier attempt of this one.
+        throw describeFailure("conditional PUT, which may have taken effect,", key, failure);
+      }
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public List<ObjectSummary> list(String prefix) throws IOException {
+    String keyPrefix = location.resolvePrefix(prefix);
+    List<ObjectSummary> objects = new ArrayList<>();
+    try {
+      for (S3Object object :
+          client
+              .listObjectsV2Paginator(
+                  request -> request.bucket(location.bucket()).prefix(keyPrefix))
+              .contents()) {
+        objects.add(new ObjectSummary(location.getName(object.key()), object.size()));
+      }
+    } catch (SdkException failure) {
+      throw describeFailure("LIST", keyPrefix, failure);
+    }
+    // Directory buckets do not sort their listings.
+    objects.sort(Comparator.comparing(ObjectSummary::name));
+    return objects;
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    String key = location.resolveName(name);
+    try {
+      client.deleteObject(request -> request.bucket(location.bucket()).key(key));
+    } catch (SdkException failure) {
+      if (!hasErrorCode(failure, NO_SUCH_KEY)) {
+        throw describeFailure("DELETE", key, failure);
+      }
+    }
+  }
+
+  /** Loads the SDK's classes and the credentials, and opens a connection. */
+  @Override
+  public void warmUp() {
+    try {
+      list(WARM_UP_NAME + "/");
+      getRange(WARM_UP_NAME, 0, 1);
+      put(WARM_UP_NAME, new byte[0]);
+      delete(WARM_UP_NAME);
+    } catch (IOException failure) {
+      LOG.warn("The object store is unavailable: {}", failure.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private Optional<StoredObject> readObject(String key, @Nullable String range) throws IOException {
+    try {
+      return Optional.of(
+          client.getObject(
+              request -> request.bucket(location.bucket()).key(key).range(range),
+              S3ObjectStore::readBody));
+    } catch (SdkException failure) {
+      if (hasErrorCode(failure, NO_SUCH_KEY)) {
+        return Optional.empty();
+      }
+      if (range != null && failure instanceof S3Exception reply && reply.statusCode() == 416) {
+        // The range starts at or after the object's end.
+        return Optional.of(new StoredObject(new byte[0], ""));
+      }
+      throw describeFailure("GET", key, failure);
+    }
+  }
+
+  /** Reads into an array of the final size. The SDK's own transformer copies the body twice. */
+  private static StoredObject readBody(GetObjectResponse response, InputStream body) {
+    try {
+      if (response.contentLength() == null) {
+        return new StoredObject(body.readAllBytes(), response.eTag());
+      }
+      byte[] content = new byte[Math.toIntExact(response.contentLength())];
+      if (body.readNBytes(content, 0, content.length) < content.length) {
+        throw new EOFException("the body is shorter than " + content.length + " bytes");
+      }
+      return new StoredObject(content, response.eTag());
+    } catch (IOException interrupted) {
+      throw RetryableException.create("cannot read the body: " + interrupted, interrupted);
+    }
+  }
+
+  private IOException describeFailure(String operation, String key, SdkException failure) {
+    return new IOException(
+        "%s of s3://%s/%s failed: %s"
+            .formatted(operation, location.bucket(), key, failure.getMessage()),
+        failure);
+  }
+}
