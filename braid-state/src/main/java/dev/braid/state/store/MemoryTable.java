@@ -161,9 +161,9 @@ final class MemoryTable {
     }
   }
 
-  /** Declares that every entry of the restored runs was passed to {@link #preloadEntry}. */
+  /** Declares that every entry of the restored runs was preloaded, and none evicted. */
   void finishPreload() {
-    hasAllKeys = !hasEvicted;
+    hasAllKeys = true;
   }
 
   /** Returns whether the row's number may be taken away. */

@@ -20,6 +20,12 @@ final class SegmentReader {
   private static final int MAX_RUNNING_INDEX_FETCHES = 16;
   private static final long BYTE_BUDGET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * Small runs hold the active keys, so they count against the byte budget without queueing behind
+   * other stores' downloads. A run has at most one segment this small.
+   */
+  private static final int SMALL_SEGMENT_DIVISOR = 8;
+
   private final StoreContext context;
   private final SegmentCache cache;
   private final Map<Segment, List<Waiter<SegmentIndex>>> indexWaiters = new HashMap<>();
@@ -164,7 +170,12 @@ final class SegmentReader {
         data ->
             cache.writeSegment(segment, () -> joinContent(data, index), () -> onRead.accept(data));
     long ticket = context.resources.restoreBytes.reserveUnits(context.getNanos(), range.length());
-    awaitByteBudget(ticket, () -> fetchRange(segment, range, onFetched, () -> {}));
+    Runnable fetch = () -> fetchRange(segment, range, onFetched, () -> {});
+    if (range.length() <= context.settings.segmentBytes() / SMALL_SEGMENT_DIVISOR) {
+      fetch.run();
+    } else {
+      awaitByteBudget(ticket, fetch);
+    }
   }
 
   /** Polls, since the budget may be raised meanwhile. */

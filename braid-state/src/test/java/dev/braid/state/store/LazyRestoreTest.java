@@ -44,6 +44,25 @@ class LazyRestoreTest {
   }
 
   @Test
+  void smallRecentRunsDoNotQueueBehindOtherDownloads() {
+    TestTask first = worker.restoreTask();
+    first.repeatCheckpoints(1, KEY_COUNT, KEY_COUNT + 50);
+    first.repeatCheckpoints(1, 0, 1);
+    first.close();
+    worker.replaceMachine(SETTINGS);
+    worker.resources.setRestoreBudget(1, 1);
+    worker.resources.restoreBytes.reserveUnits(loop.getNanos(), stateBytes);
+
+    TestTask task = worker.restoreTask();
+    loop.runFor(300 * TestLoop.MILLISECOND);
+
+    assertThat(worker.disk.entries.keySet())
+        .filteredOn(name -> name.endsWith(".checkpoint"))
+        .hasSizeGreaterThanOrEqualTo(2);
+    assertThat(task.store.getRestoredBytes()).isLessThan(stateBytes / 10);
+  }
+
+  @Test
   void aColdKeyIsFetchedAheadOfTheDownloadAndContinuesFromItsOldTotals() {
     worker.resources.setRestoreBudget(SLOW_BYTES_PER_SECOND, 100);
     TestTask task = worker.restoreTask();

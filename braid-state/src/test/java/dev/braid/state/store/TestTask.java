@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 final class TestTask {
   static final int WIDTH = 3;
   static final int RESIDENT_WIDTH = 2;
+  private static final int MAX_POLLED_KEYS = 2000;
   static final RowMerger ADDITION =
       new RowMerger() {
         @Override
@@ -143,7 +144,9 @@ final class TestTask {
         "all keys are readable",
         () -> {
           if (failure == null) {
-            unknownKeys.removeIf(this::pollKey);
+            unknownKeys
+                .subList(0, Math.min(unknownKeys.size(), MAX_POLLED_KEYS))
+                .removeIf(this::pollKey);
           }
           return unknownKeys.isEmpty() || failure != null;
         });
