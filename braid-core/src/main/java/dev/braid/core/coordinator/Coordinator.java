@@ -173,6 +173,11 @@ public final class Coordinator {
     addOperation(new SubmitOperation(submission, environment.random()), callback);
   }
 
+  /** Resumes exactly this cancelled job. Unlike a submission, it never creates a new one. */
+  public void resumeJob(JobTopology job, Callback<JobTopology> callback) {
+    addOperation(new ResumeOperation(job), callback);
+  }
+
   /** Stops a job. Completes once its tasks are fenced and, if asked for, its objects deleted. */
   public void cancelJob(String jobName, boolean deletesState, Callback<JobTopology> callback) {
     addOperation(new CancelOperation(jobName, deletesState), callback);

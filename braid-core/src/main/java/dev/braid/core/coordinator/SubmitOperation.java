@@ -20,8 +20,7 @@ final class SubmitOperation implements Operation {
   private final JobSubmission submission;
   private final String uniqueName;
 
-  /** The unique name of the job that this operation has tried to create or to resume. */
-  private String startedUniqueName = "";
+  private @Nullable ResumeOperation resumption;
 
   SubmitOperation(JobSubmission submission, RandomGenerator random) {
     this.submission = submission;
@@ -35,20 +34,18 @@ final class SubmitOperation implements Operation {
 
   @Override
   public @Nullable JobTopology evaluateState(ClusterState state, StateDraft draft) {
+    if (resumption != null) {
+      return resumption.evaluateState(state, draft);
+    }
     JobState job = state.findJob(submission.name());
+    if (job != null && job.getTopology().uniqueName().equals(uniqueName)) {
+      return job.getTopology();
+    }
     if (job == null || job.getDefinition().phase() == Phase.DELETING) {
       createJob(state, draft);
       return null;
     }
-    JobTopology topology = job.getTopology();
-    if (job.isRunning()) {
-      if (topology.uniqueName().equals(startedUniqueName)) {
-        return topology;
-      }
-      throw new OperationException(
-          Reason.CONFLICT, "job " + submission.name() + " is already running");
-    }
-    if (!job.getDefinition().hasPlan(submission.plan())) {
+    if (!job.isRunning() && !job.getDefinition().hasPlan(submission.plan())) {
       throw new OperationException(
           Reason.CONFLICT,
           "the cancelled job "
@@ -56,11 +53,8 @@ final class SubmitOperation implements Operation {
               + " has the state of a different plan; use another name, or cancel it with"
               + " delete_state first");
     }
-    if (job.isFullyStopped()) {
-      startedUniqueName = topology.uniqueName();
-      draft.putJob(job.getDefinition().withPhase(Phase.RUNNING));
-    }
-    return null;
+    resumption = new ResumeOperation(job.getTopology());
+    return resumption.evaluateState(state, draft);
   }
 
   private void createJob(ClusterState state, StateDraft draft) {
@@ -70,7 +64,6 @@ final class SubmitOperation implements Operation {
           "the cluster has its limit of " + MAX_JOB_COUNT + " jobs; cancel one with delete_state");
     }
     checkResultTopics(state);
-    startedUniqueName = uniqueName;
     JobTopology topology =
         new JobTopology(
             draft.allocateJobId(),

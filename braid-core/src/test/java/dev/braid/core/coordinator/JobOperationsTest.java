@@ -67,6 +67,20 @@ class JobOperationsTest {
   }
 
   @Test
+  void resumingADeletedJobIsRefusedAndCreatesNoJob() {
+    cluster.cancelJob(true);
+
+    assertRefused(
+        () ->
+            cluster.runOperation(
+                (coordinator, callback) -> coordinator.resumeJob(topology, callback)),
+        Reason.CONFLICT,
+        "state has been deleted");
+
+    assertThat(cluster.getCoordinator().listJobs()).isEmpty();
+  }
+
+  @Test
   void nameOrResultTopicOfAnotherJobIsRefused() {
     assertRefused(() -> cluster.submitJob(submission), Reason.CONFLICT, "already running");
     assertRefused(

@@ -1,9 +1,11 @@
 package dev.braid.server.api;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.connectors.kafka.PreparedResultTopic;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.coordinator.ClusterStatus;
+import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobDefaults;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.JobSubmission;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 
 /** Compiles a submitted job, prepares its topics and hands it to the coordinator. */
 final class JobSubmitter {
@@ -46,23 +49,23 @@ final class JobSubmitter {
             coordinator ->
                 new ClusterSnapshot(coordinator.getClusterStatus(), coordinator.listJobs()))
         .thenApplyAsync(cluster -> prepareJob(body, cluster), executor)
-        .thenCompose(
-            submission ->
-                access.runOperation(
-                    (coordinator, callback) -> coordinator.submitJob(submission, callback)))
+        .thenCompose(access::runOperation)
         .whenComplete((job, failure) -> permits.release());
   }
 
-  private static JobSubmission prepareJob(byte[] body, ClusterSnapshot cluster) {
+  private static BiConsumer<Coordinator, Callback<JobTopology>> prepareJob(
+      byte[] body, ClusterSnapshot cluster) {
     try {
       SubmitRequest request = SubmitRequest.parseBody(body);
       for (JobStatus job : cluster.jobs()) {
         if (job.topology().name().equals(request.name())
             && job.state() != JobStatus.State.DELETING) {
-          return prepareResumption(request, job);
+          JobTopology resumed = checkResumption(request, job);
+          return (coordinator, callback) -> coordinator.resumeJob(resumed, callback);
         }
       }
-      return prepareNewJob(request, cluster);
+      JobSubmission submission = prepareNewJob(request, cluster);
+      return (coordinator, callback) -> coordinator.submitJob(submission, callback);
     } catch (TopicException failure) {
       String message = String.valueOf(failure.getMessage());
       throw failure.isTransient()
@@ -73,7 +76,7 @@ final class JobSubmitter {
     }
   }
 
-  private static JobSubmission prepareResumption(SubmitRequest request, JobStatus existing) {
+  private static JobTopology checkResumption(SubmitRequest request, JobStatus existing) {
     JobTopology job = existing.topology();
     if (existing.state() != JobStatus.State.CANCELLED) {
       throw HttpException.ofConflict(
@@ -89,8 +92,7 @@ final class JobSubmitter {
                   + " delete its state or choose another name")
               .formatted(job.name(), storedCount));
     }
-    return new JobSubmission(
-        job.name(), job.plan(), job.parallelism(), job.hotKeyPolicy(), job.input(), job.results());
+    return job;
   }
 
   private static JobSubmission prepareNewJob(SubmitRequest request, ClusterSnapshot cluster)

@@ -1,0 +1,44 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.coordinator.OperationException.Reason;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition.Phase;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.StateDraft;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a cancelled job again, once all its tasks are fenced, so that each gets a higher epoch. */
+final class ResumeOperation implements Operation {
+  private final JobTopology target;
+  private boolean hasEdited;
+
+  ResumeOperation(JobTopology target) {
+    this.target = target;
+  }
+
+  @Override
+  public String getDescription() {
+    return "resuming job " + target.name();
+  }
+
+  @Override
+  public @Nullable JobTopology evaluateState(ClusterState state, StateDraft draft) {
+    JobState job = state.findJob(target.id());
+    if (job == null || job.getDefinition().phase() == Phase.DELETING) {
+      throw new OperationException(
+          Reason.CONFLICT, "job " + target.name() + " cannot resume: its state has been deleted");
+    }
+    if (job.isRunning()) {
+      if (hasEdited) {
+        return job.getTopology();
+      }
+      throw new OperationException(Reason.CONFLICT, "job " + target.name() + " is already running");
+    }
+    if (job.isFullyStopped()) {
+      hasEdited = true;
+      draft.putJob(job.getDefinition().withPhase(Phase.RUNNING));
+    }
+    return null;
+  }
+}
