@@ -47,7 +47,8 @@ the load average near 50, so the rates are rough. CPU time is the four workers' 
 The first runs gave 44,000 to 101,000 a second, at 36 to 119 µs. That looked like a slow path, but
 the profile was flat, with no method above 2%. The load average was over 100, and on one worker the
 C2 compiler had used more CPU time than both task loops together. The code did not change between
-those runs and the table's.
+those runs and the table's. Four runs at 231,000 to 299,000 do not count: rate times CPU time came to
+more than 8 cores in the faster ones, which showed that a restarted worker was not pinned.
 
 System time is 40% of a read, and no gain in Java code touches it. Of the profile's Java samples,
 writing the reply was 23% and decoding the request 10%.

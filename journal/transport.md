@@ -17,7 +17,7 @@ peers, because a few paused peers would then use up the share of the healthy one
 
 ## A silent connection stays open
 
-The first design closed a connection after a read timeout. Follow that through a pause of two
+The first sketch closed a connection after a read timeout. Follow that through a pause of two
 coordinators: every worker closes its connections, both coordinators wake to find them closed, and a
 majority suspects every worker at once. So a connection that is silent for 2 s only stops carrying
 packets. The sender dials a second one, and closes the first when the second has completed its

@@ -24,6 +24,7 @@ public final class HttpServer {
   private final Router router;
   private final OriginGuard guard;
   private final ByteBudget bodyBudget = new ByteBudget(4L * MAX_BODY_BYTES);
+  private final ByteBudget largeReplyBudget = new ByteBudget(4L * MAX_BODY_BYTES);
   private int nextLoopIndex;
 
   private HttpServer(List<EventLoop> loops, Router router, OriginGuard guard) {
@@ -57,7 +58,7 @@ public final class HttpServer {
             new HttpRequestDecoder(limits),
             new HttpResponseEncoder(),
             new RequestReader(
-                new ResponseQueue(channel),
+                new ResponseQueue(channel, largeReplyBudget),
                 bodyBudget,
                 (head, body) -> router.dispatchRequest(head, body, loopIndex, guard)));
     loops.get(loopIndex).getIoLoop().register(channel);

@@ -1,8 +1,10 @@
 package dev.braid.server.http;
 
+import dev.braid.server.runtime.ByteBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -19,15 +21,20 @@ import java.util.concurrent.CompletableFuture;
 final class ResponseQueue {
   private static final int MAX_PIPELINE_DEPTH = 256;
 
+  /** From this size on, a reply counts against the node's budget until its socket has taken it. */
+  private static final int LARGE_REPLY_BYTES = 16 << 10;
+
   private record Exchange(HttpRequest head, CompletableFuture<Response> reply, boolean isLast) {}
 
   private final Channel channel;
+  private final ByteBudget largeReplyBudget;
   private final Queue<Exchange> exchanges = new ArrayDeque<>();
   private boolean isFlushScheduled;
   private boolean isClosing;
 
-  ResponseQueue(Channel channel) {
+  ResponseQueue(Channel channel, ByteBudget largeReplyBudget) {
     this.channel = channel;
+    this.largeReplyBudget = largeReplyBudget;
   }
 
   boolean isEmpty() {
@@ -82,11 +89,21 @@ final class ResponseQueue {
   }
 
   private void writeReply(Exchange exchange) {
+    Response reply = exchange.reply().join();
+    int sizeBytes = reply.body().length;
+    ChannelPromise promise = channel.voidPromise();
+    if (sizeBytes >= LARGE_REPLY_BYTES && largeReplyBudget.tryReserve(sizeBytes)) {
+      promise = channel.newPromise().addListener(sent -> largeReplyBudget.release(sizeBytes));
+      promise.addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+    } else if (sizeBytes >= LARGE_REPLY_BYTES) {
+      reply =
+          HttpException.ofUnavailable("too many large replies are waiting for their clients")
+              .getResponse();
+    }
     HttpRequest head = exchange.head();
-    FullHttpResponse response =
-        exchange.reply().join().toNettyResponse(!head.method().equals(HttpMethod.HEAD));
+    FullHttpResponse response = reply.toNettyResponse(!head.method().equals(HttpMethod.HEAD));
     HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), !exchange.isLast());
-    channel.write(response, channel.voidPromise());
+    channel.write(response, promise);
   }
 
   private void flushReplies() {

@@ -9,6 +9,7 @@ import dev.braid.server.runtime.SystemClock;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.List;
@@ -44,6 +45,11 @@ class HttpServerTest {
     router.addRoute(
         Route.ofQuery(HttpMethod.GET, "/fail"),
         request -> CompletableFuture.failedFuture(new IllegalStateException("private detail")));
+    router.addRoute(
+        Route.ofQuery(HttpMethod.GET, "/large/{size}"),
+        request ->
+            CompletableFuture.completedFuture(
+                Response.ofText("x".repeat(request.getIntSegment("{size}")))));
     SocketAcceptor acceptor =
         SocketAcceptor.bind(loop, new InetSocketAddress(NetUtil.LOCALHOST4, 0));
     HttpServer.start(acceptor, "proxy.example:80", List.of(loop), router);
@@ -87,6 +93,22 @@ class HttpServerTest {
   void bodiesOfTheMaximumSizeReleaseTheirBudget() throws IOException {
     String replies = exchangeText(formatPost(HttpServer.MAX_BODY_BYTES).repeat(6));
     assertThat(listStatuses(replies)).hasSize(6).containsOnly("200");
+  }
+
+  @Test
+  void largeRepliesAreRefusedWhileAClientLeavesTooMuchUnread() throws IOException {
+    try (Socket stalled = new Socket()) {
+      stalled.connect(socket.getRemoteSocketAddress());
+      stalled.getOutputStream().write(formatGet("/large/70000000").getBytes(ISO_8859_1));
+      assertThat(stalled.getInputStream().read()).isEqualTo('H');
+      sendText(formatGet("/large/20000"));
+      assertThat(new String(socket.getInputStream().readNBytes(12), ISO_8859_1)).endsWith("503");
+
+      stalled.shutdownOutput();
+      assertThat(stalled.getInputStream().transferTo(OutputStream.nullOutputStream()))
+          .isGreaterThan(70_000_000);
+    }
+    assertThat(listStatuses(exchangeText(formatGet("/large/20000")))).containsExactly("200");
   }
 
   @Test
