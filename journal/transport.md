@@ -20,8 +20,13 @@ peers, because a few paused peers would then use up the share of the healthy one
 The first sketch closed a connection after a read timeout. Follow that through a pause of two
 coordinators: every worker closes its connections, both coordinators wake to find them closed, and a
 majority suspects every worker at once. So a connection that is silent for 2 s only stops carrying
-packets. The sender dials a second one, and closes the first when the second has completed its
+packets. The sender dials a second one, and closes the first 2 s after the second has completed its
 handshake.
+
+The first version closed it at once. The waking peer then saw the old connection's end and the new
+one's handshake in the same `select`, in either order, and could report a disconnect. The test of
+this schedule passed twice before it failed. Repeated in parallel, it failed 54 of 180 times, and 0 of
+180 with the delay.
 
 On real processes under load, two of three coordinators were stopped for 6 s. After they resumed,
 no worker was revoked.

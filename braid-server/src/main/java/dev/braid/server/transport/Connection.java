@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends ByteToMessageDecoder {
   private static final long PING_INTERVAL_MILLIS = 700;
   private static final long SILENCE_TIMEOUT_MILLIS = 2_000;
-  private static final long HANDSHAKE_TIMEOUT_MILLIS = 2_000;
+  static final long HANDSHAKE_TIMEOUT_MILLIS = 2_000;
 
   /** A silent connection closes after this many silence timeouts in a row. */
   private static final int MAX_SILENT_PERIODS = 300;

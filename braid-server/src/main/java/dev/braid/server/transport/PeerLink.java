@@ -70,11 +70,10 @@ final class PeerLink {
     return connections.isEmpty() && dialedConnection == null && !isBackingOff && queue.isEmpty();
   }
 
-  /** Adopts a connection whose handshake has succeeded, and closes the silent ones. */
+  /** Adopts a connection whose handshake has succeeded, in place of the silent ones. */
   void addConnection(Connection connection) {
-    List<Connection> replaced = connections.stream().filter(Connection::isSilent).toList();
+    connections.stream().filter(Connection::isSilent).forEach(this::scheduleClose);
     connections.add(connection);
-    replaced.forEach(silent -> silent.getChannel().close());
     if (connection.equals(dialedConnection)) {
       dialedConnection = null;
     }
@@ -82,6 +81,23 @@ final class PeerLink {
     transport.getCounters().openedConnections().increment();
     connection.getChannel().closeFuture().addListener(closed -> removeConnection(connection));
     scheduleFlush();
+  }
+
+  /**
+   * The peer may not have read the new connection's handshake yet. If {@code replaced} closed now,
+   * the peer would have no connection for a moment, and would report this node as disconnected.
+   */
+  private void scheduleClose(Connection replaced) {
+    Runnable closeUnlessNeeded =
+        () -> {
+          if (!replaced.equals(findLiveConnection())) {
+            replaced.getChannel().close();
+          }
+        };
+    transport
+        .getLoop()
+        .getIoLoop()
+        .schedule(closeUnlessNeeded, Connection.HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void removeConnection(Connection connection) {
