@@ -3,8 +3,10 @@ package dev.braid.simulation;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
+import dev.braid.core.job.TaskId;
 import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
+import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.checker.Observation;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.cluster.WorkerProcess;
@@ -86,6 +88,18 @@ public final class ReadClient {
     }
     context.scheduler().runUntil(() -> reads.size() == keys.size(), 3 * SECOND);
     return reads;
+  }
+
+  /** Reads all keys of an owner that has just recovered, which is when a row could go back. */
+  void readOwnedKeys(WorkerLoop loop, TaskId owner) {
+    KeyRouter router = new KeyRouter(simulation.getTopology());
+    List<KeyHistory> keys =
+        simulation.getProducer().getKeys().stream()
+            .filter(key -> router.getOwner(key.getView(), key.encodeKey()).equals(owner))
+            .toList();
+    if (!keys.isEmpty()) {
+      sendRead(loop, keys, 0, 50 * MILLISECOND, read -> {});
+    }
   }
 
   /** Starts to read random keys through random workers, paused and cut-off ones too. */

@@ -91,11 +91,15 @@ public final class Simulation {
             failure -> {
               throw new Violation(Simulation.class, "cannot submit the job: " + failure);
             });
-    JobSubmission submission = scenario.job().createSubmission(job.getPlan());
+    JobSubmission submission = createSubmission();
     cluster.listCoordinators().get(0).callCoordinator(node -> node.submitJob(submission, callback));
     runUntil("a worker knows the job", () -> monitor.findTopology() != null);
     monitor.startPolling();
     client.startReading();
+  }
+
+  public JobSubmission createSubmission() {
+    return scenario.job().createSubmission(job.getPlan());
   }
 
   public void runFor(long durationNanos) {

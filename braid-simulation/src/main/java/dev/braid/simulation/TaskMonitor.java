@@ -97,6 +97,7 @@ public final class TaskMonitor implements TaskObserver {
             taskName + " epoch " + report.epoch() + " " + report.state() + cause);
     if (report.state() == TaskState.RUNNING && report.epoch() > 1) {
       context.coverage().countPath("recovery of " + report.task().kind());
+      simulation.getClient().readOwnedKeys(loop, report.task());
     }
     String storagePrefix = simulation.getTopology().getStoragePrefix(report.task());
     if (report.state() == TaskState.CATCHING_UP) {

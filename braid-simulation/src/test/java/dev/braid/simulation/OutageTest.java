@@ -11,7 +11,6 @@ import dev.braid.core.read.ReadResult;
 import dev.braid.simulation.checker.IsolationChecker;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.runtime.RemoteService;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,10 +126,7 @@ class OutageTest {
     job.runWithLoad(2 * SECOND);
     IsolationChecker isolation = job.startCheckingIsolation();
     job.faults.disturbStore(
-        "store outage",
-        new RemoteService.ServiceFault(
-            request -> true, 1, List.of(RemoteService.Effect.REFUSED, RemoteService.Effect.LOST)),
-        120 * SECOND);
+        "store outage", RemoteService.ServiceFault.ofOutage(request -> true), 120 * SECOND);
     job.runWithLoad(120 * SECOND, 500 * MILLISECOND);
     assertIsolated(isolation);
     job.assertConverges();

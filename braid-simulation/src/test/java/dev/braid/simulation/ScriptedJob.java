@@ -49,6 +49,7 @@ final class ScriptedJob {
     int creditBytes = TaskSettings.DEFAULT.creditBytes();
     long bufferBudgetBytes = 64 << 20;
     int maxFetchOffsetCount = 30;
+    double maxClockDrift;
     StoreSettings store = new StoreSettings(64 << 20, 2048, 128, 100 * MILLISECOND);
   }
 
@@ -112,7 +113,7 @@ final class ScriptedJob {
     runWithLoad(durationNanos, 100 * MILLISECOND);
   }
 
-  /** Reads {@link #key} through the event loop of {@code task}, with a timeout of 20 ms. */
+  /** Reads {@link #key} through {@code loop}, with a timeout of 20 ms. */
   Observation.Read readKey(WorkerLoop loop) {
     List<Observation.Read> reads = new ArrayList<>();
     simulation.getClient().sendRead(loop, List.of(key), 0, 20 * MILLISECOND, reads::add);
@@ -303,6 +304,10 @@ final class ScriptedJob {
         new JobShape(
             1, 1, 24, 2, 0, new Parallelism(2, 2, 2), new HotKeyPolicy(BLOCK_SIZE, 1, 30, 3), 2, 2);
     return new Scenario(
-        new ClusterShape(8, 1, 2, 3, 0), job, limits, 5 * MILLISECOND, options.maxFetchOffsetCount);
+        new ClusterShape(8, 1, 2, 3, options.maxClockDrift),
+        job,
+        limits,
+        5 * MILLISECOND,
+        options.maxFetchOffsetCount);
   }
 }

@@ -9,13 +9,9 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
-import dev.braid.simulation.cluster.WorkerProcess;
-import dev.braid.simulation.runtime.SimulatedNetwork;
-import dev.braid.simulation.runtime.SimulatedProcess;
-import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.state.store.StoreSettings;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -50,69 +46,6 @@ class ScriptedScheduleTest {
     job.simulation.runFor(SECOND);
     assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(2 * BLOCK_SIZE);
     rows.dropItems();
-    job.assertConverges();
-  }
-
-  @Test
-  void thirdEpochWaitsForTheLeaseOfTheFirstWhenTheSecondRestartsWhileWaiting() {
-    ScriptedJob job = new ScriptedJob(options -> options.leaseNanos = 5 * SECOND);
-    WorkerProcess firstWorker = job.getLoop(job.owner).getWorker();
-    job.runWithLoad(SECOND);
-    job.revokeSilently(firstWorker.getMachine(), 20 * SECOND);
-    job.runUntilEpoch(job.owner, 2);
-    job.restartTasks(job.owner);
-    job.runWithLoad(SECOND);
-    assertThat(firstWorker.isReady()).isTrue();
-    assertThat(job.getState(job.owner)).isEqualTo(TaskState.RESTORING);
-    job.runUntilRunning(job.owner);
-    assertThat(firstWorker.isReady()).isFalse();
-    job.assertConverges();
-  }
-
-  @Test
-  void delayedOldPlacementDoesNotRestartAStoppedEpoch() {
-    ScriptedJob job = new ScriptedJob();
-    String machine = job.getMachine(job.owner);
-    var oldPlacements =
-        job.simulation
-            .getNetwork()
-            .getInterceptor()
-            .holdItems(message -> message.isFrom("coordinator-2") && message.isTo(machine));
-    for (int restart = 0; restart < 3; restart++) {
-      job.restartTasks(job.owner);
-      job.runWithLoad(SECOND);
-    }
-    assertThat(oldPlacements.getHeldCount()).isPositive();
-    oldPlacements.releaseItems();
-    job.runWithLoad(SECOND);
-    job.assertConverges();
-    assertThat(job.getEpoch(job.owner)).isEqualTo(4);
-  }
-
-  @Test
-  void emitLimitThatLandsAfterTheNextEpochHasPassedItIsNotTrusted() {
-    ScriptedJob job =
-        new ScriptedJob(
-            options -> {
-              options.backlogThresholdOffsets = 4;
-              options.maxFetchOffsetCount = 2;
-              options.checkpointIntervalNanos = 600 * SECOND;
-            });
-    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
-    var limitPut = job.holdStoreRequests(SOURCE, "put", "");
-    for (int round = 0; round < 40; round++) {
-      job.produceKeyEvents(1);
-      job.produceColdEvents(0, BLOCK_SIZE - 1);
-    }
-    job.runUntilHeld(limitPut);
-    job.restartTasks(SOURCE);
-    fetches.releaseItems();
-    job.readUntilKeyIsCurrent();
-    limitPut.releaseItems();
-    job.simulation.runFor(100 * MILLISECOND);
-    assertThat(job.faults.listCheckpoints(SOURCE)).hasSize(1);
-    job.restartTasks(SOURCE, job.owner);
-    job.readUntilKeyIsCurrent();
     job.assertConverges();
   }
 
@@ -234,61 +167,6 @@ class ScriptedScheduleTest {
   }
 
   @Test
-  void replacedCoordinatorThatWakesGrantsNoLeaseWithAnUninformedOne() {
-    ScriptedJob job = new ScriptedJob();
-    WorkerProcess worker = job.getLoop(job.owner).getWorker();
-    SimulatedProcess replaced = job.simulation.getCluster().getProcess("coordinator-0");
-    job.faults.pauseNode("coordinator-0", 600 * SECOND);
-    job.simulation.getCluster().replaceCoordinator("coordinator-0");
-    job.runWithLoad(8 * SECOND);
-    // The worker, the replaced process and coordinator-1 hear only each other, and not the store.
-    Predicate<SimulatedThread> isCutOff =
-        thread ->
-            List.of(
-                    worker.getProcess(),
-                    replaced,
-                    job.simulation.getCluster().getProcess("coordinator-1"))
-                .contains(thread.getProcess());
-    job.faults.disturbNetwork(
-        "cut off the replaced coordinator's side",
-        SimulatedNetwork.LinkFault.ofPartition(
-            message -> isCutOff.test(message.sender()) != isCutOff.test(message.receiver())),
-        60 * SECOND);
-    var storeRequests =
-        job.simulation
-            .getBucket()
-            .getService()
-            .getInterceptor()
-            .holdItems(request -> isCutOff.test(request.sender()));
-    job.runUntilEpoch(job.owner, 2);
-    job.runUntilRunning(job.owner);
-    replaced.resume();
-    job.runWithLoad(5 * SECOND);
-    assertThat(worker.isReady()).isFalse();
-    storeRequests.releaseItems();
-    job.assertConverges();
-  }
-
-  @Test
-  void waitingSuccessorWritesNothingAndReloadsWhatItsPredecessorWroteMeanwhile() {
-    ScriptedJob job = new ScriptedJob(options -> options.leaseNanos = 5 * SECOND);
-    job.runWithLoad(2 * SECOND);
-    var lastPut = job.holdStoreRequests(job.owner, "put", ".checkpoint");
-    job.produceKeyEvents(1);
-    job.runUntilHeld(lastPut);
-    job.revokeSilently(job.getMachine(job.owner), 20 * SECOND);
-    job.runUntilEpoch(job.owner, 2);
-    job.runWithLoad(SECOND);
-    lastPut.releaseItems();
-    job.runWithLoad(SECOND);
-    assertThat(job.getState(job.owner)).isEqualTo(TaskState.RESTORING);
-    long loadCount = job.countPath("store opened");
-    job.runUntilRunning(job.owner);
-    assertThat(job.countPath("store opened")).isGreaterThan(loadCount);
-    job.assertConverges();
-  }
-
-  @Test
   void sourceThatDiesBeforeItsFirstCheckpointHasKeptRetentionBack() {
     ScriptedJob job = new ScriptedJob();
     var sourcePuts = job.holdStoreRequests(SOURCE, "put", "");
@@ -321,19 +199,43 @@ class ScriptedScheduleTest {
   @Test
   void outputOfACompactionThatOutlastsTheGracePeriodIsKept() {
     ScriptedJob job =
-        new ScriptedJob(options -> options.store = new StoreSettings(64 << 20, 256, 64, 0));
+        new ScriptedJob(options -> options.store = new StoreSettings(64 << 20, 512, 64, 0));
     job.simulation.getMonitor().enableRetention();
-    // Each compaction stores its first segment, and waits for the second across several
-    // checkpoints.
-    var segments = job.holdStoreRequests(job.owner, "put", "1.run");
-    while (segments.getHeldCount() == 0) {
-      job.runWithLoad(SECOND);
+    // Checkpoints fit in one object, so a run object is compaction output. The first one is stored.
+    String prefix = job.simulation.getTopology().getStoragePrefix(job.owner);
+    List<String> segmentNames = new ArrayList<>();
+    var laterSegments =
+        job.simulation
+            .getBucket()
+            .getService()
+            .getInterceptor()
+            .holdItems(
+                request -> {
+                  if (!request.operation().equals("put")
+                      || !request.target().startsWith(prefix)
+                      || !request.target().endsWith(".run")) {
+                    return false;
+                  }
+                  segmentNames.add(request.target());
+                  return segmentNames.size() > 1
+                      && haveSameCheckpointId(
+                          segmentNames.get(segmentNames.size() - 2), request.target());
+                });
+    for (int round = 0; round < 100 && laterSegments.getHeldCount() == 0; round++) {
+      job.produceColdEvents(0, 4);
+      job.simulation.runFor(SECOND);
     }
-    job.runWithLoad(5 * SECOND);
-    segments.releaseItems();
-    job.runWithLoad(5 * SECOND);
-    assertThat(job.listStoreRequests(job.owner, "delete")).isNotEmpty();
+    assertThat(laterSegments.getHeldCount()).isPositive();
+    long checkpointCount = job.getMetric(job.owner, TaskMetric.CHECKPOINTS);
+    job.runWithLoad(4 * SECOND, SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.CHECKPOINTS)).isGreaterThan(checkpointCount + 2);
+    laterSegments.releaseItems();
+    job.runWithLoad(4 * SECOND, SECOND);
     job.faults.crashCluster();
     job.assertConverges();
+  }
+
+  private static boolean haveSameCheckpointId(String firstSegment, String secondSegment) {
+    return secondSegment.startsWith(firstSegment.substring(0, firstSegment.lastIndexOf('-')));
   }
 }

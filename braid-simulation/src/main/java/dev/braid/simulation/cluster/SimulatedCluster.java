@@ -238,7 +238,9 @@ public final class SimulatedCluster {
   }
 
   private SimulatedProcess startProcess(String machine) {
-    double clockRate = 1 + shape.maxClockDrift() * context.random().chooseDouble(-1, -0.3, 0.3, 1);
+    // Leases are at risk when a worker's clock is slow and the coordinators' clocks are fast.
+    double adverseDrift = shape.maxClockDrift() * (listWorkerMachines().contains(machine) ? -1 : 1);
+    double clockRate = 1 + adverseDrift * context.random().chooseDouble(1, 1, 1, 1, 0.3, -1);
     SimulatedProcess process = new SimulatedProcess(context, machine, clockRate);
     process.addCrashListener(() -> recordWallError(process));
     context.trace().recordEvent(machine, "started with clock rate " + clockRate);

@@ -79,6 +79,24 @@ public final class FaultInjector {
     infrastructure.network().getFaults().addFault(partition, durationNanos);
   }
 
+  /**
+   * Lets a coordinator's process talk to workers only, so that it cannot learn that it is replaced.
+   */
+  public void cutOffCoordinator(SimulatedProcess process, long durationNanos) {
+    disturbNetwork(
+        "cut off " + process.getMachine() + " from its peers",
+        SimulatedNetwork.LinkFault.ofPartition(
+            message ->
+                message.receiver().getProcess().equals(process)
+                    && cluster.listCoordinatorMachines().stream().anyMatch(message::isFrom)),
+        durationNanos);
+    disturbStore(
+        "cut off " + process.getMachine() + " from the store",
+        RemoteService.ServiceFault.ofOutage(
+            request -> request.sender().getProcess().equals(process)),
+        durationNanos);
+  }
+
   public void disturbNetwork(
       String description, SimulatedNetwork.LinkFault fault, long durationNanos) {
     recordFault(description, durationNanos);

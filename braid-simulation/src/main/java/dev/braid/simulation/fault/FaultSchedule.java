@@ -60,9 +60,9 @@ public final class FaultSchedule {
     simulation.getCheckers().getScope().removeBound();
     List<TaskId> targets = Stream.generate(this::drawTask).limit(random.drawBetween(1, 5)).toList();
     List<FaultKind> enabledKinds = new ArrayList<>(List.of(FaultKind.values()));
-    if (random.drawChance(0.8)) {
-      enabledKinds.remove(FaultKind.SHIFT_WALL_CLOCK);
-    }
+    // Only a true wall clock reveals a frozen monotonic one, so a run has one of the two faults.
+    enabledKinds.remove(
+        random.drawChance(0.7) ? FaultKind.SHIFT_WALL_CLOCK : FaultKind.FREEZE_WORKER);
     if (random.drawChance(0.5)) {
       enabledKinds.remove(FaultKind.CORRUPT_CHECKPOINT);
     }
@@ -80,7 +80,7 @@ public final class FaultSchedule {
       kinds.add(random.chooseElement(enabledKinds));
     }
     if (random.drawChance(0.6)) {
-      kinds.add(FaultKind.RESTART_TASK);
+      kinds.add(random.drawChance(0.6) ? FaultKind.RESTART_TASK : FaultKind.RESTART_WITH_SOURCES);
     }
     TaskId mainTarget = random.chooseElement(targets);
     if (random.drawChance(0.3)) {

@@ -17,7 +17,10 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A source task's connection to its partition. */
+/**
+ * A source task's connection to its partition. Fetches complete on another thread, so a step that
+ * pauses may afterwards poll records that were produced during the pause.
+ */
 final class SimulatedInputPartition implements InputPartition {
   private static final int MAX_PREFETCHED_BATCHES = 2;
   private static final long RETRY_DELAY_NANOS = 100 * MILLISECOND;
@@ -25,6 +28,7 @@ final class SimulatedInputPartition implements InputPartition {
   private final SimulationContext context;
   private final SimulatedKafka kafka;
   private final SimulatedThread thread;
+  private final SimulatedThread fetchThread;
   private final String taskName;
   private final InputLog log;
   private long reportedStartOffset;
@@ -33,11 +37,13 @@ final class SimulatedInputPartition implements InputPartition {
       SimulationContext context,
       SimulatedKafka kafka,
       SimulatedThread thread,
+      SimulatedThread fetchThread,
       String taskName,
       InputLog log) {
     this.context = context;
     this.kafka = kafka;
     this.thread = thread;
+    this.fetchThread = fetchThread;
     this.taskName = taskName;
     this.log = log;
   }
@@ -149,7 +155,7 @@ final class SimulatedInputPartition implements InputPartition {
             kafka.checkInputTopic();
             return log.readBatch(offset, kafka.drawFetchOffsetCount());
           };
-      kafka.getService().sendRequest(thread, "fetch", taskName, fetch, this);
+      kafka.getService().sendRequest(fetchThread, "fetch", taskName, fetch, this);
     }
 
     private void finishFetch() {
@@ -160,7 +166,7 @@ final class SimulatedInputPartition implements InputPartition {
     private void notifyCaller() {
       if (isPollWaiting && !isClosed) {
         isPollWaiting = false;
-        onAvailable.run();
+        thread.post(onAvailable);
       }
     }
   }

@@ -91,13 +91,19 @@ public final class SimulatedKafka {
   }
 
   public Connectors openConnectors(SimulatedThread thread) {
+    SimulatedThread fetchThread = thread.getProcess().startThread("fetcher");
     return new Connectors() {
       @Override
       public InputPartition openInputPartition(JobTopology job, int partition) {
         String taskName = job.getTaskName(TaskId.ofSource(partition));
         SimulatedInputPartition connection =
             new SimulatedInputPartition(
-                context, SimulatedKafka.this, thread, taskName, inputLogs.get(partition));
+                context,
+                SimulatedKafka.this,
+                thread,
+                fetchThread,
+                taskName,
+                inputLogs.get(partition));
         connections.put(new ConnectionId(thread, partition), connection);
         return connection;
       }

@@ -39,6 +39,10 @@ public final class RemoteService {
 
   /** Applies one of {@code effects} to a share {@code rate} of the requests that match. */
   public record ServiceFault(Predicate<Request> filter, double rate, List<Effect> effects) {
+    public static ServiceFault ofOutage(Predicate<Request> filter) {
+      return new ServiceFault(filter, 1, List.of(Effect.REFUSED, Effect.LOST));
+    }
+
     @Override
     public String toString() {
       return effects + " at rate " + rate;

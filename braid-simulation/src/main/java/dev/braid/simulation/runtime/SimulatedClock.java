@@ -9,6 +9,8 @@ public final class SimulatedClock implements Clock {
   private final Scheduler scheduler;
   private final double rate;
   private final long startNanos;
+  private long frozenNanos;
+  private long frozenUntilNanos;
   private long wallOffsetMillis;
   private long maxWallErrorMillis;
 
@@ -21,14 +23,25 @@ public final class SimulatedClock implements Clock {
 
   @Override
   public long getNanos() {
-    return (long) ((scheduler.getNanos() - startNanos) * rate);
+    return scaleDuration(
+        Math.max(scheduler.getNanos(), frozenUntilNanos) - startNanos - frozenNanos);
   }
 
   @Override
   public long getWallMillis() {
     return SimulationContext.START_WALL_MILLIS
-        + (startNanos + getNanos()) / MILLISECOND
+        + (startNanos + scaleDuration(scheduler.getNanos() - startNanos)) / MILLISECOND
         + wallOffsetMillis;
+  }
+
+  /** Stops the monotonic clock for {@code durationNanos} from now. Zero ends an earlier freeze. */
+  void freezeFor(long durationNanos) {
+    frozenNanos += durationNanos - Math.max(0, frozenUntilNanos - scheduler.getNanos());
+    frozenUntilNanos = scheduler.getNanos() + durationNanos;
+  }
+
+  private long scaleDuration(long trueNanos) {
+    return (long) (trueNanos * rate);
   }
 
   public void shiftWallClock(long millis) {

@@ -52,7 +52,14 @@ public final class SimulatedProcess {
     threads.forEach(thread -> thread.pauseFor(durationNanos));
   }
 
+  /** Pauses every thread and the monotonic clock, as when a virtual machine is suspended. */
+  public void freezeFor(long durationNanos) {
+    pauseFor(durationNanos);
+    clock.freezeFor(durationNanos);
+  }
+
   public void resume() {
+    clock.freezeFor(0);
     threads.forEach(SimulatedThread::resume);
   }
 

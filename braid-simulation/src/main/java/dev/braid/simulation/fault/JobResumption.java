@@ -1,0 +1,65 @@
+package dev.braid.simulation.fault;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.coordinator.JobSubmission;
+import dev.braid.core.job.JobTopology;
+import dev.braid.simulation.Simulation;
+import dev.braid.simulation.runtime.SeededRandom;
+import dev.braid.simulation.runtime.Trace;
+import java.util.function.Consumer;
+
+/** An operator who cancels the job, keeps its state, and submits it again until it runs. */
+final class JobResumption {
+  /**
+   * A cancellation whose outcome is unknown may take effect late, so the operator keeps looking.
+   */
+  private static final long SUBMIT_INTERVAL_NANOS = 700 * MILLISECOND;
+
+  private final Simulation simulation;
+  private final SeededRandom random;
+  private boolean isSubmitting;
+
+  JobResumption(Simulation simulation, SeededRandom random) {
+    this.simulation = simulation;
+    this.random = random;
+  }
+
+  void cancelJob() {
+    simulation.getFaults().recordFault("cancel the job", 0);
+    String name = simulation.getTopology().name();
+    callAnyCoordinator(coordinator -> coordinator.cancelJob(name, false, recordOutcome("cancel")));
+    if (!isSubmitting) {
+      isSubmitting = true;
+      scheduleSubmission();
+    }
+  }
+
+  private void scheduleSubmission() {
+    simulation.getContext().scheduler().schedule(SUBMIT_INTERVAL_NANOS, this::submitJob);
+  }
+
+  private void submitJob() {
+    JobSubmission submission = simulation.createSubmission();
+    callAnyCoordinator(
+        coordinator -> {
+          if (coordinator.getClusterState().findRunningJob(submission.name()) == null) {
+            coordinator.submitJob(submission, recordOutcome("resume"));
+          }
+        });
+    scheduleSubmission();
+  }
+
+  private void callAnyCoordinator(Consumer<Coordinator> operation) {
+    random.chooseElement(simulation.getCluster().listCoordinators()).callCoordinator(operation);
+  }
+
+  private Callback<JobTopology> recordOutcome(String operation) {
+    Trace trace = simulation.getContext().trace();
+    return Callback.of(
+        topology -> trace.recordEvent("operator", operation + " succeeded"),
+        failure -> trace.recordEvent("operator", operation + " failed: " + failure.getMessage()));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.braid.simulation.fault;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+
+import dev.braid.simulation.Simulation;
+import dev.braid.simulation.cluster.SimulatedCluster;
+import dev.braid.simulation.cluster.WorkerProcess;
+import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.SeededRandom;
+import dev.braid.simulation.runtime.SimulatedNetwork;
+import dev.braid.simulation.runtime.SimulatedProcess;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Faults of the network, with random details. */
+final class NetworkFaults {
+  private final Simulation simulation;
+  private final SimulatedCluster cluster;
+  private final FaultInjector faults;
+  private final SeededRandom random;
+
+  NetworkFaults(Simulation simulation, SeededRandom random) {
+    this.simulation = simulation;
+    this.cluster = simulation.getCluster();
+    this.faults = simulation.getFaults();
+    this.random = random;
+  }
+
+  /** Blocks one direction between a worker and all coordinators, or all but one. */
+  void blockControlTraffic(String machine, boolean isOutgoing, long durationNanos) {
+    String spared =
+        random.drawChance(0.3) ? random.chooseElement(cluster.listCoordinatorMachines()) : "none";
+    Predicate<SimulatedNetwork.Message> filter =
+        message ->
+            message.traffic() == SimulatedNetwork.Traffic.CONTROL
+                && (isOutgoing ? message.isFrom(machine) : message.isTo(machine))
+                && !message.crossesBoundaryOf(spared);
+    faults.disturbNetwork(
+        "block %s %s, except for %s"
+            .formatted(isOutgoing ? "heartbeats from" : "grants to", machine, spared),
+        SimulatedNetwork.LinkFault.ofPartition(filter),
+        durationNanos);
+  }
+
+  void blockLink(String machine, long durationNanos) {
+    String peer = random.chooseElement(cluster.listProcesses()).getMachine();
+    String source = random.nextBoolean() ? machine : peer;
+    String destination = source.equals(machine) ? peer : machine;
+    faults.disturbNetwork(
+        "block messages from " + source + " to " + destination,
+        SimulatedNetwork.LinkFault.ofPartition(
+            message -> message.isFrom(source) && message.isTo(destination)),
+        durationNanos);
+  }
+
+  void splitCluster(long durationNanos) {
+    List<String> side =
+        cluster.listProcesses().stream()
+            .map(SimulatedProcess::getMachine)
+            .filter(machine -> random.nextBoolean())
+            .toList();
+    faults.disturbNetwork(
+        "cut off " + side,
+        SimulatedNetwork.LinkFault.ofPartition(
+            message ->
+                side.stream().anyMatch(message::isFrom) != side.stream().anyMatch(message::isTo)),
+        durationNanos);
+    if (random.nextBoolean()) {
+      faults.disturbStore(
+          "cut off " + side + " from the store",
+          RemoteService.ServiceFault.ofOutage(
+              request -> side.contains(request.sender().getProcess().getMachine())),
+          durationNanos);
+    }
+  }
+
+  void degradeLinks(
+      String description, Predicate<SimulatedNetwork.Message> filter, long durationNanos) {
+    boolean sparesControl = random.nextBoolean();
+    SimulatedNetwork.LinkFault fault =
+        new SimulatedNetwork.LinkFault(
+            filter.and(
+                message -> !sparesControl || message.traffic() == SimulatedNetwork.Traffic.DATA),
+            random.chooseDouble(0, 0.05, 0.3),
+            random.chooseDouble(0, 0.1, 0.3),
+            random.chooseInt(5, 200, 8000) * MILLISECOND);
+    faults.disturbNetwork(
+        "degrade the %s links of %s: loss %s, repetition %s, delay up to %d ms"
+            .formatted(
+                sparesControl ? "data" : "data and control",
+                description,
+                fault.lossRate(),
+                fault.repetitionRate(),
+                fault.maxDelayNanos() / MILLISECOND),
+        fault,
+        durationNanos);
+  }
+
+  /** The coordinators take a live worker for dead, while its lease still holds. */
+  void closeConnections(String machine) {
+    faults.recordFault("close the connections of " + machine, 0);
+    cluster.closeConnections(machine);
+  }
+
+  void reportBrokenLink(WorkerProcess worker, long durationNanos) {
+    String peer = random.chooseElement(cluster.listWorkerMachines());
+    faults.recordFault(
+        worker.getMachine() + " reports that it cannot reach " + peer, durationNanos);
+    for (long delayNanos = 0; delayNanos < durationNanos; delayNanos += SECOND / 2) {
+      simulation
+          .getContext()
+          .scheduler()
+          .schedule(delayNanos, () -> worker.callAgent(agent -> agent.handleBrokenLink(peer)));
+    }
+  }
+}
