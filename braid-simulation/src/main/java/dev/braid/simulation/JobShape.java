@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * The job of a run and its topics.
  *
- * @param sinkCount the number of views, from the first, that have a sink
+ * @param sinkCount the number of sinks, which take the views in turn
  * @param sumCount the number of sums in a row, each of which identifies 31 events
  * @param startOffset the first offset of each initial input partition and result partition
  */
@@ -29,10 +29,16 @@ public record JobShape(
 
   JobSubmission createSubmission(JobPlan plan) {
     InputTopic input = new InputTopic("events-id", listStartOffsets(partitionCount));
-    ResultTopic results =
-        new ResultTopic("results-id", listStartOffsets(resultPartitionCount), sinkTaskCount);
-    return new JobSubmission(
-        "job", plan, parallelism, hotKeyPolicy, input, Collections.nCopies(sinkCount, results));
+    List<ResultTopic> results =
+        plan.sinks().stream()
+            .map(
+                sink ->
+                    new ResultTopic(
+                        sink.topic() + "-id",
+                        listStartOffsets(resultPartitionCount),
+                        sinkTaskCount))
+            .toList();
+    return new JobSubmission("job", plan, parallelism, hotKeyPolicy, input, results);
   }
 
   private List<Long> listStartOffsets(int count) {

@@ -73,7 +73,7 @@ public record Scenario(
     int blockSize = random.chooseInt(4, 8, 16, 32);
     return new JobShape(
         viewCount,
-        random.drawChance(0.1) ? viewCount - 1 : viewCount,
+        viewCount + random.chooseInt(-1, 0, 0, 0, 0, 0, 0, 1),
         random.chooseInt(2, 4, 8),
         random.chooseInt(1, 2, 2, 3, 4),
         random.chooseInt(0, 0, 5, 1000),

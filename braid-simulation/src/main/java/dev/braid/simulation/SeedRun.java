@@ -72,6 +72,14 @@ public record SeedRun(
     if (hasConverged && random.drawChance(0.3)) {
       hasConverged = restartCluster(simulation, workload);
     }
+    if (hasConverged && random.drawChance(0.3)) {
+      LeakCheck leaks = new LeakCheck(simulation);
+      if (scenario.limits().task().checkpointIntervalNanos() < SECOND) {
+        leaks.runUntilBuffersAreEmpty();
+      }
+      schedule.stopResumingJob();
+      leaks.deleteJob();
+    }
     context.coverage().countPath(hasConverged ? "run converged" : "run stopped by corruption");
     context
         .coverage()

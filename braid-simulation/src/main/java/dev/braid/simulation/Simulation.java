@@ -1,6 +1,5 @@
 package dev.braid.simulation;
 
-import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -9,8 +8,6 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskMetric;
-import dev.braid.simulation.checker.ExactlyOnceChecker;
 import dev.braid.simulation.checker.Observation;
 import dev.braid.simulation.checker.PromiseCheckers;
 import dev.braid.simulation.cluster.CoordinatorProcess;
@@ -27,10 +24,7 @@ import dev.braid.simulation.storage.SimulatedBucket;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.IdentityJob;
 import dev.braid.simulation.workload.KeyHistory;
-import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One simulated cluster with one job, and the API that scripts and random runs drive it with. The
@@ -71,7 +65,7 @@ public final class Simulation {
     cluster = new SimulatedCluster(infrastructure, scenario.cluster(), scenario.limits(), monitor);
     checkers =
         new PromiseCheckers(
-            context, producer, shape.sinkCount(), cluster::updateMaxWallErrorMillis);
+            context, producer, job.getPlan().sinks(), cluster::updateMaxWallErrorMillis);
     client = new ReadClient(this, job);
     faults = new FaultInjector(cluster, monitor.getRegistry(), checkers, this::getTopology);
   }
@@ -126,56 +120,12 @@ public final class Simulation {
    * @return false if a task has instead stopped for a cause that a fault permits
    */
   public boolean runUntilConverged() {
-    context.trace().recordEvent("simulation", "waiting for convergence");
-    long deadlineNanos = context.getNanos() + scenario.getConvergenceTimeoutNanos();
-    for (Violation pending = findPendingWork(); pending != null; pending = findPendingWork()) {
-      if (!checkers.getTaskFailure().getPermittedFailures().isEmpty()) {
-        return false;
-      }
-      if (context.getNanos() > deadlineNanos) {
-        throw pending;
-      }
-      runFor(300 * MILLISECOND);
-    }
-    checkers.getNeverWrong().checkPrefixes();
-    return true;
-  }
-
-  /** Returns the violation that the present state amounts to if it lasts, or null. */
-  private @Nullable Violation findPendingWork() {
-    for (TaskId task : getTopology().listTasks()) {
-      if (!getTasks().isRunning(task)) {
-        return new Violation(Simulation.class, getTopology().getTaskName(task) + " does not run");
-      }
-    }
-    checkers.getExactlyOnce().forgetReads();
-    long requestWallMillis =
-        cluster.listWorkers().stream()
-            .mapToLong(worker -> worker.getProcess().getClock().getWallMillis())
-            .min()
-            .orElseThrow();
-    List<Observation.Read> reads = client.readAllKeys();
-    long[] rejectedCounts =
-        IntStream.range(0, getKafka().getInputLogs().size())
-            .mapToLong(
-                index -> monitor.getMetric(TaskId.ofSource(index), TaskMetric.REJECTED_RECORDS))
-            .toArray();
-    String omission = checkers.getExactlyOnce().findOmission(rejectedCounts);
-    if (omission != null) {
-      return new Violation(ExactlyOnceChecker.class, omission);
-    }
-    for (Observation.Read read : reads) {
-      long ageMillis = requestWallMillis - read.result().completeThroughMillis();
-      if (ageMillis > 2000) {
-        return new Violation(
-            Simulation.class, read + " has complete_through " + ageMillis + " ms ago");
-      }
-    }
-    return null;
+    return new Convergence(this).runUntilConverged(scenario.getConvergenceTimeoutNanos());
   }
 
   private void handleResult(int sink, int partition, byte[] key, byte[] value) {
-    KeyHistory history = producer.getKey(sink, new String(key, UTF_8));
+    KeyHistory history =
+        producer.getKey(job.getPlan().sinks().get(sink).view(), new String(key, UTF_8));
     checkers.checkObservation(
         new Observation.Result(history, sink, partition, job.decodeJson(value)));
   }

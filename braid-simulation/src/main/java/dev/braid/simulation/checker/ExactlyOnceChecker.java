@@ -1,5 +1,6 @@
 package dev.braid.simulation.checker;
 
+import dev.braid.core.plan.SinkPlan;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.DecodedRow;
 import dev.braid.simulation.workload.EventProducer;
@@ -7,20 +8,20 @@ import dev.braid.simulation.workload.InputEvent;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** P1: no row counts an event twice, and in the end every acknowledged event is counted. */
 public final class ExactlyOnceChecker {
   private final EventProducer producer;
-  private final int sinkCount;
+  private final List<SinkPlan> sinks;
   private final Map<KeyHistory, DecodedRow> lastReadRows = new HashMap<>();
-  private final Map<KeyHistory, DecodedRow> lastResultRows = new HashMap<>();
+  private final Map<TopicKey, DecodedRow> lastResultRows = new HashMap<>();
 
-  /** Creates a checker for a job whose first {@code sinkCount} views have a sink. */
-  public ExactlyOnceChecker(EventProducer producer, int sinkCount) {
+  public ExactlyOnceChecker(EventProducer producer, List<SinkPlan> sinks) {
     this.producer = producer;
-    this.sinkCount = sinkCount;
+    this.sinks = sinks;
   }
 
   public void checkObservation(Observation observation) {
@@ -35,8 +36,8 @@ public final class ExactlyOnceChecker {
           ExactlyOnceChecker.class,
           observation + " covers " + row.events().cardinality() + " distinct events");
     }
-    if (observation instanceof Observation.Result) {
-      lastResultRows.put(observation.key(), row);
+    if (observation instanceof Observation.Result result) {
+      lastResultRows.put(result.getTopicKey(), row);
     } else if (observation instanceof Observation.Read read && read.isAvailable()) {
       lastReadRows.put(observation.key(), row);
     }
@@ -66,9 +67,11 @@ public final class ExactlyOnceChecker {
       if (!missing.isEmpty()) {
         return "reads of " + key + " lack " + key.describeEvents(missing);
       }
-      missing = findMissingEvents(lastResultRows.get(key), acknowledged);
-      if (key.getView() < sinkCount && !missing.isEmpty()) {
-        return "results of " + key + " lack " + key.describeEvents(missing);
+      for (int sink = 0; sink < sinks.size(); sink++) {
+        missing = findMissingEvents(lastResultRows.get(new TopicKey(sink, key)), acknowledged);
+        if (sinks.get(sink).view() == key.getView() && !missing.isEmpty()) {
+          return "results" + sink + " of " + key + " lack " + key.describeEvents(missing);
+        }
       }
     }
     for (int partition = 0; partition < rejectedCounts.length; partition++) {

@@ -21,7 +21,7 @@ public final class ForwardOnlyChecker {
     /** Has an entry for each time at which the highest version that a client had seen rose. */
     final NavigableMap<Long, Observation> newestByNanos = new TreeMap<>();
 
-    long resultVersion;
+    final Map<Integer, Long> resultVersionsBySink = new HashMap<>();
   }
 
   private final Scheduler scheduler;
@@ -43,12 +43,13 @@ public final class ForwardOnlyChecker {
         throw new Violation(
             ForwardOnlyChecker.class, read + " is below minimumVersion " + read.minimumVersion());
       }
-    } else {
-      if (version <= rows.resultVersion) {
+    } else if (observation instanceof Observation.Result result) {
+      long previousVersion = rows.resultVersionsBySink.getOrDefault(result.sink(), 0L);
+      if (version <= previousVersion) {
         throw new Violation(
-            ForwardOnlyChecker.class, observation + " follows version " + rows.resultVersion);
+            ForwardOnlyChecker.class, observation + " follows version " + previousVersion);
       }
-      rows.resultVersion = version;
+      rows.resultVersionsBySink.put(result.sink(), version);
     }
     checkSuperset(observation, getValue(rows.observationsByVersion.floorEntry(version)));
     Observation higher = getValue(rows.observationsByVersion.higherEntry(version));

@@ -27,7 +27,7 @@ public final class IsolationChecker {
   private final JobTopology topology;
   private final KeyRouter router;
   private final long startNanos;
-  private final Map<KeyHistory, DecodedRow> lastResultRows = new HashMap<>();
+  private final Map<TopicKey, DecodedRow> lastResultRows = new HashMap<>();
   private long maxResultDelayNanos;
 
   /** Creates a checker for the events that become readable from now on. */
@@ -81,7 +81,7 @@ public final class IsolationChecker {
     }
     BitSet added = selectOffPathEvents(key, context.getNanos());
     added.and(result.row().events());
-    DecodedRow previous = lastResultRows.put(key, result.row());
+    DecodedRow previous = lastResultRows.put(result.getTopicKey(), result.row());
     if (previous != null) {
       added.andNot(previous.events());
     }

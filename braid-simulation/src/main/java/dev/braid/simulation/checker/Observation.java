@@ -38,10 +38,14 @@ public sealed interface Observation {
 
   /** A committed record of a result topic. */
   record Result(KeyHistory key, int sink, int partition, DecodedRow row) implements Observation {
+    TopicKey getTopicKey() {
+      return new TopicKey(sink, key);
+    }
+
     @Override
     public String toString() {
-      return "result of %s in partition %d with version %d"
-          .formatted(key, partition, row.version());
+      return "result of %s in results%d partition %d with version %d"
+          .formatted(key, sink, partition, row.version());
     }
   }
 

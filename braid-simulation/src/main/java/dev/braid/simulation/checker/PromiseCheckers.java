@@ -1,8 +1,10 @@
 package dev.braid.simulation.checker;
 
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.plan.SinkPlan;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.EventProducer;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +23,10 @@ public final class PromiseCheckers {
   public PromiseCheckers(
       SimulationContext context,
       EventProducer producer,
-      int sinkCount,
+      List<SinkPlan> sinks,
       LongSupplier maxWallErrorMillis) {
     this.context = context;
-    exactlyOnce = new ExactlyOnceChecker(producer, sinkCount);
+    exactlyOnce = new ExactlyOnceChecker(producer, sinks);
     forwardOnly = new ForwardOnlyChecker(context.scheduler());
     neverWrong = new NeverWrongChecker(context.scheduler(), maxWallErrorMillis);
   }

@@ -6,18 +6,28 @@ import dev.braid.core.job.TaskId;
 import dev.braid.simulation.runtime.Violation;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** No task throws an exception or fails, unless a fault has broken one of its assumptions. */
 public final class TaskFailureChecker {
   private final List<TaskReport> permittedFailures = new ArrayList<>();
+  private final Set<TaskId> corruptedTasks = new HashSet<>();
   private Predicate<TaskId> mayFail = task -> false;
 
   /** Declares that a fault has made a permanent failure of {@code tasks} the right outcome. */
   public void permitFailures(Predicate<TaskId> tasks) {
     mayFail = mayFail.or(tasks);
+  }
+
+  /** Declares that a checkpoint of {@code task} is corrupt. The task must survive the first one. */
+  public void recordCorruption(TaskId task) {
+    if (!corruptedTasks.add(task)) {
+      permitFailures(task::equals);
+    }
   }
 
   public List<TaskReport> getPermittedFailures() {

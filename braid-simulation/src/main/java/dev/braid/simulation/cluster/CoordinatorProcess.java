@@ -1,10 +1,12 @@
 package dev.braid.simulation.cluster;
 
 import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One start of a production {@link Coordinator}. */
 public final class CoordinatorProcess {
@@ -37,6 +39,12 @@ public final class CoordinatorProcess {
 
   public boolean isReady() {
     return getProcess().isAlive() && coordinator.isReady();
+  }
+
+  /** Returns the state in which this coordinator shows the job to operators, or null. */
+  public JobStatus.@Nullable State findJobState(String jobName) {
+    JobStatus job = coordinator.findJob(jobName);
+    return job == null ? null : job.state();
   }
 
   /** Runs {@code action} on the coordinator's thread, unless the process crashes first. */

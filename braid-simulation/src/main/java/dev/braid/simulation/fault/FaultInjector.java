@@ -6,6 +6,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.simulation.checker.FaultScope;
 import dev.braid.simulation.checker.PromiseCheckers;
+import dev.braid.simulation.checker.TaskFailureChecker;
 import dev.braid.simulation.cluster.Infrastructure;
 import dev.braid.simulation.cluster.SimulatedCluster;
 import dev.braid.simulation.cluster.TaskRegistry;
@@ -16,6 +17,7 @@ import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.state.object.ObjectStore;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 
 /** Injects faults, and records in the {@link FaultScope} which tasks each of them hits. */
@@ -118,16 +120,37 @@ public final class FaultInjector {
   }
 
   /**
-   * Flips a bit in the task's newest checkpoint, and returns false if it has none. The task, or a
-   * source that no longer has the input for a fallback, may then stop with an error.
+   * Flips a bit in the task's newest checkpoint, and returns false if it has none. The task must
+   * fall back, unless that is its only checkpoint, or a running epoch builds another one on it.
    */
   public boolean corruptNewestCheckpoint(TaskId task) {
     List<String> names = listCheckpoints(task);
     if (names.isEmpty()) {
       return false;
     }
-    checkers.getTaskFailure().permitFailures(task::equals);
-    infrastructure.bucket().corruptObject(names.get(names.size() - 1));
+    TaskFailureChecker checker = checkers.getTaskFailure();
+    checker.recordCorruption(task);
+    if (names.size() == 1) {
+      checker.permitFailures(task::equals);
+    }
+    String corruptName = names.get(names.size() - 1);
+    String nextEpochName =
+        String.format(
+            Locale.ROOT,
+            "%s%010d",
+            topology.get().getStoragePrefix(task),
+            tasks.getEpoch(task) + 1);
+    infrastructure
+        .bucket()
+        .addPutListener(
+            name -> {
+              if (name.endsWith(".checkpoint")
+                  && name.compareTo(corruptName) > 0
+                  && name.compareTo(nextEpochName) < 0) {
+                checker.permitFailures(task::equals);
+              }
+            });
+    infrastructure.bucket().corruptObject(corruptName);
     return true;
   }
 

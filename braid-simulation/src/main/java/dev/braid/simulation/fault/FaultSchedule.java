@@ -74,6 +74,10 @@ public final class FaultSchedule {
     hasEnded = true;
   }
 
+  public void stopResumingJob() {
+    faults.stopResumingJob();
+  }
+
   private void runBurst(List<TaskId> targets, List<FaultKind> enabledKinds) {
     List<FaultKind> kinds = new ArrayList<>();
     for (long count = random.drawBetween(1, 4); count > 0; count--) {

@@ -37,11 +37,18 @@ final class JobResumption {
     }
   }
 
+  void stopSubmitting() {
+    isSubmitting = false;
+  }
+
   private void scheduleSubmission() {
     simulation.getContext().scheduler().schedule(SUBMIT_INTERVAL_NANOS, this::submitJob);
   }
 
   private void submitJob() {
+    if (!isSubmitting) {
+      return;
+    }
     JobSubmission submission = simulation.createSubmission();
     callAnyCoordinator(
         coordinator -> {

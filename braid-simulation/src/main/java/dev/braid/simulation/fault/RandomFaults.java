@@ -97,6 +97,10 @@ final class RandomFaults {
     }
   }
 
+  void stopResumingJob() {
+    resumption.stopSubmitting();
+  }
+
   private void restartWithSources(TaskId target) {
     for (TaskId task : simulation.getTopology().listTasks()) {
       if ((task.kind() == TaskKind.SOURCE || task.equals(target))

@@ -46,11 +46,13 @@ final class SimulatedInputPartition implements InputPartition {
     this.fetchThread = fetchThread;
     this.taskName = taskName;
     this.log = log;
+    kafka.recordOpened(this, thread);
   }
 
   @Override
   public RecordReader openReader(long offset, Runnable onAvailable) {
     Reader reader = new Reader(offset, onAvailable);
+    kafka.recordOpened(reader, thread);
     reader.maybeFetch();
     return reader;
   }
@@ -78,7 +80,9 @@ final class SimulatedInputPartition implements InputPartition {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    kafka.recordClosed(this);
+  }
 
   private PartitionOffsets getOffsets() {
     kafka.checkInputTopic();
@@ -118,6 +122,7 @@ final class SimulatedInputPartition implements InputPartition {
     @Override
     public void close() {
       isClosed = true;
+      kafka.recordClosed(this);
     }
 
     @Override

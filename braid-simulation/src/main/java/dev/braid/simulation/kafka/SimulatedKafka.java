@@ -11,6 +11,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.simulation.runtime.InterruptionPoint;
 import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.simulation.runtime.SimulationContext;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ public final class SimulatedKafka {
   private final List<InputLog> inputLogs = new ArrayList<>();
   private final Map<Integer, ResultLogs> resultLogsByTask = new HashMap<>();
   private final Map<ConnectionId, SimulatedInputPartition> connections = new HashMap<>();
+  private final Map<Object, SimulatedProcess> openClients = new HashMap<>();
   private @Nullable String inputFailure;
   private @Nullable String resultFailure;
 
@@ -117,6 +119,19 @@ public final class SimulatedKafka {
             context, SimulatedKafka.this, thread, job.getTaskName(sinkTask), logs);
       }
     };
+  }
+
+  /** Returns the number of partitions, readers and writers that live processes have not closed. */
+  public long countOpenClients() {
+    return openClients.values().stream().filter(SimulatedProcess::isAlive).count();
+  }
+
+  void recordOpened(Object client, SimulatedThread thread) {
+    openClients.put(client, thread.getProcess());
+  }
+
+  void recordClosed(Object client) {
+    openClients.remove(client);
   }
 
   int drawFetchOffsetCount() {

@@ -35,6 +35,7 @@ final class SimulatedResultWriter implements ResultWriter {
     this.thread = thread;
     this.taskName = taskName;
     this.logs = logs;
+    kafka.recordOpened(this, thread);
   }
 
   @Override
@@ -101,7 +102,9 @@ final class SimulatedResultWriter implements ResultWriter {
 
   /** Requests that are under way continue, as those that a producer has already sent do. */
   @Override
-  public void close() {}
+  public void close() {
+    kafka.recordClosed(this);
+  }
 
   private <T> void sendRequest(
       String operation, Callable<T> action, Consumer<T> onSuccess, Callback<?> caller) {

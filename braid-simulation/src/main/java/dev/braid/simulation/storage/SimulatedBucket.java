@@ -24,6 +24,8 @@ public final class SimulatedBucket {
   private final NavigableMap<String, ObjectStore.StoredObject> objects = new TreeMap<>();
   private final List<RemoteService.Request> requestLog = new ArrayList<>();
 
+  private Consumer<String> putListener = name -> {};
+
   public SimulatedBucket(SimulationContext context, long maxLatencyNanos) {
     this.context = context;
     this.service =
@@ -33,6 +35,11 @@ public final class SimulatedBucket {
 
   public RemoteService getService() {
     return service;
+  }
+
+  /** Passes the name of every object that is written from now on to {@code listener}. */
+  public void addPutListener(Consumer<String> listener) {
+    putListener = putListener.andThen(listener);
   }
 
   public List<RemoteService.Request> getRequestLog() {
@@ -68,6 +75,7 @@ public final class SimulatedBucket {
   String putObject(String name, byte[] content) {
     String tag = Long.toHexString(KeyHash.hashKey(content, 0, content.length));
     objects.put(name, new ObjectStore.StoredObject(content, tag));
+    putListener.accept(name);
     return tag;
   }
 

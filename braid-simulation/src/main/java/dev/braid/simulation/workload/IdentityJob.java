@@ -29,7 +29,10 @@ public final class IdentityJob {
   private final int sumCount;
   private final JobPlan plan;
 
-  /** Creates a job of {@code viewCount} views, of which the first {@code sinkCount} have a sink. */
+  /**
+   * Creates a job of {@code viewCount} views, and {@code sinkCount} sinks that take the views in
+   * turn.
+   */
   public IdentityJob(int viewCount, int sinkCount, int sumCount) {
     this.sumCount = sumCount;
     this.plan =
@@ -112,7 +115,7 @@ public final class IdentityJob {
       statements.append(" FROM events GROUP BY key" + view + ";\n");
     }
     for (int sink = 0; sink < sinkCount; sink++) {
-      statements.append("CREATE SINK results" + sink + " FROM view" + sink);
+      statements.append("CREATE SINK results" + sink + " FROM view" + sink % viewCount);
       statements.append(" WITH (" + formatKafkaOptions("results" + sink) + ");\n");
     }
     return "CREATE SOURCE events (%s) WITH (%s, format = 'json');\n%s"

@@ -36,7 +36,8 @@ class CheckerTest {
   private final SimulatedKafka kafka =
       new SimulatedKafka(context, 1, (sink, partition, key, value) -> {});
   private final EventProducer producer = new EventProducer(context, kafka, job);
-  private final PromiseCheckers checkers = new PromiseCheckers(context, producer, 1, () -> 0);
+  private final PromiseCheckers checkers =
+      new PromiseCheckers(context, producer, job.getPlan().sinks(), () -> 0);
   private final KeyHistory key = producer.getKey(0, "key");
   private final JobTopology topology =
       new JobTopology(

@@ -1,0 +1,88 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.simulation.checker.TaskFailureChecker;
+import dev.braid.simulation.cluster.WorkerProcess;
+import dev.braid.simulation.kafka.InputLog;
+import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Shows that a converged job holds on to no input, and that a deleted one leaves nothing behind.
+ */
+final class LeakCheck {
+  private final Simulation simulation;
+  private final JobTopology topology;
+
+  LeakCheck(Simulation simulation) {
+    this.simulation = simulation;
+    this.topology = simulation.getTopology();
+  }
+
+  /** Takes a few checkpoint intervals, since tasks acknowledge the older of two checkpoints. */
+  void runUntilBuffersAreEmpty() {
+    TaskMonitor monitor = simulation.getMonitor();
+    monitor.enableRetention();
+    for (InputLog log : simulation.getKafka().getInputLogs()) {
+      runUntil("retention may delete all input", () -> log.getStartOffset() == log.getEndOffset());
+    }
+    for (TaskId task : topology.listTasks()) {
+      for (TaskMetric metric : List.of(TaskMetric.BUFFER_BYTES, TaskMetric.UNCONFIRMED_ROWS)) {
+        runUntil(
+            metric + " of " + topology.getTaskName(task) + " is zero",
+            () -> monitor.getMetric(task, metric) <= 0);
+      }
+    }
+    simulation.getContext().coverage().countPath("buffers emptied");
+  }
+
+  void deleteJob() {
+    // A write that lands after the deletion leaves an object that nothing could know of.
+    simulation.getBucket().getService().applyLateRequests();
+    simulation.runFor(RemoteService.TIMEOUT_NANOS);
+    simulation.getContext().trace().recordEvent("operator", "deletes the job");
+    List<Object> outcomes = new ArrayList<>();
+    simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(
+            coordinator ->
+                coordinator.cancelJob(
+                    topology.name(), true, Callback.of(outcomes::add, outcomes::add)));
+    runUntil(
+        "the deletion completes", () -> outcomes.stream().anyMatch(JobTopology.class::isInstance));
+    simulation.runFor(SECOND);
+    checkZero("open Kafka clients", simulation.getKafka().countOpenClients());
+    for (WorkerProcess worker : simulation.getCluster().listWorkers()) {
+      checkZero("buffer bytes on " + worker.getMachine(), worker.getBufferBudget().getUsedBytes());
+      checkZero(
+          "store bytes on " + worker.getMachine(), worker.getStoreResources().getUsedMemoryBytes());
+    }
+    checkZero(
+        "objects",
+        simulation.getBucket().listObjects("jobs/" + topology.uniqueName() + "/").size());
+    simulation.getContext().coverage().countPath("job deleted");
+  }
+
+  /** A corrupt checkpoint may still stop a task, and then its input is rightly kept. */
+  private void runUntil(String description, BooleanSupplier condition) {
+    TaskFailureChecker failures = simulation.getCheckers().getTaskFailure();
+    simulation.runUntil(
+        description, () -> condition.getAsBoolean() || !failures.getPermittedFailures().isEmpty());
+  }
+
+  private static void checkZero(String description, long count) {
+    if (count != 0) {
+      throw new Violation(LeakCheck.class, "a deleted job has left " + count + " " + description);
+    }
+  }
+}
