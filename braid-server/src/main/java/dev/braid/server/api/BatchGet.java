@@ -40,12 +40,14 @@ record BatchGet(JsonNode requestedKeys, List<byte[]> encodedKeys, long timeoutMi
     }
     List<byte[]> encodedKeys = new ArrayList<>(keys.size());
     keys.forEach(key -> encodedKeys.add(codec.encodeKey(listColumns(key))));
-    long timeoutMillis =
-        root.hasNonNull("timeout_ms")
-            ? Request.parseLong(
-                "timeout_ms", root.get("timeout_ms").toString(), 0, RowRoutes.MAX_TIMEOUT_MILLIS)
-            : RowRoutes.DEFAULT_TIMEOUT_MILLIS;
-    return new BatchGet(keys, encodedKeys, timeoutMillis);
+    return new BatchGet(keys, encodedKeys, getTimeoutMillis(root));
+  }
+
+  static long getTimeoutMillis(JsonNode body) {
+    return body.hasNonNull("timeout_ms")
+        ? Request.parseLong(
+            "timeout_ms", body.get("timeout_ms").toString(), 0, RowRoutes.MAX_TIMEOUT_MILLIS)
+        : RowRoutes.DEFAULT_TIMEOUT_MILLIS;
   }
 
   byte[] formatReply(List<ReadResult> results, ViewCodec codec) {

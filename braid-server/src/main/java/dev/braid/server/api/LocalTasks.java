@@ -6,10 +6,13 @@ import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** A worker's task hosts, as its HTTP routes see them. No call blocks. */
 public interface LocalTasks {
   int getLoopCount();
+
+  Executor getLoop(int loopIndex);
 
   /** Reads any keys through the host of the loop {@code loopIndex}, and completes on that loop. */
   CompletableFuture<List<ReadResult>> readRows(int loopIndex, ReadRequest request);

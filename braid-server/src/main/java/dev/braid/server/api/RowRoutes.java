@@ -10,14 +10,17 @@ import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import dev.braid.server.http.Router;
+import dev.braid.server.runtime.SystemClock;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,6 +35,7 @@ final class RowRoutes {
   /** Leaves time for one round trip to the key's owner, also with {@code timeout_ms=0}. */
   private static final long MIN_TIMEOUT_MILLIS = 25;
 
+  private static final long PLACEMENT_POLL_MILLIS = 20;
   private static final int MAX_CACHED_CODECS = 1_024;
   private static final int EXPECTED_ROW_BYTES = 256;
   private static final Response ABSENT =
@@ -42,20 +46,25 @@ final class RowRoutes {
 
   private record KeyPath(String owner, List<String> partials, @Nullable String sink) {}
 
+  private interface ViewHandler {
+    CompletableFuture<Response> handleRequest(ViewRequest request);
+  }
+
+  /** A request whose job or view this worker does not know yet. */
+  private record WaitingRead(
+      Request http, ViewHandler handler, long startNanos, long timeoutMillis, Response refusal) {}
+
   /** A request whose job and view this worker knows. */
-  private record ViewRequest(Request http, JobTopology job, int view, ViewCodec codec) {
+  private record ViewRequest(
+      Request http, JobTopology job, int view, ViewCodec codec, long waitedMillis) {
     byte[] encodePathKey() {
       return codec.encodeKey(new ArrayList<>(http.getKeySegments()));
     }
 
     ReadRequest createRead(List<byte[]> keys, long minimumVersion, long timeoutMillis) {
       long timeoutNanos =
-          TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis));
+          TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis - waitedMillis));
       return new ReadRequest(job.id(), view, keys, minimumVersion, timeoutNanos);
-    }
-
-    long getTimeoutMillis() {
-      return http.getLongParameter("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
     }
   }
 
@@ -80,22 +89,65 @@ final class RowRoutes {
     router.addRoute(Routes.GET_PATH, request -> resolveView(request, this::getPath));
   }
 
-  private CompletableFuture<Response> resolveView(
-      Request request, Function<ViewRequest, CompletableFuture<Response>> handler) {
-    String jobName = request.getSegment(Routes.JOB);
-    String viewName = request.getSegment(Routes.VIEW);
-    JobPlacement placement = clusterState.get().findRunningJob(jobName);
-    if (placement != null) {
-      JobTopology job = placement.getTopology();
-      for (int view = 0; view < job.plan().views().size(); view++) {
-        ViewPlan plan = job.plan().views().get(view);
-        if (plan.name().equals(viewName)) {
-          return handler.apply(
-              new ViewRequest(request, job, view, getCodec(request.loopIndex(), plan)));
-        }
+  private CompletableFuture<Response> resolveView(Request request, ViewHandler handler) {
+    ViewRequest known = findView(request, 0);
+    if (known != null) {
+      return handler.handleRequest(known);
+    }
+    long timeoutMillis =
+        request.route().equals(Routes.BATCH_GET)
+            ? BatchGet.getTimeoutMillis(Json.parseObject(request.body()))
+            : getTimeoutMillis(request);
+    long startNanos = SystemClock.INSTANCE.getNanos();
+    return directory
+        .explainMissing(request.getSegment(Routes.JOB), request.getSegment(Routes.VIEW))
+        .thenApply(HttpException::getResponse)
+        .thenCompose(
+            refusal ->
+                refusal.hasStatus(HttpResponseStatus.SERVICE_UNAVAILABLE)
+                    ? limiter.runRead(
+                        List.of(request.body()),
+                        () ->
+                            waitForView(
+                                new WaitingRead(
+                                    request, handler, startNanos, timeoutMillis, refusal)))
+                    : CompletableFuture.completedFuture(refusal));
+  }
+
+  /** Polls for the placement of a job that has just started, or on a worker that has. */
+  private CompletableFuture<Response> waitForView(WaitingRead read) {
+    Executor delayedLoop =
+        CompletableFuture.delayedExecutor(
+            PLACEMENT_POLL_MILLIS, TimeUnit.MILLISECONDS, tasks.getLoop(read.http().loopIndex()));
+    return CompletableFuture.completedFuture(read).thenComposeAsync(this::retryRead, delayedLoop);
+  }
+
+  private CompletableFuture<Response> retryRead(WaitingRead read) {
+    long waitedMillis =
+        TimeUnit.NANOSECONDS.toMillis(SystemClock.INSTANCE.getNanos() - read.startNanos());
+    ViewRequest known = findView(read.http(), waitedMillis);
+    if (known != null) {
+      return read.handler().handleRequest(known);
+    }
+    return waitedMillis < read.timeoutMillis()
+        ? waitForView(read)
+        : CompletableFuture.completedFuture(read.refusal());
+  }
+
+  private @Nullable ViewRequest findView(Request request, long waitedMillis) {
+    JobPlacement placement = clusterState.get().findRunningJob(request.getSegment(Routes.JOB));
+    if (placement == null) {
+      return null;
+    }
+    JobTopology job = placement.getTopology();
+    for (int view = 0; view < job.plan().views().size(); view++) {
+      ViewPlan plan = job.plan().views().get(view);
+      if (plan.name().equals(request.getSegment(Routes.VIEW))) {
+        return new ViewRequest(
+            request, job, view, getCodec(request.loopIndex(), plan), waitedMillis);
       }
     }
-    return directory.explainMissing(jobName, viewName).thenApply(HttpException::getResponse);
+    return null;
   }
 
   private CompletableFuture<Response> getRow(ViewRequest request) {
@@ -103,7 +155,7 @@ final class RowRoutes {
     long minimumVersion = request.http().getLongParameter("min_version", 0, Long.MAX_VALUE);
     return readRows(
         request,
-        request.createRead(List.of(key), minimumVersion, request.getTimeoutMillis()),
+        request.createRead(List.of(key), minimumVersion, getTimeoutMillis(request.http())),
         results -> formatRow(request.codec(), key, results.get(0)));
   }
 
@@ -121,7 +173,7 @@ final class RowRoutes {
     byte[] key = request.encodePathKey();
     return readRows(
         request,
-        request.createRead(List.of(key), 0, request.getTimeoutMillis()),
+        request.createRead(List.of(key), 0, getTimeoutMillis(request.http())),
         results -> formatPath(request.job(), request.view(), key, results.get(0)));
   }
 
@@ -140,6 +192,10 @@ final class RowRoutes {
       codecs.clear();
     }
     return codecs.computeIfAbsent(view, ViewCodec::new);
+  }
+
+  private static long getTimeoutMillis(Request request) {
+    return request.getLongParameter("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
   }
 
   private static Response formatRow(ViewCodec codec, byte[] key, ReadResult result) {

@@ -11,6 +11,7 @@ import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** A worker's task hosts. Each method may be called on any thread, and moves to the host's loop. */
@@ -29,6 +30,11 @@ record TaskLoops(List<HostLoop> hostLoops) implements LocalTasks {
     }
     HostLoop target = hostLoops.get(loopIndex);
     return CoreWiring.offerMessage(target.loop(), packet, target.host()::handlePacket);
+  }
+
+  @Override
+  public Executor getLoop(int loopIndex) {
+    return hostLoops.get(loopIndex).loop();
   }
 
   @Override

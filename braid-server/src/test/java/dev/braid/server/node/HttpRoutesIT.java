@@ -103,6 +103,23 @@ class HttpRoutesIT {
   }
 
   @Test
+  void readWaitsForThePlacementOnAWorkerThatHasJustStarted() throws IOException {
+    startJob("late", List.of(formatEvent("a")));
+    List<String> addresses = cluster.coordinators.stream().map(Node::getNodeAddress).toList();
+    try (Node worker = cluster.startWorker("late-worker", addresses)) {
+      assertThat(
+              readRow(new TestClient(worker), "/v1/jobs/late/views/shops/rows/a", 1).get("total"))
+          .hasToString("7");
+    }
+    for (Node node : cluster.coordinators) {
+      waitUntilAsserted(
+          () ->
+              assertThat(new TestClient(node).get("/v1/cluster").parseJson().get("workers"))
+                  .hasSize(2));
+    }
+  }
+
+  @Test
   void hotKeyIsReportedWithItsPartialTasks() throws IOException {
     startJob("hot", Collections.nCopies(20_000, formatEvent("star")));
     readRow(client, "/v1/jobs/hot/views/shops/rows/star", 20_000);

@@ -25,7 +25,8 @@ class NodeStartTest {
       assertThat(client.get("/").text()).contains("GET /v1/jobs/{job}/tasks");
       assertThat(client.get("/metrics").text())
           .contains("braid_ready 0.0", "jvm_memory_used_bytes");
-      for (String path : List.of("/readyz", "/v1/jobs/j/views/v/rows/k", "/v1/jobs/j")) {
+      for (String path :
+          List.of("/readyz", "/v1/jobs/j/views/v/rows/k?timeout_ms=100", "/v1/jobs/j")) {
         assertThat(client.get(path).status()).as(path).isEqualTo(503);
         assertThat(client.get(path).headers().firstValue("Retry-After")).contains("1");
       }

@@ -40,11 +40,14 @@ final class TestCluster implements AutoCloseable {
           CoordinatorNode.start(createOptions(id, ListenAddress.parse(address, null), addresses)));
     }
     for (int index = 0; index < 2; index++) {
-      NodeOptions options =
-          createOptions("worker-" + index, ListenAddress.ofLoopback(0), addresses);
-      workers.add(WorkerNode.start(new WorkerOptions(options, "rack-" + index, 2)));
+      workers.add(startWorker("worker-" + index, addresses));
     }
     await().atMost(Duration.ofMinutes(1)).until(() -> listNodes().stream().allMatch(Node::isReady));
+  }
+
+  Node startWorker(String id, List<String> coordinatorAddresses) throws IOException {
+    NodeOptions options = createOptions(id, ListenAddress.ofLoopback(0), coordinatorAddresses);
+    return WorkerNode.start(new WorkerOptions(options, "rack-of-" + id, 2));
   }
 
   List<Node> listNodes() {
