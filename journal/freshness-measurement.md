@@ -27,7 +27,7 @@ These were reasoned through, and only the last two were built.
 Decoding a sum is a subset-sum problem, and a 20 s outage leaves 2,000 probes outstanding. But the sets that occur have a
 structure. So the low bits of an amount hold a tag that guides a search, and random bits above them confirm the
 candidate. Tags alone would not do, since nearly every number is a sum of distinct powers of two. A wrong candidate
-passes with a probability of about 2^-29, and would make every later row undecodable, which fails the run.
+passes with a probability of at most 2^-29 (so at most 10^-4 for a search that uses its whole budget), and would make every later row undecodable, which fails the run.
 
 The first version knew one structure: any subset of 20 consecutive probes, with the older ones all stuck or all released.
 I expected it to fail only briefly, in the middle of a catch-up. In the first run, on a machine with a load average of
@@ -40,7 +40,9 @@ undecoded rows, so this is not proven. Two changes followed:
 - The summary prints `undecoded`, the longest run of rows that fit neither search, which bounds the overstatement.
 
 In the next run (load average 40) the hottest key had 1.5 s and cold keys 1.6 s, with `undecoded` at 563 ms. The lower
-load confounds that comparison. A stuck partial task together with unevenly lagging sources still fits neither search.
+load confounds that comparison. A paused worker then gave 11.0 s against 5.2 s, with `undecoded` at 6.1 s. A 5 s outage
+leaves about 8^8 candidates, and the search began with the shortest prefixes, although most sources are up to date. It now
+tries candidates with few lagging partitions first. A stuck partial task together with unevenly lagging sources still fits neither search.
 
 The code's cost is that the celebrity's own amounts are zero in this benchmark. At 3,750 payments a second they would
 have taken over 30 of the 63 bits.
@@ -52,7 +54,8 @@ the output could tell a slow sink from a slow reader, so the summary now has the
 with a pause goal of 10 ms. It now uses the parallel collector with 4 threads and a fixed young generation, and the next
 run had a generator lag of 47 ms and 104 ms in the topics. The collector and the machine's load changed together, so
 their shares are unknown. At 500,000 events/s the busier reader takes about 0.4 cores, and generating and producing
-about 0.9. Alone, the generator wrote 10 million events at 2.6 million a second with 4 producers.
+about 0.9. That was too little headroom on a busy machine: in a later run one reader was 1.1 million rows behind, and the
+steady topic p99 read 5.2 s, against about 0.15 s in the next windows. Each topic now has up to 4 readers. Alone, the generator wrote 10 million events at 2.6 million a second with 4 producers.
 
 ## Smaller decisions
 

@@ -3,6 +3,7 @@ package dev.braid.benchmarks.probe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -26,9 +27,10 @@ final class AmountCode {
   private static final long RANDOM_BOUND = 1L << 28;
 
   /** Bounds the time of a search by lane, and its chance of a false match. */
-  private static final int MAX_SEARCH_STEPS = 20_000;
+  private static final int MAX_SEARCH_STEPS = 60_000;
 
   private final List<Probe> probes;
+  private final int[] prefixLengths = new int[LANE_COUNT];
   private int remainingSteps = MAX_SEARCH_STEPS;
 
   private AmountCode(List<Probe> probes) {
@@ -80,35 +82,57 @@ final class AmountCode {
     return remainder == 0 ? matches : List.of();
   }
 
-  /** Finds a prefix of each lane. That covers sources that lag by different times. */
+  /**
+   * Finds a prefix of each lane. That covers sources that lag by different times. Most sources are
+   * up to date, so candidates with few lagging lanes come first.
+   */
   private List<Probe> searchLanes(long sum) {
     List<List<Probe>> lanes =
         Stream.<List<Probe>>generate(ArrayList::new).limit(LANE_COUNT).toList();
     for (Probe probe : probes) {
       lanes.get(Long.numberOfTrailingZeros(getAmount(probe)) / TAGS_PER_LANE).add(probe);
     }
-    List<Probe> matches = new ArrayList<>();
-    matchLanes(lanes, 0, sum, matches);
-    return matches;
+    long[][] prefixSums = lanes.stream().map(AmountCode::sumPrefixes).toArray(long[][]::new);
+    for (int laggingLimit = 0; laggingLimit <= LANE_COUNT; laggingLimit++) {
+      if (matchLanes(prefixSums, 0, sum, laggingLimit)) {
+        return IntStream.range(0, LANE_COUNT)
+            .boxed()
+            .flatMap(lane -> lanes.get(lane).stream().limit(prefixLengths[lane]))
+            .toList();
+      }
+    }
+    return List.of();
   }
 
-  /** Adds to {@code matches} and returns true if prefixes from {@code lane} on fit {@code sum}. */
-  private boolean matchLanes(List<List<Probe>> lanes, int lane, long sum, List<Probe> matches) {
+  /**
+   * Sets {@code prefixLengths} from {@code lane} on so that they fit {@code sum}. At most {@code
+   * laggingLimit} lanes may take another prefix than the longest that fits their tags.
+   */
+  private boolean matchLanes(long[][] prefixSums, int lane, long sum, int laggingLimit) {
     if (lane == LANE_COUNT || remainingSteps-- <= 0) {
       return lane == LANE_COUNT && sum == 0;
     }
-    List<Probe> laneProbes = lanes.get(lane);
-    long remainder = sum;
-    for (int length = 0; length <= laneProbes.size(); length++) {
-      remainder -= length == 0 ? 0 : getAmount(laneProbes.get(length - 1));
+    int remainingLimit = laggingLimit;
+    for (int length = prefixSums[lane].length - 1; length >= 0 && remainingLimit >= 0; length--) {
+      long remainder = sum - prefixSums[lane][length];
       // Later lanes cannot change this lane's tag bits, so the right prefix clears them.
-      if (Long.numberOfTrailingZeros(remainder) >= (lane + 1) * TAGS_PER_LANE
-          && matchLanes(lanes, lane + 1, remainder, matches)) {
-        matches.addAll(laneProbes.subList(0, length));
-        return true;
+      if (Long.numberOfTrailingZeros(remainder) >= (lane + 1) * TAGS_PER_LANE) {
+        prefixLengths[lane] = length;
+        if (matchLanes(prefixSums, lane + 1, remainder, remainingLimit)) {
+          return true;
+        }
+        remainingLimit = laggingLimit - 1;
       }
     }
     return false;
+  }
+
+  private static long[] sumPrefixes(List<Probe> lane) {
+    long[] sums = new long[lane.size() + 1];
+    for (int index = 0; index < lane.size(); index++) {
+      sums[index + 1] = sums[index] + getAmount(lane.get(index));
+    }
+    return sums;
   }
 
   private static long getAmount(Probe probe) {

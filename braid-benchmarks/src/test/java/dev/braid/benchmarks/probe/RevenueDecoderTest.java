@@ -57,6 +57,23 @@ class RevenueDecoderTest {
   }
 
   @Test
+  void theFirstRowAfterALongOutageIsDecodedWhileThreeSourcesStillLag() {
+    addProbes(500);
+
+    List<Probe> expected =
+        includeProbes(
+            sequence ->
+                switch (sequence % 8) {
+                  case 0 -> sequence < 60;
+                  case 2 -> sequence < 300;
+                  case 4 -> sequence < 150;
+                  default -> sequence < 495;
+                });
+
+    assertThat(decodeRevenue()).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
   void aRowThatFitsNoCandidateIncludesNothingUntilALaterOneDoes() {
     addProbes(200);
     includeProbes(sequence -> sequence % 5 == 0);

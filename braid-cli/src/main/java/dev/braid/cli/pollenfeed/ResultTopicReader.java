@@ -17,7 +17,10 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
-/** Reads one view's result topic from its start, with {@code read_committed}, on its own thread. */
+/**
+ * Reads every {@code readerCount}-th partition of one view's result topic from its start, with
+ * {@code read_committed}, on its own thread.
+ */
 final class ResultTopicReader {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final int MAX_POLL_RECORDS = 2_000;
@@ -27,12 +30,22 @@ final class ResultTopicReader {
   private final View view;
   private final ViewVerifier verifier;
   private final RowListener listener;
+  private final int readerIndex;
+  private final int readerCount;
   private final Map<TopicPartition, Long> lastRowOffsets = new HashMap<>();
   private final FutureTask<Map<TopicPartition, Long>> task = new FutureTask<>(this::readTopic);
   private final LongAccumulator maxLagRows = new LongAccumulator(Math::max, 0);
   private volatile boolean isFinishing;
 
-  ResultTopicReader(String kafka, View view, ViewVerifier verifier, RowListener listener) {
+  ResultTopicReader(
+      String kafka,
+      View view,
+      ViewVerifier verifier,
+      RowListener listener,
+      int readerIndex,
+      int readerCount) {
+    this.readerIndex = readerIndex;
+    this.readerCount = readerCount;
     this.kafka = kafka;
     this.view = view;
     this.verifier = verifier;
@@ -40,17 +53,13 @@ final class ResultTopicReader {
   }
 
   void startReading() {
-    Thread thread = new Thread(task, "reader-" + view.getTopic());
+    Thread thread = new Thread(task, "reader-" + readerIndex + "-" + view.getTopic());
     thread.setDaemon(true);
     thread.start();
   }
 
   long takeMaxLagRows() {
     return maxLagRows.getThenReset();
-  }
-
-  boolean hasEnded() {
-    return task.isDone();
   }
 
   /** Reads up to the current end, and returns the offset of each partition's last row. */
@@ -71,8 +80,12 @@ final class ResultTopicReader {
     try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
       List<TopicPartition> partitions =
           consumer.partitionsFor(view.getTopic()).stream()
+              .filter(info -> info.partition() % readerCount == readerIndex)
               .map(info -> new TopicPartition(info.topic(), info.partition()))
               .toList();
+      if (partitions.isEmpty()) {
+        return lastRowOffsets;
+      }
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);
       while (!isFinishing) {

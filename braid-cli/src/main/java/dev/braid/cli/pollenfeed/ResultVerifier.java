@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -18,6 +20,8 @@ import org.apache.kafka.common.TopicPartition;
 public final class ResultVerifier implements AutoCloseable {
   /** A topic that covers no further event for this long is compared as it is. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(45);
+
+  private static final int MAX_READERS_PER_TOPIC = 4;
 
   private final Violations violations;
   private final List<ViewCheck> checks;
@@ -32,16 +36,25 @@ public final class ResultVerifier implements AutoCloseable {
   public ResultVerifier(
       String kafka, int sellerCount, Violations violations, RowListener topicListener) {
     this.violations = violations;
+    int readerCount =
+        Math.max(
+            1, Math.min(MAX_READERS_PER_TOPIC, Runtime.getRuntime().availableProcessors() / 4));
     checks =
         Arrays.stream(View.values())
             .map(
                 view -> {
                   ViewVerifier verifier = new ViewVerifier(view, sellerCount, violations);
                   return new ViewCheck(
-                      verifier, new ResultTopicReader(kafka, view, verifier, topicListener));
+                      verifier,
+                      IntStream.range(0, readerCount)
+                          .mapToObj(
+                              index ->
+                                  new ResultTopicReader(
+                                      kafka, view, verifier, topicListener, index, readerCount))
+                          .toList());
                 })
             .toList();
-    checks.forEach(check -> check.reader().startReading());
+    streamReaders().forEach(ResultTopicReader::startReading);
   }
 
   /** Adds the events with indexes from 0 to {@code eventCount - 1} to the expected rows. */
@@ -58,7 +71,7 @@ public final class ResultVerifier implements AutoCloseable {
 
   /** Returns the most committed rows that a topic's reader was behind, since the previous call. */
   public long takeMaxReaderLagRows() {
-    return checks.stream().mapToLong(check -> check.reader().takeMaxLagRows()).max().orElse(0);
+    return streamReaders().mapToLong(ResultTopicReader::takeMaxLagRows).max().orElse(0);
   }
 
   /** Waits until the topics cover all counted events, and compares every key. */
@@ -69,7 +82,9 @@ public final class ResultVerifier implements AutoCloseable {
     checks.forEach(this::waitUntilTopicIsComplete);
     for (ViewCheck check : checks) {
       check.verifier().compareHttpRows(workers);
-      lastRowOffsets.putAll(check.reader().finishReading());
+      for (ResultTopicReader reader : check.readers()) {
+        lastRowOffsets.putAll(reader.finishReading());
+      }
       keyCount += check.verifier().compareTopicRows();
       topicRowCount += check.verifier().getTopicRowCount();
     }
@@ -84,13 +99,13 @@ public final class ResultVerifier implements AutoCloseable {
 
   @Override
   public void close() {
-    checks.forEach(check -> check.reader().cancelReading());
+    streamReaders().forEach(ResultTopicReader::cancelReading);
   }
 
   private void waitUntilTopicIsComplete(ViewCheck check) {
     ViewVerifier verifier = check.verifier();
     boolean hasProgress = true;
-    while (hasProgress && !check.reader().hasEnded()) {
+    while (hasProgress) {
       long versionSum = verifier.getTopicVersionSum();
       hasProgress =
           versionSum < expectedEventCount
@@ -99,5 +114,9 @@ public final class ResultVerifier implements AutoCloseable {
     }
   }
 
-  private record ViewCheck(ViewVerifier verifier, ResultTopicReader reader) {}
+  private Stream<ResultTopicReader> streamReaders() {
+    return checks.stream().flatMap(check -> check.readers().stream());
+  }
+
+  private record ViewCheck(ViewVerifier verifier, List<ResultTopicReader> readers) {}
 }

@@ -7,6 +7,7 @@ import dev.braid.cli.load.EventType;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** Counts the input of one view, and compares the view's results with that count. */
@@ -21,8 +22,8 @@ final class ViewVerifier {
   private final Violations violations;
   private final RowArray expectedRows;
   private final RowArray topicRows;
-  private volatile long topicVersionSum;
-  private volatile long topicRowCount;
+  private final LongAdder topicVersionSum = new LongAdder();
+  private final LongAdder topicRowCount = new LongAdder();
 
   ViewVerifier(View view, int sellerCount, Violations violations) {
     this.view = view;
@@ -45,10 +46,9 @@ final class ViewVerifier {
             row.version() + 1));
   }
 
-  /** Takes the topic's next committed row, and returns whether it is valid. */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the topic's reader writes.
+  /** Takes a key's next committed row, and returns whether it is valid. One thread for each key. */
   boolean acceptTopicRow(int key, Row row) {
-    topicRowCount++;
+    topicRowCount.increment();
     if (key < 0 || key >= topicRows.getKeyCount()) {
       violations.addViolation(view.getTopic() + " has a key that no event has, with " + row);
       return false;
@@ -61,17 +61,17 @@ final class ViewVerifier {
       return false;
     }
     topicRows.setRow(key, row);
-    topicVersionSum += row.version() - previousVersion;
+    topicVersionSum.add(row.version() - previousVersion);
     return true;
   }
 
   /** Returns the number of events that the topic's latest rows cover. */
   long getTopicVersionSum() {
-    return topicVersionSum;
+    return topicVersionSum.sum();
   }
 
   long getTopicRowCount() {
-    return topicRowCount;
+    return topicRowCount.sum();
   }
 
   /** Compares every key's last row in the topic, and returns the number of keys with events. */
