@@ -17,6 +17,7 @@ BATCH_KEY_COUNT = 10_000
 # Every fifth of the 200 busiest sellers: each has events in every second, and most are not split.
 PROBE_RANKS = slice(0, 200, 5)
 HOLD_SECONDS = 4
+IDLE_TIMEOUT_SECONDS = 60
 
 Tasks = dict[str, JsonObject]
 
@@ -221,12 +222,7 @@ class Scenario(ExitStack):
 
     def check_totals(self, title: str) -> None:
         for view, topic in self.topics.items():
-            expected_rows = self.producer.expected_rows[view.name]
-            wait_until(
-                lambda: topic.violations or topic.rows == expected_rows,
-                f"exact rows in {view.topic}",
-            )
-            check_condition(not topic.violations, str(topic.violations[:10]))
+            self.check_topic_rows(topic)
             self.check_http_rows(view)
         if self.probe_keys:
             check_condition(not self.http.violations, str(self.http.violations[:10]))
@@ -244,6 +240,25 @@ class Scenario(ExitStack):
             f"{title}: after {self.producer.event_count:,} events, {key_counts} are exact over HTTP and in "
             f"the topics ({record_count:,} records). No version fell. Rejected: {invalid_count}"
         )
+
+    def check_topic_rows(self, topic: TopicMonitor) -> None:
+        """Waits for as long as records arrive."""
+        expected_rows = self.producer.expected_rows[topic.view.name]
+        record_count, deadline = -1, 0.0
+        while not topic.violations and topic.rows != expected_rows:
+            if topic.record_count != record_count:
+                record_count, deadline = topic.record_count, time.monotonic() + IDLE_TIMEOUT_SECONDS
+            if time.monotonic() > deadline:
+                differences = [
+                    f"{key} is {topic.rows.get(key)}, expected {expected_rows.get(key)}"
+                    for key in topic.rows.keys() | expected_rows.keys()
+                    if topic.rows.get(key) != expected_rows.get(key)
+                ]
+                raise CheckFailure(
+                    f"{len(differences)} keys differ in {topic.view.topic}: {differences[:10]}"
+                )
+            time.sleep(0.5)
+        check_condition(not topic.violations, str(topic.violations[:10]))
 
     def check_http_rows(self, view: View) -> None:
         expected_rows = self.producer.expected_rows[view.name]

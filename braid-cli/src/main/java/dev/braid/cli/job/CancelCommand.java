@@ -27,7 +27,7 @@ public final class CancelCommand implements Runnable {
   @Override
   public void run() {
     JsonNode response = clientOptions.openClient().cancelJob(job, deleteState);
-    String outcome = deleteState ? "Its state will be deleted." : "Its state is kept.";
+    String outcome = deleteState ? "Its state is deleted." : "Its state is kept.";
     outputOptions.printResult(
         response, output -> output.println("Job " + job + " is cancelled. " + outcome));
   }

@@ -63,7 +63,15 @@ public final class StatusCommand implements Runnable {
     Table.ofObjects(List.of(status), JOB_FIELDS).print(output);
     printSection("Failures", status.path("failures"), output, "task", "cause");
     printSection("Hot keys", status.path("hot_keys"), output, "view", "key");
-    printSection("Recent recoveries", status.path("recoveries"), output, "task", "epoch", "cause");
+    printSection(
+        "Recent recoveries",
+        status.path("recoveries"),
+        output,
+        "started_at",
+        "cause",
+        "worker",
+        "running_after_ms",
+        "tasks");
     printSection(
         "Recently rejected records",
         status.path("rejected_records"),

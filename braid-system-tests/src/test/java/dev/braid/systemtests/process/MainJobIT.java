@@ -86,6 +86,8 @@ class MainJobIT {
 
       monitor.waitForNewVersions(load.listBusiestSellers());
       JOB.assertOnlyTasksRestart(Set.of(task), before);
+      assertThat(CLUSTER.getScript().runCommand("status", NAME).expectSuccess())
+          .containsPattern("task_restart .*" + task);
     }
     JOB.assertExactTotals();
   }
