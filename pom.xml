@@ -22,6 +22,7 @@
     <module>braid-sql</module>
     <module>braid-connectors</module>
     <module>braid-local-kafka</module>
+    <module>braid-local-minio</module>
     <module>braid-server</module>
     <module>braid-cli</module>
     <module>braid-simulation</module>
@@ -68,6 +69,16 @@
       <dependency>
         <groupId>dev.braid</groupId>
         <artifactId>braid-local-kafka</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.braid</groupId>
+        <artifactId>braid-local-minio</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.braid</groupId>
+        <artifactId>braid-simulation</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -144,6 +155,11 @@
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.httpcomponents.core5</groupId>
+        <artifactId>httpcore5</artifactId>
+        <version>5.4.3</version>
       </dependency>
       <dependency>
         <groupId>org.apache.kafka</groupId>

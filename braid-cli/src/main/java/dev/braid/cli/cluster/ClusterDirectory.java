@@ -54,7 +54,7 @@ record ClusterDirectory(Path root) {
     URI uri;
     try {
       uri = URI.create(storage);
-      BlockingObjectStores.openStore(uri).close();
+      BlockingObjectStores.checkUri(uri);
     } catch (IllegalArgumentException e) {
       throw new CommandException("invalid --storage: " + e.getMessage(), e);
     }

@@ -71,6 +71,19 @@ public record ClusterSettings(
         jvmOptions);
   }
 
+  public ClusterSettings withStorage(String storage) {
+    return new ClusterSettings(
+        workerCount,
+        coordinatorCount,
+        rackCount,
+        partitionCount,
+        kafka,
+        storage,
+        workerMemoryMebibytes,
+        workerThreadCount,
+        jvmOptions);
+  }
+
   public ClusterSettings withWorkerMemoryMebibytes(int workerMemoryMebibytes) {
     return new ClusterSettings(
         workerCount,

@@ -52,7 +52,10 @@ final class S3Clients {
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
         .overrideConfiguration(
             overrides ->
-                overrides.apiCallTimeout(timeouts.total()).retryStrategy(createRetryStrategy()))
+                overrides
+                    .addExecutionInterceptor(new S3ConflictInterceptor())
+                    .apiCallTimeout(timeouts.total())
+                    .retryStrategy(createRetryStrategy()))
         .build();
   }
 
@@ -60,6 +63,10 @@ final class S3Clients {
     return failure instanceof S3Exception reply
         && reply.awsErrorDetails() != null
         && errorCode.equals(reply.awsErrorDetails().errorCode());
+  }
+
+  static boolean hasStatus(Throwable failure, int status) {
+    return failure instanceof S3Exception reply && reply.statusCode() == status;
   }
 
   /** A custom endpoint seldom has a DNS name for each bucket, so the bucket goes into the path. */

@@ -1,13 +1,14 @@
 package dev.braid.connectors.storage;
 
 import static dev.braid.connectors.storage.S3Clients.hasErrorCode;
+import static dev.braid.connectors.storage.S3Clients.hasStatus;
+import static dev.braid.connectors.storage.S3ConflictInterceptor.PRECONDITION_FAILED;
 
 import dev.braid.state.object.ObjectStore.ObjectSummary;
 import dev.braid.state.object.ObjectStore.StoredObject;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +21,6 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -31,6 +31,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  */
 final class S3ObjectStore implements BlockingObjectStore {
   private static final Logger LOG = LoggerFactory.getLogger(S3ObjectStore.class);
+  private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final String NO_SUCH_KEY = "NoSuchKey";
   private static final String WARM_UP_NAME = "cluster/warm-up";
 
@@ -45,15 +46,14 @@ final class S3ObjectStore implements BlockingObjectStore {
   }
 
   /** Takes the endpoint, the region and the credentials from the SDK's standard sources. */
-  static BlockingObjectStore openStore(URI uri) {
-    S3Location location = S3Location.parseUri(uri);
+  static BlockingObjectStore openStore(S3Location location) {
     try {
       return new S3ObjectStore(
           location, S3Clients.buildClient(S3Client.builder(), S3Clients.Timeouts.DEFAULT));
     } catch (SdkException misconfigured) {
       throw new IllegalArgumentException(
-          "storage URI '%s' needs valid AWS settings, such as AWS_REGION: %s"
-              .formatted(uri, misconfigured.getMessage()),
+          "the bucket '%s' needs valid AWS settings, such as AWS_REGION: %s"
+              .formatted(location.bucket(), misconfigured.getMessage()),
           misconfigured);
     }
   }
@@ -92,7 +92,7 @@ final class S3ObjectStore implements BlockingObjectStore {
               expectedTag == null ? request.ifNoneMatch("*") : request.ifMatch(expectedTag),
               content));
     } catch (SdkException failure) {
-      if (!hasErrorCode(failure, "PreconditionFailed") && !hasErrorCode(failure, NO_SUCH_KEY)) {
+      if (!hasStatus(failure, PRECONDITION_FAILED) && !hasErrorCode(failure, NO_SUCH_KEY)) {
         throw describeFailure("conditional PUT", key, failure);
       }
       if (!Integer.valueOf(1).equals(failure.numAttempts())) {
@@ -163,7 +163,7 @@ final class S3ObjectStore implements BlockingObjectStore {
       if (hasErrorCode(failure, NO_SUCH_KEY)) {
         return Optional.empty();
       }
-      if (range != null && failure instanceof S3Exception reply && reply.statusCode() == 416) {
+      if (range != null && hasStatus(failure, RANGE_NOT_SATISFIABLE)) {
         // The range starts at or after the object's end.
         return Optional.of(new StoredObject(new byte[0], ""));
       }

@@ -1,0 +1,2 @@
+/** A MinIO server as a child process, for tests and benchmarks. */
+package dev.braid.localminio;
