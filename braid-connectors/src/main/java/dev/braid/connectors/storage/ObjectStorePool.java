@@ -4,7 +4,10 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.state.object.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
@@ -18,7 +21,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the requests of a node's event loops on a bounded pool of threads, each with a timeout. */
+/**
+ * Runs the requests of a node's event loops on bounded pools of threads, one pool for each {@link
+ * RequestClass}. Every request has a timeout.
+ */
 public final class ObjectStorePool implements AutoCloseable {
   /** Is told of every completed request, on any thread. */
   public interface RequestListener {
@@ -26,34 +32,41 @@ public final class ObjectStorePool implements AutoCloseable {
   }
 
   private static final int MAX_QUEUED_REQUESTS = 16_384;
+  private static final long IDLE_THREAD_SECONDS = 10;
 
   private final BlockingObjectStore store;
   private final Duration timeout;
   private final RequestListener listener;
-  private final ThreadPoolExecutor threads;
+  private final Map<RequestClass, ThreadPoolExecutor> pools = new EnumMap<>(RequestClass.class);
   private final ScheduledThreadPoolExecutor timer;
 
-  /** {@code timeout} includes the time that a request waits for one of the threads. */
+  /**
+   * Takes ownership of {@code store} and warms it up. {@code timeout} includes the time that a
+   * request waits for one of the threads.
+   */
   public ObjectStorePool(
       BlockingObjectStore store,
-      int threadCount,
       Duration timeout,
       ThreadFactory threadFactory,
       RequestListener listener) {
     this.store = store;
     this.timeout = timeout;
     this.listener = listener;
-    threads =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS),
-            threadFactory);
+    for (RequestClass requestClass : RequestClass.values()) {
+      ThreadPoolExecutor threads =
+          new ThreadPoolExecutor(
+              requestClass.threadCount,
+              requestClass.threadCount,
+              IDLE_THREAD_SECONDS,
+              TimeUnit.SECONDS,
+              new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS),
+              threadFactory);
+      threads.allowCoreThreadTimeOut(true);
+      pools.put(requestClass, threads);
+    }
     timer = new ScheduledThreadPoolExecutor(1, threadFactory);
     timer.setRemoveOnCancelPolicy(true);
-    threads.execute(store::warmUp);
+    getPool(RequestClass.READ).execute(store::warmUp);
   }
 
   /** Returns a view of the store whose callbacks run on {@code loop}. */
@@ -64,13 +77,18 @@ public final class ObjectStorePool implements AutoCloseable {
   /** Abandons the requests in progress. Their callbacks may never run. */
   @Override
   public void close() {
-    threads.shutdownNow();
+    pools.values().forEach(ThreadPoolExecutor::shutdownNow);
     timer.shutdownNow();
     store.close();
   }
 
+  private ThreadPoolExecutor getPool(RequestClass requestClass) {
+    return Objects.requireNonNull(pools.get(requestClass));
+  }
+
   /** One request. Its result, its timeout or its rejection completes it, whichever is first. */
   private final class Request<T> implements Runnable {
+    private final ThreadPoolExecutor threads;
     private final String operation;
     private final String name;
     private final Callable<T> call;
@@ -79,7 +97,14 @@ public final class ObjectStorePool implements AutoCloseable {
     private final AtomicBoolean isComplete = new AtomicBoolean();
     private volatile @Nullable Future<?> timeoutTask;
 
-    Request(String operation, String name, Callable<T> call, Callback<T> callback, Executor loop) {
+    Request(
+        RequestClass requestClass,
+        String operation,
+        String name,
+        Callable<T> call,
+        Callback<T> callback,
+        Executor loop) {
+      threads = getPool(requestClass);
       this.operation = operation;
       this.name = name;
       this.call = call;
@@ -137,18 +162,23 @@ public final class ObjectStorePool implements AutoCloseable {
 
     @Override
     public void get(String name, Callback<Optional<StoredObject>> callback) {
-      submitRequest("get", name, () -> store.get(name), callback);
+      submitRequest(RequestClass.READ, "get", name, () -> store.get(name), callback);
     }
 
     @Override
     public void getRange(
         String name, long offset, int length, Callback<Optional<byte[]>> callback) {
-      submitRequest("get_range", name, () -> store.getRange(name, offset, length), callback);
+      submitRequest(
+          RequestClass.classifyRange(length),
+          "get_range",
+          name,
+          () -> store.getRange(name, offset, length),
+          callback);
     }
 
     @Override
     public void put(String name, byte[] content, Callback<String> callback) {
-      submitRequest("put", name, () -> store.put(name, content), callback);
+      submitRequest(RequestClass.WRITE, "put", name, () -> store.put(name, content), callback);
     }
 
     @Override
@@ -158,6 +188,7 @@ public final class ObjectStorePool implements AutoCloseable {
         byte[] content,
         Callback<Optional<String>> callback) {
       submitRequest(
+          RequestClass.WRITE,
           "compare_and_swap",
           name,
           () -> store.compareAndSwap(name, expectedTag, content),
@@ -166,7 +197,7 @@ public final class ObjectStorePool implements AutoCloseable {
 
     @Override
     public void list(String prefix, Callback<List<ObjectSummary>> callback) {
-      submitRequest("list", prefix, () -> store.list(prefix), callback);
+      submitRequest(RequestClass.READ, "list", prefix, () -> store.list(prefix), callback);
     }
 
     @Override
@@ -176,12 +207,16 @@ public final class ObjectStorePool implements AutoCloseable {
             store.delete(name);
             return name;
           };
-      submitRequest("delete", name, deletion, callback);
+      submitRequest(RequestClass.DELETE, "delete", name, deletion, callback);
     }
 
     private <T> void submitRequest(
-        String operation, String name, Callable<T> call, Callback<T> callback) {
-      new Request<>(operation, name, call, callback, loop).submitToPool();
+        RequestClass requestClass,
+        String operation,
+        String name,
+        Callable<T> call,
+        Callback<T> callback) {
+      new Request<>(requestClass, operation, name, call, callback, loop).submitToPool();
     }
   }
 }

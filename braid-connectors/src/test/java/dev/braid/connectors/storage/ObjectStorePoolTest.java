@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -29,8 +30,8 @@ class ObjectStorePoolTest {
     try (ObjectStorePool pool = openPool(new DirectoryObjectStore(root), Duration.ofMinutes(1))) {
       ObjectStore objects = pool.bindToLoop(loop::add);
       objects.delete("a", callback);
-      objects.delete("../a", callback);
       Runnable first = loop.take();
+      objects.delete("../a", callback);
       assertThat(outcomes).isEmpty();
 
       first.run();
@@ -41,31 +42,53 @@ class ObjectStorePoolTest {
   }
 
   @Test
-  void hangingRequestAndTheOneQueuedBehindItTimeOut() throws InterruptedException {
-    BlockingObjectStore hangingStore =
-        (BlockingObjectStore)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {BlockingObjectStore.class},
-                (proxy, method, arguments) -> {
-                  new CountDownLatch(1).await();
-                  return null;
-                });
-    try (ObjectStorePool pool = openPool(hangingStore, Duration.ofMillis(50))) {
+  void hangingRequestsAndTheOneQueuedBehindThemTimeOut() throws InterruptedException {
+    int requestCount = RequestClass.WRITE.threadCount + 1;
+    try (ObjectStorePool pool = openPool(createHangingStore("put"), Duration.ofMillis(50))) {
       ObjectStore objects = pool.bindToLoop(loop::add);
-      objects.put("a", new byte[0], callback);
-      objects.put("b", new byte[0], callback);
-      loop.take().run();
-      loop.take().run();
+      for (int index = 0; index < requestCount; index++) {
+        objects.put("a", new byte[0], callback);
+      }
+      for (int index = 0; index < requestCount; index++) {
+        loop.take().run();
+      }
     }
     assertThat(outcomes)
         .map(outcome -> ((IOException) outcome).getMessage())
-        .containsExactly("put of 'a' timed out after 50 ms", "put of 'b' timed out after 50 ms");
+        .containsOnly("put of 'a' timed out after 50 ms");
     assertThat(loop).isEmpty();
+  }
+
+  @Test
+  void hangingDownloadsDelayNeitherWritesNorOtherReads() throws InterruptedException {
+    try (ObjectStorePool pool = openPool(createHangingStore("getRange"), Duration.ofHours(1))) {
+      ObjectStore objects = pool.bindToLoop(loop::add);
+      for (int index = 0; index < 1000; index++) {
+        objects.getRange("a", 0, 8 << 20, Callback.of(outcomes::add, outcomes::add));
+      }
+      objects.put("b", new byte[0], callback);
+      objects.get("c", Callback.of(outcomes::add, outcomes::add));
+      loop.take().run();
+      loop.take().run();
+    }
+    assertThat(outcomes).containsExactlyInAnyOrder("tag", Optional.empty());
+  }
+
+  private static BlockingObjectStore createHangingStore(String hangingMethod) {
+    return (BlockingObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStorePoolTest.class.getClassLoader(),
+            new Class<?>[] {BlockingObjectStore.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals(hangingMethod)) {
+                new CountDownLatch(1).await();
+              }
+              return method.getName().equals("put") ? "tag" : Optional.empty();
+            });
   }
 
   private static ObjectStorePool openPool(BlockingObjectStore store, Duration timeout) {
     return new ObjectStorePool(
-        store, 1, timeout, Executors.defaultThreadFactory(), (operation, isSuccess) -> {});
+        store, timeout, Executors.defaultThreadFactory(), (operation, isSuccess) -> {});
   }
 }

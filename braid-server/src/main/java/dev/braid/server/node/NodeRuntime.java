@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
 /** The parts that both roles have: the listeners, the object store, metrics and the HTTP client. */
 final class NodeRuntime {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
-  private static final int STORE_THREAD_COUNT = 32;
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
   private static final int HTTP_THREAD_COUNT = 2;
   private static final int RESOLVER_THREAD_COUNT = 8;
@@ -63,7 +62,6 @@ final class NodeRuntime {
         resources.addResource(
             new ObjectStorePool(
                 BlockingObjectStores.openStore(options.storage()),
-                STORE_THREAD_COUNT,
                 STORE_TIMEOUT,
                 FatalErrors.createThreadFactory(options.id() + "-store"),
                 metrics::countObjectStoreRequest));
