@@ -114,7 +114,8 @@ public record Scenario(
         random.chooseInt(isTimed ? 1_000_000 : 4, isTimed ? 1_000_000 : 30, 1_000_000),
         random.chooseInt(isTimed ? 50 : 3, 50, defaults.backfillRecords()),
         random.chooseInt(100, 1000, 5000) * MILLISECOND,
-        defaults.crashHoldNanos());
+        defaults.crashHoldNanos(),
+        random.chooseInt(1, 2, 5, defaults.spillRowCount()));
   }
 
   private static StoreSettings drawStoreSettings(SeededRandom random, boolean isTimed) {

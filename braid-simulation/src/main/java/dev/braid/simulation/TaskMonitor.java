@@ -34,7 +34,10 @@ public final class TaskMonitor implements TaskObserver {
   private static final long POLL_INTERVAL_NANOS = 250 * MILLISECOND;
   private static final List<TaskMetric> COVERED_METRICS =
       List.of(
-          TaskMetric.BACKFILLED_RECORDS, TaskMetric.REPLAYED_BUFFER_BYTES, TaskMetric.CHECKPOINTS);
+          TaskMetric.BACKFILLED_RECORDS,
+          TaskMetric.REPLAYED_BUFFER_BYTES,
+          TaskMetric.CHECKPOINTS,
+          TaskMetric.SPILLED_EDGES);
 
   private final Simulation simulation;
   private final SimulationContext context;

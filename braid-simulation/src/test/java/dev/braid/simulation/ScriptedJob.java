@@ -297,7 +297,8 @@ final class ScriptedJob {
                 options.backlogThresholdOffsets,
                 task.backfillRecords(),
                 task.refillDelayNanos(),
-                task.crashHoldNanos()),
+                task.crashHoldNanos(),
+                task.spillRowCount()),
             options.store,
             options.bufferBudgetBytes);
     JobShape job =

@@ -21,6 +21,7 @@ class SeedRunTest {
       List.of(
           "metric BACKFILLED_RECORDS",
           "metric REPLAYED_BUFFER_BYTES",
+          "metric SPILLED_EDGES",
           "split key",
           "result records scanned by a sink",
           "result producer fenced",

@@ -32,4 +32,11 @@ public interface LazyTable {
 
   /** Appends the row's key to {@code target}, without a length prefix. */
   void copyKey(int row, ByteWriter target);
+
+  /**
+   * Starts a scan that returns at least every key in whose row {@code word} is not zero, provided
+   * that it has changed only in checkpoints that were written from {@code sinceNanos} on and are
+   * stored by now. A restored checkpoint counts as written when the store was opened.
+   */
+  KeyScan scanKeys(int word, long sinceNanos);
 }

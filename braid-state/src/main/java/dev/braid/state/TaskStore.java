@@ -51,6 +51,9 @@ public interface TaskStore {
    */
   boolean isFull();
 
+  /** Returns whether the memory budget is exhausted for any reason, pinned rows included. */
+  boolean isOverBudget();
+
   /** Returns the number of bytes read from the object store to restore this epoch. */
   long getRestoredBytes();
 

@@ -12,7 +12,6 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.JobPlan;
-import dev.braid.core.plan.RowLayout;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadServer;
 import dev.braid.core.task.Checkpointer;
@@ -24,7 +23,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * Owns a hash range of one view. It applies the sources' deltas and its partial tasks' rows, and,
@@ -49,21 +47,20 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   public AggregateTask(TaskContext context, TaskStore store) {
     JobPlan plan = context.getTopology().plan();
     int view = context.getId().stage();
-    RowLayout layout = plan.views().get(view).layout();
+    OwnedRowLayout layout = OwnedRowLayout.of(plan, view);
     Optional<ByteReader> metadata = Checkpointer.openMetadata(store);
     this.context = context;
-    this.rowWidth = layout.getWidth();
+    this.rowWidth = layout.view().getWidth();
     this.table = store.getLazyTable();
     this.candidates = context.getRouter().listCandidates(context.getId());
-    this.slots = new Slots(store.getResidentTable(), layout, candidates.size());
-    this.ownedRows = new OwnedRows(table, slots, rowWidth);
+    this.slots = new Slots(store.getResidentTable(), layout.view(), candidates.size());
+    this.ownedRows = new OwnedRows(table, slots, layout);
     this.deltas = new DeltaReceiver(context, store, metadata, rowWidth, this::applyDelta);
     this.partials = new RowReceiver(context, candidates, this);
-    this.outputs =
-        IntStream.range(0, plan.sinks().size())
-            .filter(sink -> plan.sinks().get(sink).view() == view)
-            .mapToObj(sink -> new SinkOutput(context, sink, table, ownedRows, metadata))
-            .toArray(SinkOutput[]::new);
+    int[] sinks = OwnedRowLayout.listSinks(plan, view);
+    this.outputs = new SinkOutput[sinks.length];
+    Arrays.setAll(
+        outputs, mark -> new SinkOutput(context, store, ownedRows, sinks[mark], mark, metadata));
     this.checkpointer = new Checkpointer(context, store, this);
     this.partialCompleteThroughMillis = new long[candidates.size()];
     edgesAwaitingSnapshot.set(0, candidates.size());
@@ -120,15 +117,10 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   @Override
   public long step(long nowNanos) {
     long deadline = Math.min(deltas.step(nowNanos), partials.step(nowNanos));
-    if (deltas.isStarted()) {
-      deadline = Math.min(deadline, checkpointer.step(nowNanos));
+    for (SinkOutput output : outputs) {
+      deadline = Math.min(deadline, output.step(nowNanos, isPublishing()));
     }
-    if (isPublishing()) {
-      for (SinkOutput output : outputs) {
-        deadline = Math.min(deadline, output.getSender().sendRows(nowNanos, 0));
-      }
-    }
-    return deadline;
+    return deltas.isStarted() ? Math.min(deadline, checkpointer.step(nowNanos)) : deadline;
   }
 
   @Override
@@ -140,11 +132,9 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   public void collectStatistics(TaskStatistics statistics) {
     deltas.collectStatistics(statistics);
     checkpointer.collectStatistics(statistics);
-    statistics
-        .values()
-        .put(
-            TaskMetric.UNCONFIRMED_ROWS,
-            Arrays.stream(outputs).mapToLong(SinkOutput::countUnconfirmedRows).sum());
+    for (SinkOutput output : outputs) {
+      output.collectStatistics(statistics);
+    }
     if (getCompleteThroughMillis() > 0) {
       statistics.values().put(TaskMetric.COMPLETE_THROUGH_MILLIS, getCompleteThroughMillis());
     }
@@ -152,6 +142,11 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
 
   @Override
   public Checkpointer.Urgency getUrgency() {
+    for (SinkOutput output : outputs) {
+      if (output.needsCheckpoint()) {
+        return Checkpointer.Urgency.BY_VOLUME;
+      }
+    }
     return deltas.getUrgency();
   }
 
@@ -166,10 +161,13 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   @Override
   public void handleConfirmation() {
     deltas.handleConfirmation();
+    for (SinkOutput output : outputs) {
+      output.handleConfirmation();
+    }
   }
 
   private void applyDelta(byte[] key, int offset, int length, long[] delta) {
-    queueRow(table.mergeRow(key, offset, length, delta), key, offset, length);
+    queueRow(ownedRows.mergeDelta(key, offset, length, delta), key, offset, length);
   }
 
   private void queueRow(int row, byte[] key, int offset, int length) {
@@ -180,9 +178,7 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
 
   private void handleSinkStatus(Message message) {
     for (SinkOutput output : outputs) {
-      if (output.getSink() == message.header().sender().stage()) {
-        output.getSender().handleStatus(message, isPublishing());
-      }
+      output.handleStatus(message, isPublishing());
     }
   }
 

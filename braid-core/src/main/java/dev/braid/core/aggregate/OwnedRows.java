@@ -2,40 +2,58 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
-import dev.braid.core.edge.UnconfirmedRows;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.read.ReadResult;
+import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The values of an owner's keys: its own aggregate of each key, merged with the key's slots. */
-final class OwnedRows implements UnconfirmedRows.Table {
+final class OwnedRows {
   private final LazyTable table;
   private final Slots slots;
+  private final int viewWidth;
   private final ByteWriter keyBuffer = new ByteWriter();
   private final long[] rowBuffer;
+  private final long[] deltaBuffer;
 
-  OwnedRows(LazyTable table, Slots slots, int rowWidth) {
+  OwnedRows(LazyTable table, Slots slots, OwnedRowLayout layout) {
     this.table = table;
     this.slots = slots;
-    this.rowBuffer = new long[rowWidth];
+    this.viewWidth = layout.view().getWidth();
+    this.rowBuffer = new long[layout.getWidth()];
+    this.deltaBuffer = new long[layout.getWidth()];
+  }
+
+  /** Merges a delta of the view's width, and returns the key's row number. */
+  int mergeDelta(byte[] key, int offset, int length, long[] delta) {
+    System.arraycopy(delta, 0, deltaBuffer, 0, viewWidth);
+    return table.mergeRow(key, offset, length, deltaBuffer);
   }
 
   /**
    * Returns the key's current value, or {@link ReadResult#UNAVAILABLE} while it is being loaded.
    */
   ReadResult readKey(byte[] key, long completeThroughMillis) {
-    long[] row = new long[rowBuffer.length];
-    if (!table.readKey(key, 0, key.length, row)) {
+    if (!table.readKey(key, 0, key.length, rowBuffer)) {
       return ReadResult.UNAVAILABLE;
     }
-    int candidateMask = slots.mergeSlots(key, 0, key.length, row);
-    return row[RowLayout.VERSION] == 0
+    int candidateMask = slots.mergeSlots(key, 0, key.length, rowBuffer);
+    return rowBuffer[RowLayout.VERSION] == 0
         ? new ReadResult(ReadResult.Status.ABSENT, new long[0], completeThroughMillis, 0)
-        : new ReadResult(ReadResult.Status.OK, row, completeThroughMillis, candidateMask);
+        : new ReadResult(
+            ReadResult.Status.OK,
+            Arrays.copyOf(rowBuffer, viewWidth),
+            completeThroughMillis,
+            candidateMask);
   }
 
-  @Override
-  public boolean writeRow(int row, ByteWriter entries) {
+  /**
+   * Appends the row's key and value and clears its {@code mark}, or returns false while it is not
+   * loaded.
+   */
+  boolean takeRow(int row, int mark, ByteWriter entries) {
     if (!table.readRow(row, rowBuffer)) {
       return false;
     }
@@ -43,17 +61,28 @@ final class OwnedRows implements UnconfirmedRows.Table {
     table.copyKey(row, keyBuffer);
     slots.mergeSlots(keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer);
     EntryCodec.writeEntry(
-        entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, rowBuffer.length);
+        entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, viewWidth);
+    if (rowBuffer[viewWidth + mark] != 0) {
+      addToMark(mark, -rowBuffer[viewWidth + mark], keyBuffer.getArray(), 0, keyBuffer.size());
+    }
     return true;
   }
 
-  @Override
-  public void retainRow(int row) {
-    table.pinRow(row);
+  void addToMark(int mark, long amount, byte[] key, int offset, int length) {
+    Arrays.fill(rowBuffer, 0);
+    rowBuffer[viewWidth + mark] = amount;
+    table.mergeRow(key, offset, length, rowBuffer);
   }
 
-  @Override
-  public void releaseRow(int row) {
-    table.unpinRow(row);
+  /** Returns whether the row has the mark, or null while it is not loaded. */
+  @Nullable Boolean checkMark(int row, int mark) {
+    return table.readRow(row, rowBuffer) ? rowBuffer[viewWidth + mark] != 0 : null;
+  }
+
+  /**
+   * Starts a scan for the keys that may have the mark in the checkpoints since {@code sinceNanos}.
+   */
+  KeyScan scanMarkedKeys(int mark, long sinceNanos) {
+    return table.scanKeys(viewWidth + mark, sinceNanos);
   }
 }

@@ -2,25 +2,41 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.Message;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
-import dev.braid.core.routing.KeyRouter;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.LazyTable;
+import dev.braid.state.TaskStore;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** An owner's edges to the tasks of one sink, and their part of its checkpoint (R10). */
-final class SinkOutput {
-  private final KeyRouter router;
-  private final int sink;
+final class SinkOutput implements UnconfirmedRows.Table {
+  private final TaskContext context;
+  private final TaskStore store;
   private final LazyTable table;
+  private final OwnedRows ownedRows;
+  private final int sink;
+  private final int mark;
   private final RowSender sender;
   private final UnconfirmedRows rows;
+  private final SpilledRows spilledRows;
+  private final long stallTimeoutNanos;
+
+  /** The edges whose changed rows are spilled, and the ones that can take spilled rows back. */
+  private final BitSet spillingEdges = new BitSet();
+
+  private final BitSet readyEdges = new BitSet();
 
   /**
    * Restores the unconfirmed keys from {@code metadata}, or starts at the result topic's start
@@ -28,15 +44,29 @@ final class SinkOutput {
    */
   SinkOutput(
       TaskContext context,
+      TaskStore store,
+      OwnedRows ownedRows,
       int sink,
-      LazyTable table,
-      UnconfirmedRows.Table rowWriter,
+      int mark,
       Optional<ByteReader> metadata) {
-    this.router = context.getRouter();
+    this.context = context;
+    this.store = store;
+    this.table = store.getLazyTable();
+    this.ownedRows = ownedRows;
     this.sink = sink;
-    this.table = table;
-    this.sender = new RowSender(context, router.listSinkTasks(sink, context.getId()), rowWriter);
+    this.mark = mark;
+    this.sender =
+        new RowSender(context, context.getRouter().listSinkTasks(sink, context.getId()), this);
     this.rows = sender.getRows();
+    this.spilledRows =
+        new SpilledRows(
+            table, ownedRows, mark, sender, key -> findEdge(key, 0, key.length), context.getNanos());
+    int commitIntervalMillis =
+        context.getTopology().plan().sinks().get(sink).commitIntervalMillis();
+    this.stallTimeoutNanos =
+        2
+            * (context.getSettings().statusIntervalNanos()
+                + TimeUnit.MILLISECONDS.toNanos(commitIntervalMillis));
     ResultTopic topic = context.getTopology().results().get(sink);
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
       if (metadata.isPresent()) {
@@ -49,32 +79,62 @@ final class SinkOutput {
     }
   }
 
-  int getSink() {
-    return sink;
-  }
-
-  RowSender getSender() {
-    return sender;
-  }
-
-  void addChangedRow(int row, byte[] key, int offset, int length) {
-    if (sender.getEdgeCount() == 1) {
-      rows.addRow(0, row);
-    } else if (!rows.isQueued(row)) {
-      int sinkIndex = router.getSinkIndex(sink, key, offset, length);
-      rows.addRow(sender.findEdge(new TaskId(TaskKind.SINK, sink, sinkIndex)), row);
+  void handleStatus(Message message, boolean isPublishing) {
+    if (message.header().sender().stage() == sink) {
+      sender.handleStatus(message, isPublishing);
     }
   }
 
-  long countUnconfirmedRows() {
-    return IntStream.range(0, sender.getEdgeCount()).mapToLong(rows::countRows).sum();
+  void addChangedRow(int row, byte[] key, int offset, int length) {
+    if (rows.isQueued(row)) {
+      return;
+    }
+    int edge = findEdge(key, offset, length);
+    if (spillingEdges.get(edge)) {
+      spilledRows.spillRow(edge, key, offset, length);
+    } else {
+      rows.addRow(edge, row);
+    }
   }
 
-  /** Writes, for each edge, its scan offsets and its unconfirmed keys. */
+  /** Sends rows if the owner {@code isPublishing}, and returns the time of the next call. */
+  long step(long nowNanos, boolean isPublishing) {
+    int spillRowCount = context.getSettings().spillRowCount();
+    boolean isScanning =
+        isPublishing && spilledRows.refillQueues(nowNanos, readyEdges, 1 + spillRowCount / 4);
+    long deadline = isPublishing ? sender.sendRows(nowNanos, 0) : Clock.NEVER;
+    for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
+      boolean isStalled = nowNanos - sender.getReadyNanos(edge) > stallTimeoutNanos;
+      spillingEdges.set(
+          edge, rows.countRows(edge) >= spillRowCount && (isStalled || store.isOverBudget()));
+      readyEdges.set(edge, isPublishing && !isStalled);
+    }
+    return isScanning
+        ? Math.min(deadline, nowNanos + context.getSettings().retryIntervalNanos())
+        : deadline;
+  }
+
+  boolean needsCheckpoint() {
+    return spilledRows.needsCheckpoint(readyEdges);
+  }
+
+  void collectStatistics(TaskStatistics statistics) {
+    long rowCount = IntStream.range(0, sender.getEdgeCount()).mapToLong(rows::countRows).sum();
+    statistics.values().merge(TaskMetric.UNCONFIRMED_ROWS, rowCount, Long::sum);
+    statistics
+        .values()
+        .merge(TaskMetric.SPILLED_EDGES, (long) rows.getSpilledEdges().cardinality(), Long::sum);
+  }
+
+  /**
+   * Writes, for each edge, its scan offsets, whether it has spilled rows, and its other unconfirmed
+   * keys.
+   */
   void captureMetadata(ByteWriter metadata) {
     ByteWriter key = new ByteWriter();
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
       metadata.writeSizedWords(rows.computeScanOffsets(edge));
+      metadata.writeBoolean(rows.getSpilledEdges().get(edge));
       metadata.writeVarLong(rows.countRows(edge));
       rows.visitRows(
           edge,
@@ -84,10 +144,41 @@ final class SinkOutput {
             metadata.writeSizedBytes(key.getArray(), 0, key.size());
           });
     }
+    spilledRows.handleCapture();
+  }
+
+  void handleConfirmation() {
+    spilledRows.handleConfirmation();
+  }
+
+  @Override
+  public boolean writeRow(int row, ByteWriter entries) {
+    return ownedRows.takeRow(row, mark, entries);
+  }
+
+  @Override
+  public void retainRow(int row) {
+    table.pinRow(row);
+  }
+
+  @Override
+  public void releaseRow(int row) {
+    table.unpinRow(row);
+  }
+
+  private int findEdge(byte[] key, int offset, int length) {
+    if (sender.getEdgeCount() == 1) {
+      return 0;
+    }
+    int sinkIndex = context.getRouter().getSinkIndex(sink, key, offset, length);
+    return sender.findEdge(new TaskId(TaskKind.SINK, sink, sinkIndex));
   }
 
   private void restoreEdge(int edge, ByteReader metadata) {
     rows.raiseConfirmedOffsets(edge, metadata.readSizedWords());
+    if (metadata.readBoolean()) {
+      spilledRows.restoreSpill(edge);
+    }
     for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
       int keyLength = metadata.readVarInt();
       rows.addRow(

@@ -9,6 +9,7 @@ import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.RowStatus;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.task.TaskContext;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -29,6 +30,10 @@ public final class RowSender {
   /** For each edge, how many rows at the front of its queue belong to the snapshot. */
   private final int[] snapshotRowCounts;
 
+  /** The edges whose snapshot also includes spilled rows that are not queued yet. */
+  private final BitSet edgesWithSpilledSnapshot = new BitSet();
+
+  private final long[] readyNanos;
   private final BitSet edgesAwaitingConfirmation = new BitSet();
   private long nextNoticeNanos;
   private long nextLoadPollNanos;
@@ -41,6 +46,8 @@ public final class RowSender {
     this.header = context.createHeader(MessageType.ROW_FRAME);
     this.sentSequences = new long[receivers.size()];
     this.snapshotRowCounts = new int[receivers.size()];
+    this.readyNanos = new long[receivers.size()];
+    Arrays.fill(readyNanos, context.getNanos());
   }
 
   public UnconfirmedRows getRows() {
@@ -53,6 +60,11 @@ public final class RowSender {
 
   public TaskId getReceiver(int edge) {
     return receivers.getTask(edge);
+  }
+
+  /** Returns when the edge could last take a frame, or else when this sender was created. */
+  public long getReadyNanos(int edge) {
+    return readyNanos[edge];
   }
 
   public int findEdge(TaskId receiver) {
@@ -104,6 +116,11 @@ public final class RowSender {
         continue;
       }
       boolean isAwaiting = edgesAwaitingConfirmation.get(edge);
+      readyNanos[edge] = isAwaiting ? readyNanos[edge] : nowNanos;
+      if (edgesWithSpilledSnapshot.get(edge) && !rows.getSpilledEdges().get(edge)) {
+        edgesWithSpilledSnapshot.clear(edge);
+        snapshotRowCounts[edge] = rows.countQueuedRows(edge);
+      }
       if (!isAwaiting && (sentSequences[edge] == 0 || rows.countQueuedRows(edge) > 0)) {
         isWaitingForLoad |= !isLoadPollDue || !sendFrame(edge, completeThroughMillis);
       } else if (isNoticeDue && (isAwaiting || completeThroughMillis > 0)) {
@@ -123,6 +140,7 @@ public final class RowSender {
     if (isFirstFrame) {
       snapshotRowCounts[edge] = rows.countQueuedRows(edge);
       scanOffsets = rows.computeScanOffsets(edge);
+      edgesWithSpilledSnapshot.set(edge, rows.getSpilledEdges().get(edge));
     }
     ByteWriter entries = new ByteWriter();
     UnconfirmedRows.Taken taken =
@@ -154,7 +172,7 @@ public final class RowSender {
             subscribers.getSubscriptionId(edge),
             sentSequences[edge],
             isNotice,
-            snapshotRowCounts[edge] == 0,
+            snapshotRowCounts[edge] == 0 && !edgesWithSpilledSnapshot.get(edge),
             isTruncated,
             rows.countQueuedRows(edge) == 0 ? completeThroughMillis : 0,
             scanOffsets,

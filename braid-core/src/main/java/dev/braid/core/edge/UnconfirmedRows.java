@@ -39,11 +39,19 @@ public final class UnconfirmedRows {
   private final RowQueue[] inFlight;
   private final long[][] confirmedOffsets;
 
+  /**
+   * The edges that also have unconfirmed rows outside this buffer, and those rows' scan offsets.
+   */
+  private final BitSet spilledEdges = new BitSet();
+
+  private final long[][] spillOffsets;
+
   UnconfirmedRows(Table table, int edgeCount) {
     this.table = table;
     this.queued = new RowQueue[edgeCount];
     this.inFlight = new RowQueue[edgeCount];
     this.confirmedOffsets = new long[edgeCount][];
+    this.spillOffsets = new long[edgeCount][];
     Arrays.fill(queued, EMPTY);
     Arrays.fill(inFlight, EMPTY);
     Arrays.fill(confirmedOffsets, new long[0]);
@@ -60,9 +68,31 @@ public final class UnconfirmedRows {
         queued[edge] = new RowQueue();
       }
       queuedRows.set(row);
-      queued[edge].add(row, confirmedOffsets[edge]);
+      queued[edge].add(row, getOffsetsOfNewRows(edge));
       table.retainRow(row);
     }
+  }
+
+  /**
+   * Declares that a row that changes now may be queued much later, so the scan offsets must not
+   * rise.
+   */
+  public void beginSpill(int edge) {
+    spillOffsets[edge] = getOffsetsOfNewRows(edge);
+    spilledEdges.set(edge);
+  }
+
+  /** Declares that all spilled rows of the edge have been queued. */
+  public void endSpill(int edge) {
+    spilledEdges.clear(edge);
+  }
+
+  /**
+   * Returns the edges between {@link #beginSpill} and {@link #endSpill}. Callers must not modify
+   * it.
+   */
+  public BitSet getSpilledEdges() {
+    return spilledEdges;
   }
 
   /** Raises the result offsets that rows carry if they change from now on. */
@@ -78,7 +108,7 @@ public final class UnconfirmedRows {
    * Returns the result offsets before which no unconfirmed or future row of the edge was written.
    */
   public long[] computeScanOffsets(int edge) {
-    long[] minimum = confirmedOffsets[edge].clone();
+    long[] minimum = getOffsetsOfNewRows(edge).clone();
     queued[edge].lowerToScanOffsets(minimum);
     inFlight[edge].lowerToScanOffsets(minimum);
     return minimum;
@@ -153,5 +183,9 @@ public final class UnconfirmedRows {
     merged.addAllFrom(queued[edge], 0);
     queued[edge] = merged;
     inFlight[edge] = EMPTY;
+  }
+
+  private long[] getOffsetsOfNewRows(int edge) {
+    return spilledEdges.get(edge) ? spillOffsets[edge] : confirmedOffsets[edge];
   }
 }

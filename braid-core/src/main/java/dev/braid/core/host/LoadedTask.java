@@ -2,13 +2,13 @@ package dev.braid.core.host;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.aggregate.AggregateTask;
+import dev.braid.core.aggregate.OwnedRowLayout;
 import dev.braid.core.aggregate.PartialTask;
 import dev.braid.core.channel.Message;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
-import dev.braid.core.plan.RowLayout;
 import dev.braid.core.sink.SinkTask;
 import dev.braid.core.source.SourceTask;
 import dev.braid.core.task.Task;
@@ -116,12 +116,12 @@ final class LoadedTask {
   private static StoreSpecification specifyStore(TaskContext context) {
     JobTopology topology = context.getTopology();
     TaskId id = context.getId();
-    RowLayout layout = topology.plan().views().get(id.stage()).layout();
+    OwnedRowLayout layout = OwnedRowLayout.of(topology.plan(), id.stage());
     int residentRowCount = id.kind() == TaskKind.AGGREGATE ? topology.parallelism().fanOut() : 1;
     return new StoreSpecification(
         topology.getStoragePrefix(id),
         context.getEpoch(),
         layout,
-        residentRowCount * layout.getWidth());
+        residentRowCount * layout.view().getWidth());
   }
 }

@@ -24,6 +24,8 @@ import java.util.concurrent.TimeUnit;
  * @param backfillRecords the number of records that one background job derives again
  * @param refillDelayNanos a restarted source refills its output buffer after this time (R3)
  * @param crashHoldNanos the delay before a task that threw an exception gets a new epoch
+ * @param spillRowCount an edge with this many unconfirmed rows spills further ones to the store
+ *     while its sink is stalled or memory is short
  */
 public record TaskSettings(
     long flushIntervalNanos,
@@ -40,7 +42,8 @@ public record TaskSettings(
     long backlogThresholdOffsets,
     int backfillRecords,
     long refillDelayNanos,
-    long crashHoldNanos) {
+    long crashHoldNanos,
+    int spillRowCount) {
 
   public static final TaskSettings DEFAULT =
       new TaskSettings(
@@ -58,7 +61,8 @@ public record TaskSettings(
           /* backlogThresholdOffsets= */ 1_000_000,
           /* backfillRecords= */ 32_768,
           /* refillDelayNanos= */ TimeUnit.SECONDS.toNanos(5),
-          /* crashHoldNanos= */ TimeUnit.SECONDS.toNanos(1));
+          /* crashHoldNanos= */ TimeUnit.SECONDS.toNanos(1),
+          /* spillRowCount= */ 65_536);
 
   /** Returns the longest delay of an exponential back-off. */
   public long getMaxRetryIntervalNanos() {

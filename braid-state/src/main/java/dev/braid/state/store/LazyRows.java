@@ -1,6 +1,7 @@
 package dev.braid.state.store;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
 import dev.braid.state.table.KeyHash;
 import dev.braid.state.table.PagedRowTable;
@@ -10,12 +11,23 @@ import java.util.Arrays;
 final class LazyRows implements LazyTable {
   private final MemoryTable table;
   private final RowLoader loader;
+  private final StoreContext context;
+  private final RunSet runSet;
+  private final SegmentReader segments;
   private final int width;
 
-  LazyRows(MemoryTable table, RowLoader loader, int width) {
+  LazyRows(
+      StoreContext context,
+      MemoryTable table,
+      RowLoader loader,
+      RunSet runSet,
+      SegmentReader segments) {
+    this.context = context;
     this.table = table;
     this.loader = loader;
-    this.width = width;
+    this.runSet = runSet;
+    this.segments = segments;
+    this.width = context.specification.merger().getWidth();
   }
 
   @Override
@@ -69,6 +81,11 @@ final class LazyRows implements LazyTable {
   @Override
   public void copyKey(int row, ByteWriter target) {
     table.rows.copyKey(row, target);
+  }
+
+  @Override
+  public KeyScan scanKeys(int word, long sinceNanos) {
+    return new RunScan(context, runSet, segments, word, sinceNanos);
   }
 
   private boolean loadAndRead(int row, long[] target, boolean hasReader) {

@@ -82,6 +82,11 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
+  public boolean isOverBudget() {
+    return context.memory.isOverBudget();
+  }
+
+  @Override
   public long getRestoredBytes() {
     return context.getRestoredBytes();
   }

@@ -1,6 +1,7 @@
 package dev.braid.state.store;
 
 import dev.braid.state.format.SegmentDescriptor;
+import java.util.ArrayList;
 import java.util.List;
 
 /** An immutable set of entries with distinct keys, sorted by hash and cut into segments. */
@@ -16,8 +17,11 @@ final class Run {
 
   final long newestChangeNanos;
 
-  /** False while the run is being uploaded, downloaded or compacted. */
+  /** False while the run is being uploaded, downloaded, compacted or scanned. */
   boolean isCompactable;
+
+  /** The scans that have yet to read this run's entries. */
+  final List<RunScan> pendingScans = new ArrayList<>(0);
 
   Run(List<Segment> segments, long oldestChangeNanos, long newestChangeNanos) {
     this.segments = List.copyOf(segments);

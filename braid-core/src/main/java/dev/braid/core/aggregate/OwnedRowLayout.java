@@ -1,0 +1,37 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.RowLayout;
+import dev.braid.state.table.RowMerger;
+import java.util.stream.IntStream;
+
+/**
+ * A row of an owner's table: the view's words, then a mark for each of the view's sinks. A mark
+ * counts the changes that were spilled since the row was last sent to that sink (see {@link
+ * SpilledRows}).
+ */
+public record OwnedRowLayout(RowLayout view, int markCount) implements RowMerger {
+  public static OwnedRowLayout of(JobPlan plan, int view) {
+    return new OwnedRowLayout(plan.views().get(view).layout(), listSinks(plan, view).length);
+  }
+
+  /** Returns the indexes of the view's sinks, in the order of their marks. */
+  static int[] listSinks(JobPlan plan, int view) {
+    return IntStream.range(0, plan.sinks().size())
+        .filter(sink -> plan.sinks().get(sink).view() == view)
+        .toArray();
+  }
+
+  @Override
+  public int getWidth() {
+    return view.getWidth() + markCount;
+  }
+
+  @Override
+  public void merge(long[] target, int targetOffset, long[] source, int sourceOffset) {
+    view.merge(target, targetOffset, source, sourceOffset);
+    for (int word = view.getWidth(); word < getWidth(); word++) {
+      target[targetOffset + word] += source[sourceOffset + word];
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.braid.state.store;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.KeyScan;
+import dev.braid.state.format.EntryCursor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the keys of the entries in which one word is not zero, a segment at a time. It claims the
+ * run that it reads, as a compaction does. The others may be compacted meanwhile, and pass the scan
+ * on to the result.
+ */
+final class RunScan implements KeyScan {
+  private final StoreContext context;
+  private final RunSet runSet;
+  private final SegmentReader segments;
+  private final int word;
+  private ByteReader keys = new ByteReader(new byte[0]);
+  private @Nullable Run claimedRun;
+  private int nextSegmentIndex;
+  private boolean isReading;
+  private boolean isClosed;
+
+  RunScan(StoreContext context, RunSet runSet, SegmentReader segments, int word, long sinceNanos) {
+    this.context = context;
+    this.runSet = runSet;
+    this.segments = segments;
+    this.word = word;
+    for (Run run : runSet.getRuns()) {
+      if (run.newestChangeNanos >= sinceNanos) {
+        run.pendingScans.add(this);
+      }
+    }
+  }
+
+  @Override
+  public byte @Nullable [] pollKey() {
+    if (keys.hasRemaining()) {
+      return keys.readSizedBytes();
+    }
+    if (!isReading) {
+      readNextSegment();
+    }
+    return null;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return !keys.hasRemaining()
+        && runSet.getRuns().stream().noneMatch(run -> run.pendingScans.contains(this));
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    runSet.getRuns().forEach(run -> run.pendingScans.remove(this));
+    if (!isReading) {
+      releaseRun();
+    }
+  }
+
+  private void readNextSegment() {
+    if (claimedRun == null) {
+      claimedRun =
+          runSet.getRuns().stream()
+              .filter(run -> run.isCompactable && run.pendingScans.contains(this))
+              .findFirst()
+              .orElse(null);
+      nextSegmentIndex = 0;
+    }
+    Run run = claimedRun;
+    if (run == null) {
+      return;
+    }
+    run.isCompactable = false;
+    isReading = true;
+    Segment segment = run.segments.get(nextSegmentIndex++);
+    int width = context.specification.merger().getWidth();
+    segments.readData(
+        segment,
+        data ->
+            context.runInBackground(
+                () -> selectKeys(new EntryCursor(data, 0, segment.descriptor.dataBytes()), width),
+                selected -> {
+                  isReading = false;
+                  keys = new ByteReader(selected);
+                  if (isClosed || nextSegmentIndex == run.segments.size()) {
+                    releaseRun();
+                  }
+                }));
+    context.requestStep();
+  }
+
+  private byte[] selectKeys(EntryCursor entries, int width) {
+    ByteWriter selected = new ByteWriter();
+    long[] value = new long[width];
+    while (entries.advanceEntry()) {
+      entries.readValue(value, 0, width);
+      if (value[word] != 0) {
+        selected.writeSizedBytes(
+            entries.getArray(), entries.getKeyOffset(), entries.getKeyLength());
+      }
+    }
+    return selected.toByteArray();
+  }
+
+  private void releaseRun() {
+    if (claimedRun != null) {
+      claimedRun.pendingScans.remove(this);
+      claimedRun.isCompactable = true;
+      claimedRun = null;
+      context.requestStep();
+    }
+  }
+}
