@@ -34,6 +34,24 @@ class OutageTest {
     assertThat(job.countPath("metric BACKFILLED_RECORDS")).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heldSinkFillsNoMemoryOfItsOwnerAndGetsEveryRowAfterwards(boolean restartsOwner) {
+    ScriptedJob job = new ScriptedJob(options -> options.spillRowCount = 2);
+    job.faults.restartTask(job.sink, 60 * SECOND);
+    job.runWithLoad(10 * SECOND);
+    long rowCount = job.getMetric(job.owner, TaskMetric.UNCONFIRMED_ROWS);
+    job.runWithLoad(20 * SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isOne();
+    assertThat(job.getMetric(job.owner, TaskMetric.UNCONFIRMED_ROWS)).isEqualTo(rowCount);
+    if (restartsOwner) {
+      job.restartTasks(job.owner);
+    }
+    job.assertConverges();
+    job.runWithLoad(SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isZero();
+  }
+
   @Test
   void slowWorkerHoldsBackNoOtherTask() {
     ScriptedJob job = new ScriptedJob(options -> options.creditBytes = 200);

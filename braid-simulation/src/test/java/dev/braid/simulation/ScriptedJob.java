@@ -49,6 +49,7 @@ final class ScriptedJob {
     int creditBytes = TaskSettings.DEFAULT.creditBytes();
     long bufferBudgetBytes = 64 << 20;
     int maxFetchOffsetCount = 30;
+    int spillRowCount = TaskSettings.DEFAULT.spillRowCount();
     double maxClockDrift;
     StoreSettings store = new StoreSettings(64 << 20, 2048, 128, 100 * MILLISECOND);
   }
@@ -298,7 +299,7 @@ final class ScriptedJob {
                 task.backfillRecords(),
                 task.refillDelayNanos(),
                 task.crashHoldNanos(),
-                task.spillRowCount()),
+                options.spillRowCount),
             options.store,
             options.bufferBudgetBytes);
     JobShape job =

@@ -60,7 +60,12 @@ final class SinkOutput implements UnconfirmedRows.Table {
     this.rows = sender.getRows();
     this.spilledRows =
         new SpilledRows(
-            table, ownedRows, mark, sender, key -> findEdge(key, 0, key.length), context.getNanos());
+            table,
+            ownedRows,
+            mark,
+            sender,
+            key -> findEdge(key, 0, key.length),
+            context.getNanos());
     int commitIntervalMillis =
         context.getTopology().plan().sinks().get(sink).commitIntervalMillis();
     this.stallTimeoutNanos =

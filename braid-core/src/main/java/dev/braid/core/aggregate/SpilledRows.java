@@ -1,21 +1,22 @@
 package dev.braid.core.aggregate;
 
-import java.util.ArrayDeque;
-import java.util.BitSet;
-import dev.braid.state.KeyScan;
-import dev.braid.state.LazyTable;
-import org.jspecify.annotations.Nullable;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
-
+import dev.braid.state.KeyScan;
+import dev.braid.state.LazyTable;
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The unconfirmed rows of one sink that are not in memory, so that an outage of the sink fills none (P3).
+ * The unconfirmed rows of one sink that are not in memory, so that an outage of the sink fills none
+ * (P3).
  *
- * <p>While an edge spills, a changed row gets a mark in the table in place of a queue entry, and can be
- * evicted like any other. Sending a row clears its mark. Once a checkpoint holds marks and the sink takes
- * rows, a scan of the store finds the marked rows and queues a bounded number for each frame.
+ * <p>While an edge spills, a changed row gets a mark in the table in place of a queue entry, and
+ * can be evicted like any other. Sending a row clears its mark. Once a checkpoint holds marks and
+ * the sink takes rows, a scan of the store finds the marked rows and queues a bounded number for
+ * each frame.
  */
 final class SpilledRows {
   private final LazyTable table;
@@ -43,7 +44,13 @@ final class SpilledRows {
 
   private record Candidate(int edge, int row) {}
 
-  SpilledRows(LazyTable table, OwnedRows ownedRows, int mark, RowSender sender, ToIntFunction<byte[]> edgeFinder, long nowNanos) {
+  SpilledRows(
+      LazyTable table,
+      OwnedRows ownedRows,
+      int mark,
+      RowSender sender,
+      ToIntFunction<byte[]> edgeFinder,
+      long nowNanos) {
     this.table = table;
     this.ownedRows = ownedRows;
     this.mark = mark;
@@ -82,8 +89,8 @@ final class SpilledRows {
   }
 
   /**
-   * Queues spilled rows of {@code readyEdges}, at most {@code maxRoundRows} until each of them can take
-   * another frame. Returns whether it needs another call soon.
+   * Queues spilled rows of {@code readyEdges}, at most {@code maxRoundRows} until each of them can
+   * take another frame. Returns whether it needs another call soon.
    */
   boolean refillQueues(long nowNanos, BitSet readyEdges, int maxRoundRows) {
     if (rows.getSpilledEdges().isEmpty()) {
@@ -107,19 +114,25 @@ final class SpilledRows {
     if (candidates.isEmpty() && (scannedEdges.isEmpty() || scan.isFinished())) {
       scan.close();
       scan = null;
-      scannedEdges.stream().filter(edge -> !markedEdges.get(edge) && !capturedEdges.get(edge) && !storedEdges.get(edge)).forEach(rows::endSpill);
+      scannedEdges.stream()
+          .filter(
+              edge -> !markedEdges.get(edge) && !capturedEdges.get(edge) && !storedEdges.get(edge))
+          .forEach(rows::endSpill);
       scannedEdges.clear();
     }
     return true;
   }
 
   private void addCandidates(KeyScan running, int maxRoundRows) {
-    long readyNanos = scannedEdges.stream().mapToLong(sender::getReadyNanos).min().orElse(roundNanos);
+    long readyNanos =
+        scannedEdges.stream().mapToLong(sender::getReadyNanos).min().orElse(roundNanos);
     if (readyNanos > roundNanos) {
       roundNanos = readyNanos;
       roundRowCount = candidates.size();
     }
-    for (byte[] key; roundRowCount < maxRoundRows && (key = running.pollKey()) != null; roundRowCount++) {
+    for (byte[] key;
+        roundRowCount < maxRoundRows && (key = running.pollKey()) != null;
+        roundRowCount++) {
       int edge = edgeFinder.applyAsInt(key);
       if (scannedEdges.get(edge)) {
         int row = table.acquireRow(key, 0, key.length);

@@ -13,6 +13,7 @@ import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.runtime.SystemClock;
+import dev.braid.server.runtime.Watchdog;
 import dev.braid.server.transport.Transport;
 import dev.braid.server.transport.TransportOwner;
 import java.io.IOException;
@@ -31,6 +32,8 @@ final class NodeRuntime {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
   private static final int HTTP_THREAD_COUNT = 2;
   private static final int RESOLVER_THREAD_COUNT = 8;
+  private static final Duration WATCHDOG_INTERVAL = Duration.ofSeconds(2);
+  private static final int MAX_MISSED_WATCHDOG_CHECKS = 15;
 
   final NodeInfo info;
   final Executor httpExecutor;
@@ -46,6 +49,7 @@ final class NodeRuntime {
   private final NodeOptions options;
   private final NodeResources resources;
   private final Executor resolver;
+  private final Watchdog watchdog;
   private final SocketAcceptor httpAcceptor;
   private final String httpAddress;
 
@@ -54,6 +58,13 @@ final class NodeRuntime {
     this.options = options;
     this.resources = resources;
     resources.addResource(DataDirectoryLock.acquire(options.dataDirectory()));
+    watchdog =
+        resources.addResource(
+            new Watchdog(
+                options.id() + "-watchdog",
+                WATCHDOG_INTERVAL,
+                MAX_MISSED_WATCHDOG_CHECKS,
+                FatalErrors::haltProcess));
     httpExecutor = startPool("http", HTTP_THREAD_COUNT);
     resolver = startPool("resolver", RESOLVER_THREAD_COUNT);
     client = new NodeClient(httpExecutor);
@@ -75,7 +86,10 @@ final class NodeRuntime {
   }
 
   EventLoop startLoop(String name) {
-    return resources.addResource(EventLoop.start(options.id() + "-" + name, SystemClock.INSTANCE));
+    EventLoop loop =
+        resources.addResource(EventLoop.start(options.id() + "-" + name, SystemClock.INSTANCE));
+    watchdog.watchLoop(loop);
+    return loop;
   }
 
   BackgroundPool startPool(String name, int threadCount) {

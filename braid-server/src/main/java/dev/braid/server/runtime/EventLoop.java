@@ -108,6 +108,14 @@ public final class EventLoop implements Executor, AutoCloseable {
     return result;
   }
 
+  Thread getThread() {
+    return thread;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
   /** Runs what is queued, closes this loop's sockets and waits for its thread to end. */
   @Override
   public void close() {
