@@ -57,6 +57,9 @@ public interface TaskStore {
   /** Returns the number of bytes read from the object store to restore this epoch. */
   long getRestoredBytes();
 
+  /** Returns the bytes of the restored checkpoint that are not downloaded yet. */
+  long getPendingBytes();
+
   /** Abandons all work and frees the memory. No callback runs afterwards. */
   void close();
 }

@@ -18,6 +18,7 @@ public record TaskInfo(
     String state,
     String storagePrefix,
     long restoredBytes,
+    boolean isStateLocal,
     @Nullable Integer partition,
     Map<String, Long> metrics) {
 

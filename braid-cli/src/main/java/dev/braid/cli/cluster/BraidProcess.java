@@ -62,6 +62,9 @@ final class BraidProcess implements NodeProcess {
     if (layout.role() == NodeRole.WORKER) {
       arguments.add("--rack=" + cluster.formatRack(layout));
       arguments.add("--threads=" + jvmOptions.getWorkerThreadCount());
+    } else {
+      arguments.addAll(
+          CoordinatorOptions.formatArguments(cluster.settings().coordinatorSettings()));
     }
     createJvm().startProcess(arguments);
   }

@@ -1,6 +1,7 @@
 package dev.braid.cli.cluster;
 
 import dev.braid.cli.CommandException;
+import dev.braid.core.coordinator.CoordinatorSettings;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -25,12 +26,14 @@ public record ClusterSettings(
     @Nullable String storage,
     @Nullable Integer workerMemoryMebibytes,
     @Nullable Integer workerThreadCount,
-    List<String> jvmOptions) {
+    List<String> jvmOptions,
+    CoordinatorSettings coordinatorSettings) {
   private static final Pattern BOOTSTRAP_SERVERS =
       Pattern.compile("[^\\s,]+:[0-9]{1,5}(,[^\\s,]+:[0-9]{1,5})*");
 
   public static final ClusterSettings DEFAULT =
-      new ClusterSettings(4, 3, 2, 8, null, null, null, null, List.of());
+      new ClusterSettings(
+          4, 3, 2, 8, null, null, null, null, List.of(), CoordinatorSettings.DEFAULT);
 
   public ClusterSettings {
     checkRange("--workers", workerCount, 1, 256);
@@ -55,7 +58,8 @@ public record ClusterSettings(
         storage,
         workerMemoryMebibytes,
         workerThreadCount,
-        jvmOptions);
+        jvmOptions,
+        coordinatorSettings);
   }
 
   public ClusterSettings withPartitionCount(int partitionCount) {
@@ -68,7 +72,8 @@ public record ClusterSettings(
         storage,
         workerMemoryMebibytes,
         workerThreadCount,
-        jvmOptions);
+        jvmOptions,
+        coordinatorSettings);
   }
 
   public ClusterSettings withStorage(String storage) {
@@ -94,7 +99,8 @@ public record ClusterSettings(
         storage,
         workerMemoryMebibytes,
         workerThreadCount,
-        jvmOptions);
+        jvmOptions,
+        coordinatorSettings);
   }
 
   public ClusterSettings withWorkerThreadCount(int workerThreadCount) {
@@ -107,7 +113,8 @@ public record ClusterSettings(
         storage,
         workerMemoryMebibytes,
         workerThreadCount,
-        jvmOptions);
+        jvmOptions,
+        coordinatorSettings);
   }
 
   public ClusterSettings withJvmOptions(List<String> jvmOptions) {
@@ -120,7 +127,22 @@ public record ClusterSettings(
         storage,
         workerMemoryMebibytes,
         workerThreadCount,
-        jvmOptions);
+        jvmOptions,
+        coordinatorSettings);
+  }
+
+  public ClusterSettings withCoordinatorSettings(CoordinatorSettings coordinatorSettings) {
+    return new ClusterSettings(
+        workerCount,
+        coordinatorCount,
+        rackCount,
+        partitionCount,
+        kafka,
+        storage,
+        workerMemoryMebibytes,
+        workerThreadCount,
+        jvmOptions,
+        coordinatorSettings);
   }
 
   /** Refuses the changes that the jobs and data of a cluster with {@code stored} depend on. */

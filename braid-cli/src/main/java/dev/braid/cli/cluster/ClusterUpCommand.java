@@ -72,6 +72,7 @@ final class ClusterUpCommand implements Runnable {
       description = "For workers and coordinators. Repeatable.")
   private @Nullable List<String> jvmOptions;
 
+  @Mixin private CoordinatorOptions coordinatorOptions;
   @Mixin private OutputOptions outputOptions;
 
   @Override
@@ -99,7 +100,8 @@ final class ClusterUpCommand implements Runnable {
         storage != null ? storage : base.storage(),
         workerMemoryMebibytes != null ? workerMemoryMebibytes : base.workerMemoryMebibytes(),
         workerThreadCount != null ? workerThreadCount : base.workerThreadCount(),
-        requireNonNullElse(jvmOptions, base.jvmOptions()));
+        requireNonNullElse(jvmOptions, base.jvmOptions()),
+        coordinatorOptions.overrideSettings(base.coordinatorSettings()));
   }
 
   private static void printNodes(ClusterManifest manifest, PrintWriter output) {

@@ -22,7 +22,14 @@ public final class TasksCommand implements Runnable {
     JsonNode response = clientOptions.openClient().getTasks(job);
     Table table =
         Table.ofObjects(
-            response.path("tasks"), "id", "kind", "worker", "epoch", "state", "restored_bytes");
+            response.path("tasks"),
+            "id",
+            "kind",
+            "worker",
+            "epoch",
+            "state",
+            "restored_bytes",
+            "is_state_local");
     outputOptions.printResult(response, table::print);
   }
 }

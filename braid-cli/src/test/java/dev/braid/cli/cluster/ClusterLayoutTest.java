@@ -3,6 +3,7 @@ package dev.braid.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.core.coordinator.CoordinatorSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,17 @@ class ClusterLayoutTest {
   void externalKafkaNeedsNoBroker() {
     ClusterLayout external =
         ClusterLayout.createLayout(
-            new ClusterSettings(1, 1, 1, 1, "broker:9092", null, null, null, List.of()));
+            new ClusterSettings(
+                1,
+                1,
+                1,
+                1,
+                "broker:9092",
+                null,
+                null,
+                null,
+                List.of(),
+                CoordinatorSettings.DEFAULT));
 
     assertThat(external.listNodes(NodeRole.KAFKA)).isEmpty();
     assertThat(external.formatKafkaAddress()).isEqualTo("broker:9092");

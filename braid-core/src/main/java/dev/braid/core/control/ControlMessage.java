@@ -15,8 +15,10 @@ public sealed interface ControlMessage {
    * A worker asks every coordinator to extend its lease.
    *
    * @param reportSequence the number of the last task report that the worker has sent
+   * @param pendingRestoreBytes what the worker still has to download
    */
-  record Heartbeat(int session, SendTime sendTime, long reportSequence) implements ControlMessage {}
+  record Heartbeat(int session, SendTime sendTime, long reportSequence, long pendingRestoreBytes)
+      implements ControlMessage {}
 
   /**
    * A coordinator grants a heartbeat.
@@ -29,7 +31,8 @@ public sealed interface ControlMessage {
       int slot,
       List<Integer> generations,
       long stateVersion,
-      long receivedReportSequence)
+      long receivedReportSequence,
+      RestoreShare restoreShare)
       implements ControlMessage {}
 
   /** A coordinator answers a join request, or a heartbeat that it does not grant. */

@@ -117,12 +117,14 @@ public final class MessageCodec {
     writer.writeLong(heartbeat.sendTime().nanos());
     writer.writeLong(heartbeat.sendTime().wallMillis());
     writer.writeVarLong(heartbeat.reportSequence());
+    writer.writeVarLong(heartbeat.pendingRestoreBytes());
   }
 
   private static Heartbeat readHeartbeat(ByteReader reader) {
     return new Heartbeat(
         reader.readVarInt(),
         new SendTime(reader.readLong(), reader.readLong()),
+        reader.readVarLong(),
         reader.readVarLong());
   }
 
@@ -132,6 +134,8 @@ public final class MessageCodec {
     FieldCodec.writeIntegers(writer, grant.generations());
     writer.writeVarLong(grant.stateVersion());
     writer.writeVarLong(grant.receivedReportSequence());
+    writer.writeVarLong(grant.restoreShare().bytesPerSecond());
+    writer.writeVarLong(grant.restoreShare().requestsPerSecond());
   }
 
   private static Grant readGrant(ByteReader reader) {
@@ -140,7 +144,8 @@ public final class MessageCodec {
         reader.readVarInt(),
         FieldCodec.readIntegers(reader),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        new RestoreShare(reader.readVarLong(), reader.readVarLong()));
   }
 
   private static void writeReports(ByteWriter writer, TaskReports reports) {

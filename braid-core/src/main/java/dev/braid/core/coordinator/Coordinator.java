@@ -55,6 +55,7 @@ public final class Coordinator {
   private final StatePublisher publisher;
   private final Membership membership;
   private final GrantLog grants = new GrantLog();
+  private final RestoreBudget restoreBudget;
   private final FailureDetector detector;
   private final PeerTracker peers;
   private final ReportTable reports;
@@ -80,6 +81,7 @@ public final class Coordinator {
    */
   public Coordinator(
       ControlEnvironment environment,
+      CoordinatorSettings coordinatorSettings,
       ObjectStore store,
       NodeInfo node,
       int coordinatorCount,
@@ -97,6 +99,7 @@ public final class Coordinator {
     publisher = new StatePublisher(messenger, replica);
     membership =
         new Membership(environment, node, coordinatorCount, identityToken, this::haltProcess);
+    restoreBudget = new RestoreBudget(coordinatorSettings);
     detector = new FailureDetector(clock, settings);
     peers = new PeerTracker(clock, settings);
     reports = new ReportTable(clock);
@@ -231,7 +234,8 @@ public final class Coordinator {
             membership.getSlot(),
             membership.getGenerations(),
             state.getVersion(),
-            reports.getReceivedSequence(sessionId)));
+            reports.getReceivedSequence(sessionId),
+            restoreBudget.updateShare(sessionId, heartbeat.pendingRestoreBytes())));
   }
 
   private void handlePeerStatus(PeerStatus status) {
@@ -357,6 +361,7 @@ public final class Coordinator {
       planner.handleStateChange(previous, current, change);
       reports.handleStateChange(previous, current);
       grants.handleState(current);
+      restoreBudget.handleState(current);
       peers.handleState(current);
       detector.handleState(current);
     }

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A token bucket that keeps overload from cascading into revocations. It holds two racks' worth, at
- * most half of the workers and at least two. Every coordinator charges it for every revocation that
+ * A token bucket that keeps overload from cascading into revocations. It holds two racks' worth, but
+ * never the last rack (or half of the only one), and at least two. Every coordinator charges it for every revocation that
  * it sees stored, so the limit holds whoever writes.
  */
 final class RevocationThrottle {
@@ -52,7 +52,9 @@ final class RevocationThrottle {
     Map<String, Integer> rackSizes = new HashMap<>();
     workers.forEach(worker -> rackSizes.merge(worker.rack(), 1, Integer::sum));
     int largestRackSize = rackSizes.values().stream().reduce(0, Math::max);
-    return Math.max(MIN_CAPACITY, Math.min(2 * largestRackSize, workers.size() / 2));
+    int smallestRackSize = rackSizes.values().stream().reduce(largestRackSize, Math::min);
+int limit = Math.max(workers.size() / 2, workers.size() - smallestRackSize);
+return Math.max(MIN_CAPACITY, Math.min(2 * largestRackSize, limit));
   }
 
   private void refillTokens() {

@@ -51,6 +51,10 @@ final class LoadedTask {
     return store == null ? 0 : store.getRestoredBytes();
   }
 
+  long getPendingBytes() {
+    return store == null ? 0 : store.getPendingBytes();
+  }
+
   /** Steps the store, and creates the task once it can. Returns the time of the next call. */
   long stepStore(long nowNanos) {
     long deadline = store == null ? Clock.NEVER : store.step(nowNanos);

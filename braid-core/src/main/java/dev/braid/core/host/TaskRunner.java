@@ -118,8 +118,10 @@ final class TaskRunner {
             new ArrayList<>(),
             new ArrayList<>());
     statistics.values().put(TaskMetric.RESTORED_BYTES, getRestoredBytes());
-    Task task = loaded == null ? null : loaded.getTask();
-    if (task != null) {
+    LoadedTask current = loaded;
+    Task task = current == null ? null : current.getTask();
+    if (current != null && task != null) {
+      statistics.values().put(TaskMetric.RESTORE_PENDING_BYTES, current.getPendingBytes());
       task.collectStatistics(statistics);
     }
     return statistics;

@@ -23,6 +23,7 @@ public enum TaskMetric {
   CHECKPOINTS(true, "Confirmed checkpoints."),
   CHECKPOINT_AGE_MILLIS(
       false, "Time since the last confirmed checkpoint, or since the epoch's start."),
+  RESTORE_PENDING_BYTES(false, "Bytes of the restored checkpoint that are not downloaded yet."),
   RESTORED_BYTES(true, "Bytes read from the object store to restore this epoch.");
 
   private final boolean isCounter;

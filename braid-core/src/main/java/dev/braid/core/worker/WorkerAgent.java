@@ -12,6 +12,7 @@ import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.control.Envelope;
 import dev.braid.core.control.Messenger;
+import dev.braid.core.control.RestoreShare;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
@@ -24,6 +25,7 @@ import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
+import dev.braid.state.store.StoreResources;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,7 @@ public final class WorkerAgent {
   private static final int MAX_BROKEN_LINK_COUNT = 64;
 
   private final ControlEnvironment environment;
+  private final StoreResources storeResources;
   private final AssignmentListener listener;
   private final Messenger messenger;
   private final List<String> configuredAddresses;
@@ -67,9 +70,11 @@ public final class WorkerAgent {
       NodeInfo node,
       int loopCount,
       List<String> coordinatorAddresses,
+      StoreResources storeResources,
       AssignmentListener listener) {
     JobDefinition.initializeCodec();
     this.environment = environment;
+    this.storeResources = storeResources;
     this.listener = listener;
     this.configuredAddresses = List.copyOf(coordinatorAddresses);
     this.coordinatorAddresses = new LinkedHashSet<>(coordinatorAddresses);
@@ -139,7 +144,12 @@ public final class WorkerAgent {
         broadcastMessage(new JoinRequest(registration));
       } else {
         SendTime sendTime = SendTime.readClock(environment.clock());
-        broadcastMessage(new Heartbeat(current.id(), sendTime, sentReportSequence));
+        broadcastMessage(
+            new Heartbeat(
+                current.id(),
+                sendTime,
+                sentReportSequence,
+                storeResources.getPendingRestoreBytes()));
         sendObservations(current);
       }
     }
@@ -153,6 +163,8 @@ public final class WorkerAgent {
       return;
     }
     current.lease().recordGrant(grant.slot(), grant.generations(), heartbeat.sendTime());
+    RestoreShare share = grant.restoreShare();
+    storeResources.setRestoreBudget(share.bytesPerSecond(), share.requestsPerSecond());
     if (grant.receivedReportSequence() < heartbeat.reportSequence()) {
       messenger.sendMessage(sender, current.tasks().collectReports(grant.receivedReportSequence()));
     }

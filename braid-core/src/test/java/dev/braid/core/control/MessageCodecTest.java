@@ -43,10 +43,12 @@ class MessageCodecTest {
             List.of(JobDefinition.of(topology, JobDefinition.Phase.CANCELLED)),
             List.of(2),
             List.of(new TaskPlacement(1, task, 3, 8, 7, List.of(5, 9))));
-    ControlMessage.Heartbeat heartbeat = new ControlMessage.Heartbeat(9, new SendTime(1, -2), 3);
+    ControlMessage.Heartbeat heartbeat =
+        new ControlMessage.Heartbeat(9, new SendTime(1, -2), 3, 1L << 40);
     return List.of(
         heartbeat,
-        new ControlMessage.Grant(heartbeat, 2, List.of(0, 4, 1), 5, 6),
+        new ControlMessage.Grant(
+            heartbeat, 2, List.of(0, 4, 1), 5, 6, new RestoreShare(7, Long.MAX_VALUE)),
         new ControlMessage.JoinRequest(registration),
         new ControlMessage.VersionNotice(5),
         new ControlMessage.StateRequest(4),

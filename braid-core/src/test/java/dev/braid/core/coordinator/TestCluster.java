@@ -29,6 +29,7 @@ final class TestCluster {
   static final String JOB_NAME = "job";
 
   final SplittableRandom random;
+  final CoordinatorSettings settings;
   final TestScheduler scheduler = new TestScheduler();
   final TestNetwork network = new TestNetwork(this);
   final TestStore store = new TestStore(this);
@@ -47,6 +48,16 @@ final class TestCluster {
   private final Map<Long, Integer> highestFencedEpochs = new HashMap<>();
 
   TestCluster(long seed, int coordinatorCount, int workerCount, int rackCount) {
+    this(seed, coordinatorCount, workerCount, rackCount, CoordinatorSettings.DEFAULT);
+  }
+
+  TestCluster(
+      long seed,
+      int coordinatorCount,
+      int workerCount,
+      int rackCount,
+      CoordinatorSettings settings) {
+    this.settings = settings;
     random = new SplittableRandom(seed);
     this.coordinatorCount = coordinatorCount;
     this.rackCount = rackCount;

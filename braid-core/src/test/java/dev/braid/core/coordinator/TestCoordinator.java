@@ -14,6 +14,7 @@ final class TestCoordinator extends TestProcess {
     coordinator =
         new Coordinator(
             createEnvironment(),
+            cluster.settings,
             cluster.store.createClient(this),
             node,
             coordinatorCount,

@@ -9,6 +9,9 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.worker.WorkerAgent;
+import dev.braid.state.store.DiskCache;
+import dev.braid.state.store.StoreResources;
+import dev.braid.state.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -51,7 +54,12 @@ final class TestWorker extends TestProcess {
     super(cluster, node);
     agent =
         new WorkerAgent(
-            createEnvironment(), node, LOOP_COUNT, coordinatorAddresses, this::applyAssignment);
+            createEnvironment(),
+            node,
+            LOOP_COUNT,
+            coordinatorAddresses,
+            new StoreResources(StoreSettings.forMemoryBudget(1 << 20), DiskCache.NONE),
+            this::applyAssignment);
   }
 
   @Override

@@ -26,6 +26,7 @@ record TaskListing(List<Entry> tasks) {
       String state,
       String storagePrefix,
       long restoredBytes,
+      boolean isStateLocal,
       @Nullable String cause,
       Map<String, Long> metrics) {}
 
@@ -54,6 +55,7 @@ record TaskListing(List<Entry> tasks) {
         job.getStoragePrefix(task),
         // A lazy restore goes on after the task's last state transition.
         Math.max(status.restoredBytes(), values.getOrDefault(TaskMetric.RESTORED_BYTES, 0L)),
+        values.getOrDefault(TaskMetric.RESTORE_PENDING_BYTES, -1L) == 0,
         status.cause(),
         metrics);
   }

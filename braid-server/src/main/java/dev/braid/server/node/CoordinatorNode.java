@@ -1,6 +1,7 @@
 package dev.braid.server.node;
 
 import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.server.api.CoordinatorAccess;
 import dev.braid.server.api.CoordinatorRoutes;
@@ -28,13 +29,14 @@ public final class CoordinatorNode {
 
   private volatile boolean isReady;
 
-  private CoordinatorNode(NodeRuntime runtime, int coordinatorCount) {
+  private CoordinatorNode(NodeRuntime runtime, int coordinatorCount, CoordinatorSettings settings) {
     this.runtime = runtime;
     loop = runtime.networkLoop;
     transport = runtime.createTransport("control", loop, new ControlConnections());
     coordinator =
         new Coordinator(
             CoreWiring.createControlEnvironment(transport),
+            settings,
             runtime.objectStore.bindToLoop(loop),
             runtime.info,
             coordinatorCount,
@@ -43,11 +45,13 @@ public final class CoordinatorNode {
   }
 
   /** Returns once both ports are bound, without waiting for the store or for other nodes. */
-  public static Node start(NodeOptions options) throws IOException {
+  public static Node start(NodeOptions options, CoordinatorSettings settings) throws IOException {
     return NodeResources.startNode(
         resources ->
             new CoordinatorNode(
-                    new NodeRuntime(options, "", resources), options.coordinatorAddresses().size())
+                    new NodeRuntime(options, "", resources),
+                    options.coordinatorAddresses().size(),
+                    settings)
                 .startServing());
   }
 

@@ -82,6 +82,7 @@ public final class WorkerNode {
             runtime.info,
             options.loopCount(),
             options.node().coordinatorAddresses(),
+            storeResources,
             this::applyAssignment);
   }
 

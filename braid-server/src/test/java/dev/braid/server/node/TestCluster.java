@@ -3,6 +3,7 @@ package dev.braid.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
+import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.localkafka.LocalKafka;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -37,7 +38,9 @@ final class TestCluster implements AutoCloseable {
     for (String address : addresses) {
       String id = "coordinator-" + coordinators.size();
       coordinators.add(
-          CoordinatorNode.start(createOptions(id, ListenAddress.parse(address, null), addresses)));
+          CoordinatorNode.start(
+              createOptions(id, ListenAddress.parse(address, null), addresses),
+              CoordinatorSettings.DEFAULT));
     }
     for (int index = 0; index < 2; index++) {
       workers.add(startWorker("worker-" + index, addresses));

@@ -1,6 +1,7 @@
 package dev.braid.simulation.cluster;
 
 import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.simulation.runtime.SimulatedProcess;
@@ -21,6 +22,7 @@ public final class CoordinatorProcess {
     coordinator =
         new Coordinator(
             cluster.createControlEnvironment(thread),
+            CoordinatorSettings.DEFAULT,
             cluster.getInfrastructure().bucket().openClient(thread, request -> {}),
             node,
             cluster.getShape().coordinatorCount(),

@@ -35,6 +35,7 @@ public final class WorkerProcess {
             node,
             cluster.getShape().loopCount(),
             cluster.listCoordinatorMachines(),
+            storeResources,
             (loop, assignment) -> loops.get(loop).postAssignment(assignment));
     for (int index = 0; index < cluster.getShape().loopCount(); index++) {
       loops.add(new WorkerLoop(cluster, this, index));

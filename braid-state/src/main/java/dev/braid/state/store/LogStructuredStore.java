@@ -92,6 +92,11 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
+  public long getPendingBytes() {
+    return context.getPendingBytes();
+  }
+
+  @Override
   public void close() {
     if (isClosed) {
       return;

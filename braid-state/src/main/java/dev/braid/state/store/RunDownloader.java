@@ -48,6 +48,7 @@ final class RunDownloader {
     for (Run run : restoredRuns) {
       for (Segment segment : run.segments) {
         segment.isDownloadPending = true;
+        context.addPendingBytes(segment.descriptor.getSizeBytes());
         queue.add(new Download(run, segment));
       }
     }
@@ -81,6 +82,7 @@ final class RunDownloader {
   private void handleData(Download download, byte[] data) {
     Segment segment = download.segment;
     segment.isDownloadPending = false;
+    context.addPendingBytes(-segment.descriptor.getSizeBytes());
     segment.setData(data);
     download.entries = new EntryCursor(data, 0, segment.descriptor.dataBytes());
     blocks.handleDownload(segment, data);

@@ -39,6 +39,7 @@ final class StoreContext {
   private @Nullable RuntimeException failure;
   private boolean isClosed;
   private long restoredBytes;
+  private long pendingBytes;
 
   private record Timer(long deadlineNanos, Runnable action) {}
 
@@ -70,6 +71,16 @@ final class StoreContext {
 
   void addRestoredBytes(long byteCount) {
     restoredBytes += byteCount;
+  }
+
+  long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  /** Changes the number of bytes that are left to download, here and in the worker's total. */
+  void addPendingBytes(long byteCount) {
+    pendingBytes += byteCount;
+    resources.pendingRestoreBytes.addAndGet(byteCount);
   }
 
   void scheduleAction(long deadlineNanos, Runnable action) {
@@ -155,6 +166,7 @@ final class StoreContext {
   void close() {
     isClosed = true;
     timers.clear();
+    addPendingBytes(-pendingBytes);
     memory.close();
   }
 

@@ -10,14 +10,14 @@ import java.util.stream.Stream;
 
 /** What the stores of one worker share. It is safe to use from all of the worker's threads. */
 public final class StoreResources {
-  private static final long DEFAULT_RESTORE_BYTES_PER_SECOND = 1L << 30;
-  private static final long DEFAULT_RESTORE_REQUESTS_PER_SECOND = 2_000;
+  private static final long MAX_RESTORE_BYTES_PER_SECOND = 1L << 30;
+  private static final long MAX_RESTORE_REQUESTS_PER_SECOND = 2_000;
   private static final int MAX_CORRUPT_SECTIONS = 1024;
 
   final StoreSettings settings;
   final DiskCache diskCache;
-  final RateLimiter restoreBytes = new RateLimiter(DEFAULT_RESTORE_BYTES_PER_SECOND);
-  final RateLimiter lookupRequests = new RateLimiter(DEFAULT_RESTORE_REQUESTS_PER_SECOND);
+  final RateLimiter restoreBytes = new RateLimiter(MAX_RESTORE_BYTES_PER_SECOND);
+  final RateLimiter lookupRequests = new RateLimiter(MAX_RESTORE_REQUESTS_PER_SECOND);
 
   /** Segment downloads beyond the one that every restoring store may have. */
   final Permits extraDownloads = new Permits(16);
@@ -27,6 +27,7 @@ public final class StoreResources {
 
   final Permits largeCompactions = new Permits(2);
   final AtomicLong usedMemoryBytes = new AtomicLong();
+  final AtomicLong pendingRestoreBytes = new AtomicLong();
   final AtomicInteger openStoreCount = new AtomicInteger();
   private final AtomicReference<List<CorruptSection>> corruptSections =
       new AtomicReference<>(List.of());
@@ -39,7 +40,8 @@ public final class StoreResources {
   }
 
   /**
-   * Sets this worker's share of the object store for restores.
+   * Sets this worker's share of the object store for restores. Whatever the share, a worker uses at
+   * most 1 GiB and 2,000 requests a second, which leaves room on its own link.
    *
    * @param bytesPerSecond limits the download of runs
    * @param requestsPerSecond limits ranged GETs for single keys
@@ -47,8 +49,13 @@ public final class StoreResources {
   public void setRestoreBudget(long bytesPerSecond, long requestsPerSecond) {
     StoreSettings.checkMinimum("bytesPerSecond", bytesPerSecond, 1);
     StoreSettings.checkMinimum("requestsPerSecond", requestsPerSecond, 1);
-    restoreBytes.setRate(bytesPerSecond);
-    lookupRequests.setRate(requestsPerSecond);
+    restoreBytes.setRate(Math.min(bytesPerSecond, MAX_RESTORE_BYTES_PER_SECOND));
+    lookupRequests.setRate(Math.min(requestsPerSecond, MAX_RESTORE_REQUESTS_PER_SECOND));
+  }
+
+  /** Returns the bytes that this worker's restores have not downloaded yet. */
+  public long getPendingRestoreBytes() {
+    return pendingRestoreBytes.get();
   }
 
   /** Returns the memory that the open stores reported in their last steps. */

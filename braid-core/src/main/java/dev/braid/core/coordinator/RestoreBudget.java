@@ -1,0 +1,53 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.control.RestoreShare;
+import dev.braid.core.placement.ClusterState;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Divides the object store's capacity among the restoring workers, in proportion to the bytes that
+ * each has left. They then finish together, so the budget is in use until the end. Every
+ * coordinator hears every heartbeat and computes the same shares, so nothing is stored.
+ */
+final class RestoreBudget {
+  /** The rest of the capacity is left for checkpoints, compactions and the cluster's state. */
+  private static final double RESTORE_FRACTION = 0.9;
+
+  /** A worker that has almost finished can still look up a cold key for a waiting reader. */
+  private static final long MIN_REQUESTS_PER_SECOND = 20;
+
+  private final CoordinatorSettings settings;
+  private final Map<Integer, Long> pendingBytesBySession = new HashMap<>();
+  private long totalPendingBytes;
+  private int workerCount = 1;
+
+  RestoreBudget(CoordinatorSettings settings) {
+    this.settings = settings;
+  }
+
+  void handleState(ClusterState state) {
+    pendingBytesBySession.keySet().removeIf(sessionId -> !state.isSessionActive(sessionId));
+    totalPendingBytes = pendingBytesBySession.values().stream().reduce(0L, Long::sum);
+    workerCount = Math.max(1, state.getSessions().size());
+  }
+
+  /** Records what an active session has left to download, and returns its share. */
+  RestoreShare updateShare(int sessionId, long pendingBytes) {
+    Long previousBytes = pendingBytesBySession.put(sessionId, pendingBytes);
+    totalPendingBytes += pendingBytes - (previousBytes == null ? 0 : previousBytes);
+    if (!settings.hasRestoreBudget()) {
+      return RestoreShare.UNLIMITED;
+    }
+    double bytesPerSecond = RESTORE_FRACTION * (double) settings.storeBytesPerSecond();
+    if (pendingBytes == 0) {
+      // This applies to a new restore until the next heartbeat. Other lookups are not restores.
+      return new RestoreShare((long) (bytesPerSecond / workerCount), Long.MAX_VALUE);
+    }
+    double fraction = (double) pendingBytes / (double) totalPendingBytes;
+    double requestsPerSecond = RESTORE_FRACTION * (double) settings.storeRequestsPerSecond();
+    return new RestoreShare(
+        (long) (fraction * bytesPerSecond),
+        Math.max(MIN_REQUESTS_PER_SECOND, (long) (fraction * requestsPerSecond)));
+  }
+}
