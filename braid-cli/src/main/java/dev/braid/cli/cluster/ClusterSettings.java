@@ -86,7 +86,8 @@ public record ClusterSettings(
         storage,
         workerMemoryMebibytes,
         workerThreadCount,
-        jvmOptions);
+        jvmOptions,
+        coordinatorSettings);
   }
 
   public ClusterSettings withWorkerMemoryMebibytes(int workerMemoryMebibytes) {

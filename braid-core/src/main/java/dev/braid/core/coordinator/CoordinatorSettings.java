@@ -27,10 +27,8 @@ public record CoordinatorSettings(
     boolean hasStandbys) {
   private static final long MAX_REBALANCE_DELAY_MILLIS = TimeUnit.DAYS.toMillis(1);
 
-public static final CoordinatorSettings DEFAULT =
+  public static final CoordinatorSettings DEFAULT =
       new CoordinatorSettings(true, 10L << 30, 20_000, true, 60_000, false);
-
-  
 
   public CoordinatorSettings {
     checkRange("the store's bytes a second", storeBytesPerSecond, 1, 1L << 50);

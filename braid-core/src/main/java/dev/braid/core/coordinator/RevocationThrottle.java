@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A token bucket that keeps overload from cascading into revocations. It holds two racks' worth, but
- * never the last rack (or half of the only one), and at least two. Every coordinator charges it for every revocation that
- * it sees stored, so the limit holds whoever writes.
+ * A token bucket that keeps overload from cascading into revocations. It holds two racks' worth,
+ * but never the last rack (or half of the only one), and at least two. Every coordinator charges it
+ * for every revocation that it sees stored, so the limit holds whoever writes.
  */
 final class RevocationThrottle {
   private static final int MIN_CAPACITY = 2;
@@ -53,8 +53,8 @@ final class RevocationThrottle {
     workers.forEach(worker -> rackSizes.merge(worker.rack(), 1, Integer::sum));
     int largestRackSize = rackSizes.values().stream().reduce(0, Math::max);
     int smallestRackSize = rackSizes.values().stream().reduce(largestRackSize, Math::min);
-int limit = Math.max(workers.size() / 2, workers.size() - smallestRackSize);
-return Math.max(MIN_CAPACITY, Math.min(2 * largestRackSize, limit));
+    int limit = Math.max(workers.size() / 2, workers.size() - smallestRackSize);
+    return Math.max(MIN_CAPACITY, Math.min(2 * largestRackSize, limit));
   }
 
   private void refillTokens() {

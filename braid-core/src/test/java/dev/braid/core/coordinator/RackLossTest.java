@@ -1,16 +1,18 @@
 package dev.braid.core.coordinator;
 
-import java.util.Collections;
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RackLossTest {
   private static final int WORKERS_PER_RACK = 15;
 
-  @ParameterizedTest @ValueSource(ints = {3, 5})
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
   void twoRacksAreRevokedAtOnceAndTheirTasksSpreadOverAllSurvivors(int rackCount) {
     TestCluster cluster = new TestCluster(1, 3, rackCount * WORKERS_PER_RACK, rackCount);
     cluster.checksEpochs = false;
@@ -29,7 +31,9 @@ class RackLossTest {
     List<TaskStatus> after = cluster.listTasks();
     for (int index = 0; index < before.size(); index++) {
       boolean isLost = List.of("rack-0", "rack-1").contains(before.get(index).worker().rack());
-      assertThat(after.get(index).epoch() > 1).as("%s restarted", after.get(index)).isEqualTo(isLost);
+      assertThat(after.get(index).epoch() > 1)
+          .as("%s restarted", after.get(index))
+          .isEqualTo(isLost);
     }
     List<Integer> gains =
         IntStream.range(0, countsBefore.size())
@@ -40,6 +44,8 @@ class RackLossTest {
   }
 
   private static void killRack(TestCluster cluster, String rack) {
-    cluster.workers.stream().filter(worker -> worker.node.rack().equals(rack)).forEach(cluster::killProcess);
+    cluster.workers.stream()
+        .filter(worker -> worker.node.rack().equals(rack))
+        .forEach(cluster::killProcess);
   }
 }
