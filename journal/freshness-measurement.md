@@ -42,7 +42,8 @@ undecoded rows, so this is not proven. Two changes followed:
 In the next run (load average 40) the hottest key had 1.5 s and cold keys 1.6 s, with `undecoded` at 563 ms. The lower
 load confounds that comparison. A paused worker then gave 11.0 s against 5.2 s, with `undecoded` at 6.1 s. A 5 s outage
 leaves about 8^8 candidates, and the search began with the shortest prefixes, although most sources are up to date. It now
-tries candidates with few lagging partitions first. A stuck partial task together with unevenly lagging sources still fits neither search.
+tries candidates with few lagging partitions first, and the same faults gave 6.4 s for both groups, with `undecoded` at
+307 ms. A stuck partial task together with unevenly lagging sources still fits neither search.
 
 The code's cost is that the celebrity's own amounts are zero in this benchmark. At 3,750 payments a second they would
 have taken over 30 of the 63 bits.

@@ -8,6 +8,7 @@ import dev.braid.benchmarks.freshness.FreshnessOptions;
 import dev.braid.benchmarks.throughput.ThroughputBenchmark;
 import dev.braid.benchmarks.throughput.ThroughputOptions;
 import dev.braid.cli.Braid;
+import dev.braid.cli.CommandException;
 import dev.braid.cli.load.TerminationSignal;
 import dev.braid.cli.load.Workload;
 import java.io.IOException;
@@ -57,7 +58,7 @@ public final class BraidBenchmark implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     if (selection != null && !List.of(FRESHNESS, THROUGHPUT).contains(selection)) {
       throw new ParameterException(
           spec.commandLine(), "BENCHMARK is '" + selection + "', expected freshness or throughput");
@@ -70,6 +71,8 @@ public final class BraidBenchmark implements Callable<Integer> {
       for (Run run : listRuns(output)) {
         results.add(executeRun(run, clusterOptions, output));
       }
+    } catch (InterruptedException e) {
+      throw new CommandException("a signal has ended the benchmark", e);
     }
     printSummary(results, clusterOptions, output);
     boolean isExact = results.stream().allMatch(result -> result.verification().isExact());

@@ -72,8 +72,10 @@ final class ResultTopicReader {
     }
   }
 
+  /** Ends the thread without an interrupt, which the consumer would log as an error. */
   void cancelReading() {
-    task.cancel(true);
+    isFinishing = true;
+    task.cancel(false);
   }
 
   private Map<TopicPartition, Long> readTopic() throws IOException {
@@ -96,7 +98,7 @@ final class ResultTopicReader {
                 .sum());
       }
       for (Map.Entry<TopicPartition, Long> end : consumer.endOffsets(partitions).entrySet()) {
-        while (consumer.position(end.getKey()) < end.getValue()) {
+        while (!task.isCancelled() && consumer.position(end.getKey()) < end.getValue()) {
           acceptRecords(consumer.poll(POLL_TIMEOUT));
         }
       }
