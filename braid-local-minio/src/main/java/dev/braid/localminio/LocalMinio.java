@@ -1,5 +1,6 @@
 package dev.braid.localminio;
 
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -11,15 +12,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** A MinIO server on a loopback port, with one bucket and random credentials. */
-public final class LocalMinio implements AutoCloseable {
+public final class LocalMinio implements Closeable {
   public static final String BUCKET = "braid";
 
   private static final String ACCESS_KEY = "braid";
@@ -28,12 +31,14 @@ public final class LocalMinio implements AutoCloseable {
   private static final int PROBE_INTERVAL_MILLIS = 20;
 
   private final Process process;
+  private final Path directory;
   private final URI endpoint;
   private final String secretKey;
   private final Thread shutdownHook = new Thread(this::killProcess);
 
-  private LocalMinio(Process process, URI endpoint, String secretKey) {
+  private LocalMinio(Process process, Path directory, URI endpoint, String secretKey) {
     this.process = process;
+    this.directory = directory;
     this.endpoint = endpoint;
     this.secretKey = secretKey;
   }
@@ -46,10 +51,11 @@ public final class LocalMinio implements AutoCloseable {
         .findFirst();
   }
 
-  /** Starts a server whose data and log are in {@code directory}, and waits until it is ready. */
-  public static LocalMinio startServer(Path directory) throws IOException, InterruptedException {
+  /** Starts a server in a new directory under {@code parent}, and waits until it is ready. */
+  public static LocalMinio startServer(Path parent) throws IOException, InterruptedException {
     Path executable =
         findExecutable().orElseThrow(() -> new IOException("the program minio is not on PATH"));
+    Path directory = Files.createTempDirectory(parent, "minio-").toAbsolutePath();
     Path dataDirectory = directory.resolve("data");
     // MinIO serves each directory below its data directory as a bucket.
     Files.createDirectories(dataDirectory.resolve(BUCKET));
@@ -70,7 +76,8 @@ public final class LocalMinio implements AutoCloseable {
     builder.environment().put("MINIO_ROOT_PASSWORD", secretKey);
     builder.environment().put("MINIO_UPDATE", "off");
     builder.environment().put("MINIO_BROWSER", "off");
-    LocalMinio server = new LocalMinio(builder.start(), URI.create("http://" + address), secretKey);
+    LocalMinio server =
+        new LocalMinio(builder.start(), directory, URI.create("http://" + address), secretKey);
     Runtime.getRuntime().addShutdownHook(server.shutdownHook);
     try {
       server.waitUntilReady(logFile);
@@ -116,14 +123,19 @@ public final class LocalMinio implements AutoCloseable {
         .toList();
   }
 
-  /** Kills the server. Its directory stays. */
+  /** Kills the server and deletes its data. */
   @Override
-  public void close() {
+  public void close() throws IOException {
     killProcess();
     try {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     } catch (IllegalStateException shuttingDown) {
       // The hook finds the process gone.
+    }
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
     }
   }
 

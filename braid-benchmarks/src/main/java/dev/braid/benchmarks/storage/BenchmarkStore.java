@@ -4,22 +4,17 @@ import dev.braid.cli.cluster.ClusterSettings;
 import dev.braid.localminio.LocalMinio;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** An empty MinIO server behind a {@link StoreProxy}. Closing it deletes the server's data. */
 public final class BenchmarkStore implements Closeable {
-  private final Path directory;
   private final LocalMinio server;
   private final StoreProxy proxy;
 
-  private BenchmarkStore(Path directory, LocalMinio server, StoreProxy proxy) {
-    this.directory = directory;
+  private BenchmarkStore(LocalMinio server, StoreProxy proxy) {
     this.server = server;
     this.proxy = proxy;
   }
@@ -27,13 +22,12 @@ public final class BenchmarkStore implements Closeable {
   /** Starts the server in a new directory under {@code parent}, on this thread's cores. */
   public static BenchmarkStore startStore(Path parent, Duration latency, long bytesPerSecond)
       throws IOException, InterruptedException {
-    Path directory = Files.createTempDirectory(parent, "minio-");
-    LocalMinio server = LocalMinio.startServer(directory);
+    LocalMinio server = LocalMinio.startServer(parent);
     try {
       StoreProxy proxy = StoreProxy.startProxy(server.getEndpoint());
       proxy.setLatency(latency);
       proxy.setBandwidth(bytesPerSecond);
-      return new BenchmarkStore(directory, server, proxy);
+      return new BenchmarkStore(server, proxy);
     } catch (IOException | RuntimeException failure) {
       server.close();
       throw failure;
@@ -58,12 +52,7 @@ public final class BenchmarkStore implements Closeable {
 
   @Override
   public void close() throws IOException {
-    server.close();
     proxy.close();
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
+    server.close();
   }
 }

@@ -1,61 +1,38 @@
 package dev.braid.connectors.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DirectoryObjectStoreTest extends ObjectStoreContract {
+class DirectoryObjectStoreTest {
   @TempDir Path root;
   @TempDir Path otherDirectory;
 
-  /** A process that increments the counter 100 times. */
-  static final class CounterProcess {
-    public static void main(String[] arguments) throws IOException {
-      incrementCounter(new DirectoryObjectStore(Path.of(arguments[0])), 100);
-    }
+  private BlockingObjectStore store;
+
+  @BeforeEach
+  void openStore() {
+    store = BlockingObjectStores.openStore(root.toUri());
   }
 
-  @Override
-  BlockingObjectStore openClient() {
-    return BlockingObjectStores.openStore(root.toUri());
-  }
-
-  @Test
-  @Timeout(120)
-  void compareAndSwapIsAtomicAcrossProcesses() throws Exception {
-    store.put("counter", encodeText("0"));
-    ProcessBuilder command =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                CounterProcess.class.getName(),
-                root.toString())
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
-    List<Process> processes = new ArrayList<>();
-    try {
-      for (int index = 0; index < 3; index++) {
-        processes.add(command.start());
-      }
-      for (Process process : processes) {
-        assertThat(process.waitFor()).isZero();
-      }
-    } finally {
-      processes.forEach(Process::destroyForcibly);
-    }
-    assertThat(store.get("counter").orElseThrow().content()).isEqualTo(encodeText("300"));
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/a", "a/", "a//b", "../a", "a/./b", "a b", "~staging/a"})
+  void invalidNameIsRefused(String name) {
+    assertThatThrownBy(() -> store.put(name, new byte[0]))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("invalid segment");
   }
 
   @Test
@@ -118,5 +95,9 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> BlockingObjectStores.openStore(URI.create(uri)))
         .withMessageContainingAll(uri, "file:///PATH");
+  }
+
+  private static byte[] encodeText(String text) {
+    return text.getBytes(UTF_8);
   }
 }

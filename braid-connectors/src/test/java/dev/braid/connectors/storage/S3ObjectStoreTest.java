@@ -9,6 +9,7 @@ import static dev.braid.connectors.storage.ScriptedS3Server.createReply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.sun.net.httpserver.HttpHandler;
 import dev.braid.connectors.storage.S3Clients.Timeouts;
@@ -61,6 +62,13 @@ class S3ObjectStoreTest {
     assertThat(server.getRequests())
         .hasSize(3)
         .allMatch(request -> request.bodyBytes() == CONTENT.length);
+  }
+
+  @Test
+  void invalidNameIsRefusedWithoutARequest() {
+    assertThatIllegalArgumentException().isThrownBy(() -> store.put("../a", CONTENT));
+    assertThatIllegalArgumentException().isThrownBy(() -> store.list("a"));
+    assertThat(server.getRequests()).isEmpty();
   }
 
   @Test

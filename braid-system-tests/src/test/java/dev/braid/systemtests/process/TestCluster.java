@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -24,14 +25,19 @@ import org.junit.jupiter.api.extension.TestWatcher;
  */
 final class TestCluster
     implements BeforeAllCallback, BeforeEachCallback, AfterAllCallback, TestWatcher {
-  private final List<String> options;
+  private final Supplier<String> options;
   private final Thread shutdownHook = new Thread(this::stopNodes);
   private BraidScript braid;
   private boolean hasFailure;
 
   /** Takes the options of {@code braid cluster up}, separated by spaces. */
   TestCluster(String options) {
-    this.options = List.of(options.split(" "));
+    this(() -> options);
+  }
+
+  /** Reads {@code options} when the cluster starts. */
+  TestCluster(Supplier<String> options) {
+    this.options = options;
   }
 
   @Override
@@ -39,7 +45,7 @@ final class TestCluster
     String prefix = context.getRequiredTestClass().getSimpleName() + "-";
     braid = new BraidScript(Files.createTempDirectory(Path.of("target"), prefix).toAbsolutePath());
     Runtime.getRuntime().addShutdownHook(shutdownHook);
-    runClusterCommand("up", options.toArray(String[]::new)).expectSuccess();
+    runClusterCommand("up", options.get().split(" ")).expectSuccess();
   }
 
   @Override

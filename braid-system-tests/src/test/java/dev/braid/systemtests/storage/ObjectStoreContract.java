@@ -1,18 +1,22 @@
-package dev.braid.connectors.storage;
+package dev.braid.systemtests.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.connectors.storage.BlockingObjectStore;
 import dev.braid.state.object.ObjectStore.ObjectSummary;
 import dev.braid.state.object.ObjectStore.StoredObject;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,10 +24,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What every {@link BlockingObjectStore} must do. */
 abstract class ObjectStoreContract {
-  BlockingObjectStore store;
+  @AutoClose BlockingObjectStore store;
 
   /** Returns a new client of the store, which is empty at the start of each test. */
   abstract BlockingObjectStore openClient();
+
+  boolean mayIgnoreTagOfAbsentObject() {
+    return false;
+  }
 
   @BeforeEach
   void openStore() {
@@ -38,15 +46,17 @@ abstract class ObjectStoreContract {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 3_000_001})
+  @ValueSource(ints = {0, 1, 3_000_001, 34_000_001})
   void anotherClientReadsContentAndTag(int sizeBytes) throws IOException {
     byte[] content = new byte[sizeBytes];
     new Random(1).nextBytes(content);
     String tag = store.put("a/b/c", content);
 
-    StoredObject object = openClient().get("a/b/c").orElseThrow();
-    assertThat(object.content()).isEqualTo(content);
-    assertThat(object.tag()).isEqualTo(tag);
+    try (BlockingObjectStore client = openClient()) {
+      StoredObject object = client.get("a/b/c").orElseThrow();
+      assertThat(object.content()).isEqualTo(content);
+      assertThat(object.tag()).isEqualTo(tag);
+    }
   }
 
   @Test
@@ -54,7 +64,24 @@ abstract class ObjectStoreContract {
     store.put("a", encodeText("0123456789"));
     assertThat(store.getRange("a", 2, 3)).contains(encodeText("234"));
     assertThat(store.getRange("a", 8, 5)).contains(encodeText("89"));
+    assertThat(store.getRange("a", 2, 0)).contains(new byte[0]);
+    assertThat(store.getRange("a", 10, 5)).contains(new byte[0]);
     assertThat(store.getRange("a", 12, 5)).contains(new byte[0]);
+  }
+
+  @Test
+  void rangeOfAnEmptyObjectIsEmptyButPresent() throws IOException {
+    store.put("a", new byte[0]);
+    assertThat(store.getRange("a", 0, 5)).contains(new byte[0]);
+  }
+
+  @Test
+  void listingOfMoreThanOnePageIsComplete() throws IOException {
+    List<String> names = IntStream.rangeClosed(1000, 2000).mapToObj(index -> "a/" + index).toList();
+    for (String name : names) {
+      store.put(name, new byte[0]);
+    }
+    assertThat(store.list("a/")).map(ObjectSummary::name).isEqualTo(names);
   }
 
   @Test
@@ -79,8 +106,14 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void compareAndSwapWithATagOnAnAbsentObjectReportsItsEffect() throws IOException {
+    Optional<String> tag = store.compareAndSwap("a", "unknown", encodeText("0"));
+    assertThat(store.get("a").map(StoredObject::tag)).isEqualTo(tag);
+    assertThat(tag.isEmpty() || mayIgnoreTagOfAbsentObject()).isTrue();
+  }
+
+  @Test
   void compareAndSwapWritesOnlyOverTheExpectedTag() throws IOException {
-    assertThat(store.compareAndSwap("a", "unknown", encodeText("0"))).isEmpty();
     String firstTag = store.compareAndSwap("a", null, encodeText("1")).orElseThrow();
     assertThat(store.compareAndSwap("a", null, encodeText("2"))).isEmpty();
     assertThat(store.compareAndSwap("a", firstTag, encodeText("3"))).isPresent();
@@ -93,7 +126,9 @@ abstract class ObjectStoreContract {
     store.put("counter", encodeText("0"));
     Callable<Void> writer =
         () -> {
-          incrementCounter(openClient(), 50);
+          try (BlockingObjectStore client = openClient()) {
+            incrementCounter(client, 50);
+          }
           return null;
         };
     ExecutorService threads = Executors.newFixedThreadPool(4);
@@ -105,14 +140,6 @@ abstract class ObjectStoreContract {
       threads.shutdownNow();
     }
     assertThat(store.get("counter").orElseThrow().content()).isEqualTo(encodeText("200"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "/a", "a/", "a//b", "../a", "a/./b", "a b", "~staging/a"})
-  void invalidNameIsRefused(String name) {
-    assertThatThrownBy(() -> store.put(name, new byte[0]))
-        .isInstanceOf(IllegalArgumentException.class)
-        .hasMessageContaining("invalid segment");
   }
 
   static void incrementCounter(BlockingObjectStore client, int incrementCount) throws IOException {

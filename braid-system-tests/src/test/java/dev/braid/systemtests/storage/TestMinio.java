@@ -1,0 +1,52 @@
+package dev.braid.systemtests.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.localminio.LocalMinio;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ConditionEvaluationResult;
+import org.junit.jupiter.api.extension.ExecutionCondition;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * One MinIO server for a test class. Without the program the class is left out with a message, or
+ * fails if {@code BRAID_REQUIRE_MINIO} is set.
+ */
+public final class TestMinio implements ExecutionCondition, BeforeAllCallback, AfterAllCallback {
+  private LocalMinio server;
+
+  @Override
+  public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
+    if (LocalMinio.findExecutable().isPresent() || System.getenv("BRAID_REQUIRE_MINIO") != null) {
+      return ConditionEvaluationResult.enabled("MinIO is installed or required");
+    }
+    String reason =
+        "NOT TESTED: %s needs the program minio on PATH. See docs/object-stores.md."
+            .formatted(context.getRequiredTestClass().getSimpleName());
+    // Maven redirects System.err to a file.
+    new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8).println(reason);
+    return ConditionEvaluationResult.disabled(reason);
+  }
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
+    server = LocalMinio.startServer(Path.of("target"));
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws IOException {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  public LocalMinio getServer() {
+    return server;
+  }
+}
