@@ -49,7 +49,7 @@ final class ClusterUpCommand implements Runnable {
   @Option(
       names = "--storage",
       paramLabel = "URI",
-      description = "The object store. Default: D/storage.")
+      description = "The object store: file:///PATH or s3://BUCKET/PREFIX. Default: D/storage.")
   private @Nullable String storage;
 
   @Option(

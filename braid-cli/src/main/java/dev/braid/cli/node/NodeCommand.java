@@ -34,7 +34,7 @@ abstract class NodeCommand implements Callable<Integer> {
       names = "--storage",
       required = true,
       paramLabel = "URI",
-      description = "The object store that all nodes share.")
+      description = "The object store that all nodes share: file:///PATH or s3://BUCKET/PREFIX.")
   private URI storage;
 
   @Option(
