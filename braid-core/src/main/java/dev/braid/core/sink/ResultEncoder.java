@@ -14,6 +14,9 @@ import java.util.List;
  * Turns frames into the records of one transaction. It runs off the event loop, one call at a time.
  */
 final class ResultEncoder {
+  /** The records of the first {@code frameCount} frames. */
+  record Transaction(ResultBatch batch, int frameCount) {}
+
   private final int sink;
   private final int rowWidth;
   private final KeyRouter router;
@@ -28,9 +31,15 @@ final class ResultEncoder {
     this.formatter = new RowFormatter(view);
   }
 
-  ResultBatch encodeFrames(List<SinkFrame> frames) {
+  /**
+   * Encodes whole frames until the records have {@code maxBytes}. JSON can be many times larger
+   * than a frame.
+   */
+  Transaction encodeFrames(List<SinkFrame> frames, long maxBytes) {
     ResultBatch batch = new ResultBatch();
-    for (SinkFrame sinkFrame : frames) {
+    int frameCount = 0;
+    while (frameCount < frames.size() && batch.getSizeBytes() < maxBytes) {
+      SinkFrame sinkFrame = frames.get(frameCount++);
       WrittenVersions written = sinkFrame.writtenVersions();
       EntryCodec.readEntries(
           sinkFrame.frame().rows(),
@@ -47,6 +56,6 @@ final class ResultEncoder {
             }
           });
     }
-    return batch;
+    return new Transaction(batch, frameCount);
   }
 }

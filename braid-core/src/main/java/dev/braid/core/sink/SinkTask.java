@@ -16,7 +16,6 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +33,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class SinkTask implements Task, RowReceiver.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkTask.class);
-  private static final int MAX_TRANSACTION_FRAME_COUNT = 16;
+
+  /** The size at which a transaction ends, as a multiple of the size limit of a frame. */
+  private static final int TRANSACTION_SIZE_FACTOR = 16;
 
   private final TaskContext context;
   private final ResultWriter writer;
@@ -42,7 +43,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private final RowReceiver owners;
   private final SnapshotFilter filter;
   private final long commitIntervalNanos;
-  private final ArrayDeque<SinkFrame> readyFrames = new ArrayDeque<>();
+  private final List<SinkFrame> readyFrames = new ArrayList<>();
   private final List<SinkFrame> committedFrames = new ArrayList<>();
   private List<SinkFrame> openFrames = List.of();
   private @Nullable ResultBatch encodedBatch;
@@ -173,20 +174,17 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     if (mayGetMoreFrames && nowNanos < lingerEndNanos) {
       return lingerEndNanos;
     }
-    List<SinkFrame> frames = new ArrayList<>();
-    long remainingBytes =
-        (long) MAX_TRANSACTION_FRAME_COUNT * context.getSettings().maxFrameBytes();
-    while (!readyFrames.isEmpty() && remainingBytes > 0) {
-      remainingBytes -= readyFrames.getFirst().frame().rows().getRemaining();
-      frames.add(readyFrames.removeFirst());
-    }
+    List<SinkFrame> frames = List.copyOf(readyFrames);
+    long maxBytes = (long) TRANSACTION_SIZE_FACTOR * context.getSettings().maxFrameBytes();
     openFrames = frames;
     isBusy = true;
     context.computeInBackground(
-        () -> encoder.encodeFrames(frames),
-        batch -> {
+        () -> encoder.encodeFrames(frames, maxBytes),
+        transaction -> {
           isBusy = false;
-          encodedBatch = batch;
+          encodedBatch = transaction.batch();
+          openFrames = frames.subList(0, transaction.frameCount());
+          readyFrames.subList(0, transaction.frameCount()).clear();
         });
     return Clock.NEVER;
   }

@@ -1,0 +1,51 @@
+package dev.braid.core.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.RowFrame;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.SampleTopologies;
+import dev.braid.core.plan.RowLayout;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ResultEncoderTest {
+  private static final int FRAME_ROW_COUNT = 100;
+  private static final JobTopology TOPOLOGY =
+      SampleTopologies.createTopology(Parallelism.ofAggregateCount(16), 1, 1);
+
+  @Test
+  void transactionIsLimitedByTheSizeOfItsRecordsAndNotOfItsFrames() {
+    List<SinkFrame> frames =
+        IntStream.range(0, 16).mapToObj(ResultEncoderTest::createFrame).toList();
+    int maxBytes = frames.stream().mapToInt(frame -> frame.frame().rows().getRemaining()).sum();
+
+    ResultEncoder.Transaction transaction =
+        new ResultEncoder(TOPOLOGY, 0).encodeFrames(frames, maxBytes);
+
+    int frameCount = transaction.frameCount();
+    int sizeBytes = transaction.batch().getSizeBytes();
+    assertThat(frameCount).isBetween(1, 4);
+    assertThat(transaction.batch().getRecordCount()).isEqualTo(frameCount * FRAME_ROW_COUNT);
+    assertThat(sizeBytes).isBetween(maxBytes, maxBytes + sizeBytes / frameCount);
+    assertThat(frames.get(frameCount).frame().rows().getPosition()).isZero();
+  }
+
+  private static SinkFrame createFrame(int edge) {
+    long[] row = new long[TOPOLOGY.plan().views().get(0).layout().getWidth()];
+    row[RowLayout.VERSION] = 1;
+    ByteWriter entries = new ByteWriter();
+    for (int index = 0; index < FRAME_ROW_COUNT; index++) {
+      byte[] key = ("s-" + (10_000 + edge * FRAME_ROW_COUNT + index)).getBytes(UTF_8);
+      EntryCodec.writeEntry(entries, key, 0, key.length, row, 0, row.length);
+    }
+    ByteReader rows = new ByteReader(entries.toByteArray());
+    return new SinkFrame(edge, new RowFrame(1, 2, false, true, false, 0, new long[0], rows), null);
+  }
+}
