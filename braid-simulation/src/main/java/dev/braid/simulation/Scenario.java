@@ -115,7 +115,8 @@ public record Scenario(
         random.chooseInt(isTimed ? 50 : 3, 50, defaults.backfillRecords()),
         random.chooseInt(100, 1000, 5000) * MILLISECOND,
         defaults.crashHoldNanos(),
-        random.chooseInt(1, 2, 5, defaults.spillRowCount()));
+        random.chooseInt(1, 2, 5, defaults.spillRowCount()),
+        random.chooseInt(3, defaults.maxHotSetCount()));
   }
 
   private static StoreSettings drawStoreSettings(SeededRandom random, boolean isTimed) {

@@ -50,6 +50,7 @@ final class ScriptedJob {
     long bufferBudgetBytes = 64 << 20;
     int maxFetchOffsetCount = 30;
     int spillRowCount = TaskSettings.DEFAULT.spillRowCount();
+    int maxHotSetCount = TaskSettings.DEFAULT.maxHotSetCount();
     double maxClockDrift;
     StoreSettings store = new StoreSettings(64 << 20, 2048, 128, 100 * MILLISECOND);
   }
@@ -299,7 +300,8 @@ final class ScriptedJob {
                 task.backfillRecords(),
                 task.refillDelayNanos(),
                 task.crashHoldNanos(),
-                options.spillRowCount),
+                options.spillRowCount,
+                options.maxHotSetCount),
             options.store,
             options.bufferBudgetBytes);
     JobShape job =

@@ -4,10 +4,18 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
-/** The hot sets of consecutive blocks. A run of blocks with the same keys has one entry. */
+/**
+ * The hot sets of consecutive blocks. A run of blocks with the same keys has one entry. The history
+ * may have gaps, which {@link #trimSets} leaves.
+ */
 public final class HotSetHistory {
+  /** The entry at which a gap begins. It is the only one without views. */
+  private static final HotSet GAP = new HotSet(new long[0][]);
+
   private final NavigableMap<Long, HotSet> setsByFirstBlock;
 
   private HotSetHistory(NavigableMap<Long, HotSet> setsByFirstBlock) {
@@ -23,6 +31,21 @@ public final class HotSetHistory {
     return findRun(block).getValue();
   }
 
+  public boolean hasHotSet(long block) {
+    Map.Entry<Long, HotSet> run = setsByFirstBlock.floorEntry(block);
+    return run != null && !isGap(run.getValue());
+  }
+
+  /** Returns the first block from {@code block} on whose hot set is missing, if there is one. */
+  public OptionalLong findMissingBlock(long block) {
+    return hasHotSet(block)
+        ? setsByFirstBlock.tailMap(block).entrySet().stream()
+            .filter(run -> isGap(run.getValue()))
+            .mapToLong(Map.Entry::getKey)
+            .findFirst()
+        : OptionalLong.of(block);
+  }
+
   /**
    * Returns an independent copy that covers at least the blocks from {@code firstBlock} to {@code
    * lastBlock}.
@@ -34,7 +57,27 @@ public final class HotSetHistory {
   }
 
   public void discardBefore(long block) {
-    setsByFirstBlock.headMap(findRun(block).getKey()).clear();
+    setsByFirstBlock
+        .headMap(Objects.requireNonNullElse(setsByFirstBlock.floorKey(block), block))
+        .clear();
+  }
+
+  /**
+   * Discards the hot sets before {@code firstBlock}, and the oldest beyond about {@code
+   * maxSetCount}. Those of {@code firstBlock} and the next block stay, because Kafka may have
+   * deleted records that they derive from, and so does the newest.
+   */
+  public void trimSets(long firstBlock, int maxSetCount) {
+    discardBefore(firstBlock);
+    Long gapBlock = setsByFirstBlock.higherKey(firstBlock + 1);
+    while (gapBlock != null && setsByFirstBlock.size() > maxSetCount) {
+      Long nextBlock = setsByFirstBlock.higherKey(gapBlock);
+      if (nextBlock == null || nextBlock.equals(setsByFirstBlock.lastKey())) {
+        return;
+      }
+      setsByFirstBlock.remove(nextBlock);
+      setsByFirstBlock.put(gapBlock, GAP);
+    }
   }
 
   void append(long block, HotSet hotSet) {
@@ -48,6 +91,7 @@ public final class HotSetHistory {
     setsByFirstBlock.forEach(
         (block, hotSet) -> {
           writer.writeVarLong(block);
+          writer.writeBoolean(isGap(hotSet));
           hotSet.writeTo(writer);
         });
   }
@@ -55,14 +99,19 @@ public final class HotSetHistory {
   static HotSetHistory readFrom(ByteReader reader, int viewCount) {
     NavigableMap<Long, HotSet> sets = new TreeMap<>();
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      sets.put(reader.readVarLong(), HotSet.readFrom(reader, viewCount));
+      sets.put(
+          reader.readVarLong(), reader.readBoolean() ? GAP : HotSet.readFrom(reader, viewCount));
     }
     return new HotSetHistory(sets);
   }
 
+  private static boolean isGap(HotSet hotSet) {
+    return hotSet.hasSameKeys(GAP);
+  }
+
   private Map.Entry<Long, HotSet> findRun(long block) {
     Map.Entry<Long, HotSet> run = setsByFirstBlock.floorEntry(block);
-    if (run == null) {
+    if (run == null || isGap(run.getValue())) {
       throw new IllegalStateException("the hot set of block " + block + " was discarded");
     }
     return run;

@@ -24,7 +24,7 @@ final class Backfill {
   private final Receivers receivers;
   private final DeltaSender sender;
   private final OutputBuffer buffer;
-  private final HotSetHistory history;
+  private final BackfillHotSets hotSets;
   private final BackfillReader reader;
 
   /** Where this epoch began to read. */
@@ -49,7 +49,7 @@ final class Backfill {
     this.receivers = receivers;
     this.sender = sender;
     this.buffer = buffer;
-    this.history = history;
+    this.hotSets = new BackfillHotSets(context.getTopology(), history);
     this.reader = new BackfillReader(context, input);
     this.liveStartOffset = sender.getEndOffset();
     this.refillNanos = context.getNanos() + context.getSettings().refillDelayNanos();
@@ -58,6 +58,11 @@ final class Backfill {
   /** Returns the number of records that were read again while a receiver waited for them. */
   long getBackfilledRecordCount() {
     return backfilledRecordCount;
+  }
+
+  /** Returns the first offset that a later backfill may have to read. */
+  long findFirstNeededOffset() {
+    return hotSets.findFirstNeededOffset(sender.getTrimOffset());
   }
 
   long step(long nowNanos) {
@@ -131,11 +136,15 @@ final class Backfill {
   }
 
   private void readPiece(long fromOffset, boolean isWaitedFor) {
-    long gapEnd = buffer.findNextBatchStart(fromOffset, sender.getEndOffset());
+    long readOffset = hotSets.findReadOffset(fromOffset);
+    long gapEnd =
+        Math.min(
+            hotSets.findPieceLimit(fromOffset),
+            buffer.findNextBatchStart(fromOffset, sender.getEndOffset()));
     List<RecordBatch> records = new ArrayList<>();
-    long toOffset = fromOffset;
+    long toOffset = readOffset;
     try {
-      while (toOffset < gapEnd && toOffset - fromOffset < context.getSettings().backfillRecords()) {
+      while (toOffset < gapEnd && toOffset - readOffset < context.getSettings().backfillRecords()) {
         RecordBatch batch = reader.pollBatch(toOffset);
         if (batch == null) {
           break;
@@ -149,7 +158,7 @@ final class Backfill {
       }
     }
     if (!records.isEmpty()) {
-      derivePiece(records, fromOffset, toOffset, isWaitedFor);
+      derivePiece(records, readOffset, fromOffset, toOffset, isWaitedFor);
     }
   }
 
@@ -166,23 +175,24 @@ final class Backfill {
     context.requestStep();
   }
 
+  /** The records from {@code readOffset} to {@code fromOffset} yield only hot sets, no batch. */
   private void derivePiece(
-      List<RecordBatch> records, long fromOffset, long toOffset, boolean isWaitedFor) {
-    int blockSize = context.getTopology().hotKeyPolicy().blockSize();
-    HotSetHistory hotSets = history.copyRange(fromOffset / blockSize, toOffset / blockSize);
+      List<RecordBatch> records,
+      long readOffset,
+      long fromOffset,
+      long toOffset,
+      boolean isWaitedFor) {
+    HotSetHistory history = hotSets.preparePiece(fromOffset, toOffset);
     if (builder == null) {
       builder =
           new BatchBuilder(
-              context.getTopology(),
-              context.getId().index(),
-              BatchBuilder.Observer.NONE,
-              hotSets,
-              fromOffset);
+              context.getTopology(), context.getId().index(), hotSets, history, readOffset);
     }
     BatchBuilder pieceBuilder = builder;
-    pieceBuilder.seek(hotSets, fromOffset);
+    pieceBuilder.seek(history, readOffset);
     long previousRecordCount = pieceBuilder.getRecordCount();
     LongSortedSet cuts = listCursorsBetween(fromOffset, toOffset);
+    cuts.add(Math.min(fromOffset, toOffset));
     cuts.add(toOffset);
     int maxBatchDeltas = context.getSettings().maxBatchDeltas();
     isDeriving = true;
@@ -196,7 +206,9 @@ final class Backfill {
           pieceToOffset = toOffset;
           pieceExpiryNanos = context.getNanos() + context.getSettings().activityTimeoutNanos();
           buffer.pinRange(fromOffset, toOffset);
-          batches.forEach(buffer::addBatch);
+          batches.stream()
+              .filter(batch -> batch.fromOffset() >= fromOffset)
+              .forEach(buffer::addBatch);
         });
   }
 
@@ -224,7 +236,7 @@ final class Backfill {
           recordsIndex++;
         }
         builder.addRecords(records.get(recordsIndex), cut);
-        if (builder.getPosition() == cut || builder.countDeltas() >= maxBatchDeltas) {
+        if (builder.getPosition() == cut || builder.isFull(maxBatchDeltas)) {
           batches.add(builder.finishBatch());
         }
       }

@@ -17,21 +17,20 @@ import java.util.Arrays;
  * use it, so they cannot route differently (R1).
  */
 final class BatchBuilder implements DeltaConsumer {
-  /** Sees what only the first reading of a record may count. */
+  /** Sees the samples that hot sets derive from, and the rejected records. */
   interface Observer {
-    Observer NONE = new Observer() {};
 
-    default boolean isSampled(long offset) {
-      return false;
-    }
+    boolean isSampled(long offset);
 
-    default void observeSample(
-        int view, long hash, boolean isHot, byte[] key, int offset, int length) {}
+    void observeSample(int view, long hash, boolean isHot, byte[] key, int offset, int length);
 
     default void observeRejection(long offset, String reason) {}
 
-    default void observeBlockEnd(long block) {}
+    void observeBlockEnd(long block);
   }
+
+  /** Keeps a frame far below the size limit of a packet, even with long keys or wide rows. */
+  private static final int MAX_BATCH_BYTES = 4 << 20;
 
   private final int partition;
   private final int blockSize;
@@ -44,6 +43,7 @@ final class BatchBuilder implements DeltaConsumer {
   private long fromOffset;
   private long position;
   private long recordCount;
+  private int sizeBytes;
   private HotSet hotSet;
   private int candidate;
   private boolean isSampled;
@@ -84,17 +84,18 @@ final class BatchBuilder implements DeltaConsumer {
     return position == fromOffset;
   }
 
-  int countDeltas() {
+  /** Returns whether the batch must be finished before more records are added. */
+  boolean isFull(int maxDeltaCount) {
     int deltaCount = 0;
     for (Combiner combiner : combiners) {
       deltaCount += combiner.getDeltaCount();
     }
-    return deltaCount;
+    return deltaCount >= maxDeltaCount || sizeBytes >= MAX_BATCH_BYTES;
   }
 
   /**
-   * Adds the records from the position up to {@code endOffset}, the batch's end, or the block's
-   * end.
+   * Adds the records from the position up to {@code endOffset}, the end of {@code records}, or the
+   * block's end. It stops earlier at the size limit of a batch.
    */
   void addRecords(RecordBatch records, long endOffset) {
     long block = position / blockSize;
@@ -107,6 +108,10 @@ final class BatchBuilder implements DeltaConsumer {
     for (int index = found < 0 ? ~found : found;
         index < records.recordCount() && offsets[index] < stopOffset;
         index++) {
+      if (sizeBytes >= MAX_BATCH_BYTES) {
+        stopOffset = offsets[index];
+        break;
+      }
       isSampled = observer.isSampled(offsets[index]);
       String rejection =
           evaluator.evaluateRecord(
@@ -132,7 +137,9 @@ final class BatchBuilder implements DeltaConsumer {
     if (isSampled) {
       observer.observeSample(view, hash, isHot, key, offset, length);
     }
-    combiners[view].addDelta(isHot ? candidate : Combiner.OWNER, hash, key, offset, length, delta);
+    sizeBytes +=
+        combiners[view].addDelta(
+            isHot ? candidate : Combiner.OWNER, hash, key, offset, length, delta);
   }
 
   /** Returns everything added since the last batch. */
@@ -152,6 +159,7 @@ final class BatchBuilder implements DeltaConsumer {
             sectionStarts.toIntArray(),
             sectionBytes.toByteArray());
     fromOffset = position;
+    sizeBytes = 0;
     return batch;
   }
 }

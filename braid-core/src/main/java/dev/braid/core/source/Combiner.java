@@ -43,17 +43,22 @@ final class Combiner {
     return table.getRowCount();
   }
 
-  /** Adds a delta for the key's owner, or for one of the owner's candidate partial tasks. */
-  void addDelta(int candidate, long hash, byte[] key, int offset, int length, long[] delta) {
+  /**
+   * Adds a delta for the key's owner, or for one of the owner's candidate partial tasks. Returns
+   * the bytes that this adds to the table.
+   */
+  int addDelta(int candidate, long hash, byte[] key, int offset, int length, long[] delta) {
     // The table compares the upper half of hashes, so this gives a key one row for each receiver.
     int row = table.findOrInsertRow(hash + ((long) candidate << 32), key, offset, length);
-    if (row == nextRows.size()) {
+    boolean isNewRow = row == nextRows.size();
+    if (isNewRow) {
       TaskId owner =
           new TaskId(TaskKind.AGGREGATE, view, router.getOwnerIndex(key, offset, length));
       TaskId receiver = candidate == OWNER ? owner : router.getCandidate(owner, candidate);
       nextRows.add(firstRows.put(receiverIndex.getReceiver(receiver), row));
     }
     layout.merge(table.getWords(), row * layout.getWidth(), delta, 0);
+    return isNewRow ? length + Long.BYTES * layout.getWidth() : 0;
   }
 
   /** Appends one section for each receiver, in ascending order, and empties the combiner. */

@@ -68,6 +68,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     Optional<ByteReader> metadata = Checkpointer.openMetadata(store);
     long position = metadata.map(ByteReader::readVarLong).orElse(startOffset);
     long trimOffset = metadata.map(ByteReader::readVarLong).orElse(startOffset);
+    long fallbackPosition = metadata.map(ByteReader::readVarLong).orElse(startOffset);
     long storedLimit = metadata.map(ByteReader::readVarLong).orElse(EmitLimit.NONE);
     this.context = context;
     this.onPartitionsAdded = onPartitionsAdded;
@@ -82,7 +83,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     this.builder = new BatchBuilder(topology, partition, observer, observer.getHistory(), position);
     this.capturedPosition = position;
     this.confirmedPosition = position;
-    this.retainedPosition = startOffset;
+    this.retainedPosition = fallbackPosition;
     this.emitLimit = new EmitLimit(context.getSettings(), position, context.getNanos());
     this.checkpointer = new Checkpointer(context, store, this);
     this.receivers = new Receivers(context);
@@ -157,7 +158,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
           TaskMetric.LAG_OFFSETS, Math.max(0, offsets.stableOffset() - builder.getPosition()));
       values.put(
           TaskMetric.RETENTION_MARGIN_OFFSETS,
-          Math.min(sender.getTrimOffset(), retainedPosition) - offsets.startOffset());
+          Math.min(backfill.findFirstNeededOffset(), retainedPosition) - offsets.startOffset());
     }
     if (isPublishing()) {
       observer.collectStatistics(statistics);
@@ -188,11 +189,10 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   @Override
   public void captureMetadata(ByteWriter metadata) {
     capturedPosition = builder.getPosition();
-    observer
-        .getHistory()
-        .discardBefore(sender.getTrimOffset() / context.getTopology().hotKeyPolicy().blockSize());
+
     metadata.writeVarLong(capturedPosition);
     metadata.writeVarLong(sender.getTrimOffset());
+    metadata.writeVarLong(confirmedPosition);
     metadata.writeVarLong(
         emitLimit.captureLimit(
             capturedPosition,
@@ -225,7 +225,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     long cutOffset = sender.findNextCut(position);
     builder.addRecords(records, Math.min(cutOffset, emitLimit.getLimit()));
     if (builder.getPosition() == cutOffset
-        || builder.countDeltas() >= context.getSettings().maxBatchDeltas()) {
+        || builder.isFull(context.getSettings().maxBatchDeltas())) {
       flushBatch(nowNanos);
     }
     return true;
@@ -244,6 +244,12 @@ public final class SourceTask implements Task, Checkpointer.Subject {
       initialHead = Math.min(offsets.stableOffset(), inheritedLimit);
       sender.requestNotices();
     }
+    long firstReplayableOffset = Math.max(sender.getTrimOffset(), offsets.startOffset());
+    observer
+        .getHistory()
+        .trimSets(
+            firstReplayableOffset / context.getTopology().hotKeyPolicy().blockSize(),
+            context.getSettings().maxHotSetCount());
     if (offsets.partitionCount() > context.getTopology().countSources()) {
       onPartitionsAdded.accept(offsets.partitionCount());
     }

@@ -26,6 +26,8 @@ import java.util.concurrent.TimeUnit;
  * @param crashHoldNanos the delay before a task that threw an exception gets a new epoch
  * @param spillRowCount an edge with this many unconfirmed rows spills further ones to the store
  *     while its sink is stalled or memory is short
+ * @param maxHotSetCount a source forgets the hot sets beyond this many, and a backfill derives them
+ *     again (R8)
  */
 public record TaskSettings(
     long flushIntervalNanos,
@@ -43,7 +45,8 @@ public record TaskSettings(
     int backfillRecords,
     long refillDelayNanos,
     long crashHoldNanos,
-    int spillRowCount) {
+    int spillRowCount,
+    int maxHotSetCount) {
 
   public static final TaskSettings DEFAULT =
       new TaskSettings(
@@ -62,7 +65,8 @@ public record TaskSettings(
           /* backfillRecords= */ 32_768,
           /* refillDelayNanos= */ TimeUnit.SECONDS.toNanos(5),
           /* crashHoldNanos= */ TimeUnit.SECONDS.toNanos(1),
-          /* spillRowCount= */ 65_536);
+          /* spillRowCount= */ 65_536,
+          /* maxHotSetCount= */ 4096);
 
   /** Returns the longest delay of an exponential back-off. */
   public long getMaxRetryIntervalNanos() {

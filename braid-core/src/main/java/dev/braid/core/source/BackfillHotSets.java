@@ -1,0 +1,109 @@
+package dev.braid.core.source;
+
+import dev.braid.core.job.HotKeyPolicy;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.routing.HotKeyDetector;
+import dev.braid.core.routing.HotSetHistory;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Supplies the hot sets of a backfill's pieces (R8). They come from the source's history. Where
+ * that has a gap, a detector derives them again, which takes the records of one more block.
+ *
+ * <p>While a piece is derived, only the background thread may use the detector.
+ */
+final class BackfillHotSets implements BatchBuilder.Observer {
+  private final HotKeyPolicy policy;
+  private final int viewCount;
+  private final HotSetHistory history;
+  private @Nullable HotKeyDetector detector;
+
+  /** The offsets that the detector has seen by the end of the last piece. */
+  private long detectorFromOffset;
+
+  private long detectorToOffset;
+
+  BackfillHotSets(JobTopology topology, HotSetHistory history) {
+    this.policy = topology.hotKeyPolicy();
+    this.viewCount = topology.plan().views().size();
+    this.history = history;
+  }
+
+  /** Returns the first record that is needed to route all records from {@code offset} on. */
+  long findFirstNeededOffset(long offset) {
+    OptionalLong missingBlock = history.findMissingBlock(offset / policy.blockSize());
+    return missingBlock.isPresent()
+        ? Math.min(offset, getSampleOffset(missingBlock.getAsLong()))
+        : offset;
+  }
+
+  /** Returns where reading has to begin for a piece that starts at {@code fromOffset}. */
+  long findReadOffset(long fromOffset) {
+    if (isInHistory(fromOffset)) {
+      return fromOffset;
+    }
+    long sampleOffset = getSampleOffset(fromOffset / policy.blockSize());
+    boolean canContinue =
+        detector != null
+            && detectorFromOffset <= sampleOffset
+            && sampleOffset <= detectorToOffset
+            && detectorToOffset <= fromOffset;
+    return canContinue ? detectorToOffset : sampleOffset;
+  }
+
+  /** Returns the offset by which a piece that starts at {@code fromOffset} has to end. */
+  long findPieceLimit(long fromOffset) {
+    OptionalLong missingBlock = history.findMissingBlock(fromOffset / policy.blockSize());
+    return isInHistory(fromOffset) && missingBlock.isPresent()
+        ? missingBlock.getAsLong() * policy.blockSize()
+        : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the hot sets for reading from {@link #findReadOffset} to {@code toOffset}. The source
+   * does not modify them.
+   */
+  HotSetHistory preparePiece(long fromOffset, long toOffset) {
+    if (isInHistory(fromOffset)) {
+      detector = null;
+      return history.copyRange(fromOffset / policy.blockSize(), toOffset / policy.blockSize());
+    }
+    long readOffset = findReadOffset(fromOffset);
+    if (detector == null || readOffset != detectorToOffset) {
+      detector = new HotKeyDetector(policy, viewCount, readOffset);
+      detectorFromOffset = readOffset;
+    }
+    detectorToOffset = toOffset;
+    detector.getHistory().discardBefore(readOffset / policy.blockSize());
+    return detector.getHistory();
+  }
+
+  @Override
+  public boolean isSampled(long offset) {
+    return detector != null && detector.isSampled(offset);
+  }
+
+  @Override
+  public void observeSample(
+      int view, long hash, boolean isHot, byte[] key, int offset, int length) {
+    Objects.requireNonNull(detector).addSample(view, hash);
+  }
+
+  @Override
+  public void observeBlockEnd(long block) {
+    if (detector != null) {
+      detector.completeBlock(block);
+    }
+  }
+
+  private boolean isInHistory(long offset) {
+    return history.hasHotSet(offset / policy.blockSize());
+  }
+
+  /** Returns the first offset of the sample that the hot set of {@code block} derives from. */
+  private long getSampleOffset(long block) {
+    return Math.max(0, block - 1) * policy.blockSize();
+  }
+}
