@@ -5,6 +5,10 @@ import dev.braid.benchmarks.cluster.BenchmarkResult;
 import dev.braid.benchmarks.cluster.ClusterOptions;
 import dev.braid.benchmarks.freshness.FreshnessBenchmark;
 import dev.braid.benchmarks.freshness.FreshnessOptions;
+import dev.braid.benchmarks.state.LargeStateCommand;
+import dev.braid.benchmarks.state.RackLossCommand;
+import dev.braid.benchmarks.state.RecoveryCommand;
+import dev.braid.benchmarks.state.StoreRequestsCommand;
 import dev.braid.benchmarks.throughput.ThroughputBenchmark;
 import dev.braid.benchmarks.throughput.ThroughputOptions;
 import dev.braid.cli.Braid;
@@ -32,7 +36,13 @@ import picocli.CommandLine.Spec;
     description =
         "Measures freshness through faults, and events per CPU-second, each on a new cluster of"
             + " processes. The exit code is 0 only if every result was exact.",
-    sortOptions = false)
+    sortOptions = false,
+    subcommands = {
+      RecoveryCommand.class,
+      RackLossCommand.class,
+      LargeStateCommand.class,
+      StoreRequestsCommand.class
+    })
 public final class BraidBenchmark implements Callable<Integer> {
   private static final String FRESHNESS = "freshness";
   private static final String THROUGHPUT = "throughput";

@@ -93,6 +93,13 @@ public final class BenchmarkCluster implements Closeable {
     cluster.killNode(id);
   }
 
+  /** Kills {@code nodes} at the same time. */
+  public void killNodes(List<NodeEntry> nodes) {
+    nodes.forEach(node -> failedNodes.add(node.id()));
+    nodes.forEach(node -> cluster.findProcess(node.id()).ifPresent(ProcessHandle::destroyForcibly));
+    nodes.forEach(node -> cluster.killNode(node.id()));
+  }
+
   public void startNode(String id) throws IOException, InterruptedException {
     cores.pinThreadToEngineCores();
     cluster.startNode(id);

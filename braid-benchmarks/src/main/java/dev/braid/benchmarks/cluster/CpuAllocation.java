@@ -41,7 +41,7 @@ public record CpuAllocation(List<Integer> engineCores, List<Integer> otherCores)
   }
 
   /** Pins every thread of a process to the cores that the engine does not use. */
-  void pinProcessToOtherCores(long pid) throws IOException, InterruptedException {
+  public void pinProcessToOtherCores(long pid) throws IOException, InterruptedException {
     if (isPinned()) {
       runTaskset("-apc", otherCores, Long.toString(pid));
     }

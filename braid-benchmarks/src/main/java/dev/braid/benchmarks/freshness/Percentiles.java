@@ -3,10 +3,10 @@ package dev.braid.benchmarks.freshness;
 import java.util.stream.LongStream;
 
 /** Exact nearest-rank percentiles of durations, rounded up to milliseconds. */
-record Percentiles(int count, long p50Millis, long p99Millis, long maxMillis) {
+public record Percentiles(int count, long p50Millis, long p99Millis, long maxMillis) {
   private static final long NANOS_PER_MILLI = 1_000_000;
 
-  static Percentiles ofNanos(LongStream durationsNanos) {
+  public static Percentiles ofNanos(LongStream durationsNanos) {
     long[] sorted = durationsNanos.sorted().toArray();
     return sorted.length == 0
         ? new Percentiles(0, 0, 0, 0)
@@ -15,7 +15,7 @@ record Percentiles(int count, long p50Millis, long p99Millis, long maxMillis) {
   }
 
   /** Returns {@code p99/max}, or a dash if there are no durations. */
-  String formatTail() {
+  public String formatTail() {
     return count == 0 ? "-" : p99Millis + "/" + maxMillis;
   }
 

@@ -1,0 +1,145 @@
+package dev.braid.benchmarks.state;
+
+import dev.braid.cli.Deadline;
+import dev.braid.cli.Json;
+import dev.braid.cli.pollenfeed.Violations;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/**
+ * Reads the result topic with {@code read_committed}, one thread for each partition. It checks
+ * every row, and records when each event first appears.
+ */
+final class TopicObserver implements AutoCloseable {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final int MAX_POLL_RECORDS = 10_000;
+  private static final int SYSTEM_BUFFER_SIZE = -1;
+
+  private final String kafka;
+  private final AccountJob job;
+  private final EventSchedule schedule;
+  private final Violations violations;
+  private final long[] publishedNanos;
+  private final LongAdder publishedCount = new LongAdder();
+  private final List<Thread> readers = new ArrayList<>();
+  private volatile boolean isClosed;
+
+  TopicObserver(String kafka, AccountJob job, EventSchedule schedule, Violations violations) {
+    this.kafka = kafka;
+    this.job = job;
+    this.schedule = schedule;
+    this.violations = violations;
+    publishedNanos = new long[schedule.getEventCount()];
+  }
+
+  void startReading() {
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
+      for (int index = consumer.partitionsFor(AccountJob.RESULT_TOPIC).size() - 1;
+          index >= 0;
+          index--) {
+        TopicPartition partition = new TopicPartition(AccountJob.RESULT_TOPIC, index);
+        readers.add(new Thread(() -> readPartition(partition), "reader-" + index));
+      }
+    }
+    readers.forEach(Thread::start);
+  }
+
+  int getPartitionCount() {
+    return readers.size();
+  }
+
+  /** Reads until the rows cover {@code eventCount} events. Any other number is a violation. */
+  void finishReading(int eventCount, Duration timeout) throws InterruptedException {
+    new Deadline(timeout)
+        .waitUntil(() -> publishedCount.sum() >= eventCount || violations.getCount() > 0);
+    close();
+    for (Thread reader : readers) {
+      reader.join();
+    }
+    if (publishedCount.sum() != eventCount) {
+      violations.addViolation(
+          "the topic covers %d events, expected %d".formatted(publishedCount.sum(), eventCount));
+    }
+  }
+
+  /** Valid after {@link #finishReading}. */
+  long getPublishedNanos(int index) {
+    return publishedNanos[index];
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private void readPartition(TopicPartition partition) {
+    Int2IntOpenHashMap unpublishedEvents = new Int2IntOpenHashMap();
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
+      consumer.assign(List.of(partition));
+      while (!isClosed) {
+        ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+        long arrivalNanos = System.nanoTime();
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+          acceptRow(record, arrivalNanos, unpublishedEvents);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      violations.addViolation("cannot read " + partition + ": " + e);
+    }
+  }
+
+  /** {@code unpublishedEvents} has, by rank, the account's first event that no row covers. */
+  private void acceptRow(
+      ConsumerRecord<byte[], byte[]> record,
+      long arrivalNanos,
+      Int2IntOpenHashMap unpublishedEvents)
+      throws IOException {
+    int rank = job.accounts().decodeRank(record.key());
+    Totals row = Totals.parseRow(Json.MAPPER.readTree(record.value()));
+    long coveredCount = job.countCoveredEvents(rank, row);
+    int index = unpublishedEvents.getOrDefault(rank, schedule.findFirstEvent(rank));
+    int lastOrdinal = 0;
+    while (index != EventSchedule.NO_EVENT && schedule.getOrdinal(index) <= coveredCount) {
+      publishedNanos[index] = arrivalNanos;
+      publishedCount.increment();
+      lastOrdinal = schedule.getOrdinal(index);
+      index = schedule.findNextEvent(index);
+    }
+    unpublishedEvents.put(rank, index);
+    if (lastOrdinal == 0 || lastOrdinal != coveredCount) {
+      violations.addViolation(
+          "the topic has %s for %s, which is wrong or not newer than its last row"
+              .formatted(row, job.formatKey(rank)));
+    }
+  }
+
+  private KafkaConsumer<byte[], byte[]> createConsumer() {
+    Map<String, Object> configuration =
+        Map.of(
+            ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG,
+            kafka,
+            ConsumerConfig.ISOLATION_LEVEL_CONFIG,
+            "read_committed",
+            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
+            "earliest",
+            ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
+            MAX_POLL_RECORDS,
+            ConsumerConfig.RECEIVE_BUFFER_CONFIG,
+            SYSTEM_BUFFER_SIZE,
+            ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG,
+            false);
+    return new KafkaConsumer<>(
+        configuration, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+}
