@@ -28,6 +28,7 @@
     <module>braid-simulation</module>
     <module>braid-system-tests</module>
     <module>braid-benchmarks</module>
+    <module>braid-blackbox</module>
   </modules>
 
   <properties>

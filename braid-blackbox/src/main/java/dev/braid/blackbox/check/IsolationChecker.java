@@ -1,0 +1,158 @@
+package dev.braid.blackbox.check;
+
+import dev.braid.blackbox.history.Event;
+import dev.braid.blackbox.history.History;
+import dev.braid.blackbox.history.KeyPath;
+import dev.braid.blackbox.history.Observation;
+import dev.braid.blackbox.history.Observation.Kind;
+import dev.braid.blackbox.history.Row;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * P3: an event off the failed paths reaches the topic and every healthy worker's reader within 2 s
+ * of the median without faults. While no task has failed, {@code complete_through} is current.
+ */
+final class IsolationChecker {
+  private static final long LIMIT_MICROS = 2_000_000;
+
+  private record Delay(Event event, String reader, long micros) {}
+
+  private final History history;
+  private final List<FaultWindow> windows;
+  private final long clockErrorMicros;
+  private final Findings findings = new Findings("IsolationChecker (P3)");
+  private final Map<Integer, String> sourcesByPartition = new HashMap<>();
+  private final FreshnessTable freshness;
+  private final List<Delay> longDelays = new ArrayList<>();
+  private long maxCompletenessAgeMicros;
+
+  IsolationChecker(History history, List<FaultWindow> windows, long clockErrorMicros) {
+    this.history = history;
+    this.windows = windows;
+    this.clockErrorMicros = clockErrorMicros;
+    freshness = new FreshnessTable(windows);
+    history.taskSamples().stream()
+        .flatMap(sample -> sample.tasks().stream())
+        .filter(task -> task.partition() != null)
+        .forEach(task -> sourcesByPartition.put(task.partition(), task.id()));
+  }
+
+  Findings checkKeys(Collection<KeyHistory> keys) {
+    for (KeyHistory key : keys) {
+      KeyPath path = key.path;
+      if (path == null) {
+        continue;
+      }
+      Map<String, List<Observation>> observationsByReader =
+          key.observations.stream()
+              .filter(read -> read.kind() == Kind.POLL || read.kind() == Kind.TOPIC)
+              .collect(
+                  Collectors.groupingBy(Observation::reader, HashMap::new, Collectors.toList()));
+      observationsByReader.putIfAbsent(Observation.TOPIC_READER, List.of());
+      observationsByReader.forEach((reader, reads) -> measureDelays(key, path, reader, reads));
+    }
+    history.observations().forEach(this::checkCompletenessAge);
+    long httpLimitMicros = LIMIT_MICROS + freshness.getNormalMedianMicros(false);
+    long topicLimitMicros = LIMIT_MICROS + freshness.getNormalMedianMicros(true);
+    for (Delay delay : longDelays) {
+      boolean isTopic = delay.reader().equals(Observation.TOPIC_READER);
+      if (delay.micros() > (isTopic ? topicLimitMicros : httpLimitMicros)) {
+        long startMicros = delay.event().acknowledgedMicros();
+        findings.addViolation(
+            "an event off the failed paths is late " + (isTopic ? "in the topic" : "over HTTP"),
+            delay,
+            Overload.describeStalls(history, startMicros, startMicros + delay.micros()));
+      }
+    }
+    freshness.formatLines().forEach(findings::addFigure);
+    findings.addFigure(
+        "complete_through was at most %d ms old while no task had failed"
+            .formatted(maxCompletenessAgeMicros / 1000));
+    return findings;
+  }
+
+  /** Finds the first of one reader's consecutive observations that covers each event. */
+  private void measureDelays(
+      KeyHistory key, KeyPath path, String reader, List<Observation> observations) {
+    BitSet unseenIndexes = (BitSet) key.requiredIndexes.clone();
+    for (Observation observation : observations) {
+      Row row = observation.row();
+      if (row != null) {
+        BitSet newIndexes = row.parseIndexes();
+        newIndexes.and(unseenIndexes);
+        unseenIndexes.andNot(newIndexes);
+        classifyDelays(key, path, reader, newIndexes, observation.endMicros());
+      }
+    }
+    classifyDelays(key, path, reader, unseenIndexes, history.ending().endMicros());
+  }
+
+  private void classifyDelays(
+      KeyHistory key, KeyPath path, String reader, BitSet indexes, long seenMicros) {
+    indexes.stream()
+        .mapToObj(key.events::get)
+        .filter(event -> event.outcome() == Event.Outcome.ACKNOWLEDGED)
+        .map(
+            event -> new Delay(event, reader, Math.max(0, seenMicros - event.acknowledgedMicros())))
+        .forEach(delay -> classifyDelay(path, delay));
+  }
+
+  private void classifyDelay(KeyPath path, Delay delay) {
+    long startMicros = delay.event().acknowledgedMicros();
+    long endMicros = startMicros + Math.min(delay.micros(), LIMIT_MICROS);
+    List<FaultWindow> activeWindows =
+        windows.stream().filter(window -> window.overlapsInterval(startMicros, endMicros)).toList();
+    if (activeWindows.stream()
+        .anyMatch(window -> window.fault().workers().contains(delay.reader()))) {
+      return;
+    }
+    boolean isTopic = delay.reader().equals(Observation.TOPIC_READER);
+    String source = sourcesByPartition.getOrDefault(delay.event().partition(), "");
+    // A client cannot tell which of a split key's events pass through which partial task.
+    List<FaultWindow> windowsOnPath =
+        activeWindows.stream()
+            .filter(
+                window ->
+                    window.affectsTask(source)
+                        || window.affectsTask(path.owner())
+                        || path.partials().stream().anyMatch(window::affectsTask)
+                        || (isTopic && window.affectsTask(path.sink())))
+            .toList();
+    boolean isOnPath = !windowsOnPath.isEmpty();
+    freshness.addDelay(isOnPath ? windowsOnPath : activeWindows, isOnPath, isTopic, delay.micros());
+    if (!isOnPath && delay.micros() > LIMIT_MICROS) {
+      longDelays.add(delay);
+    }
+  }
+
+  private void checkCompletenessAge(Observation read) {
+    Row row = read.row();
+    if (row == null
+        || read.kind() == Kind.TOPIC
+        || windows.stream()
+            .anyMatch(
+                window ->
+                    window.affectsAnyTask()
+                        && window.overlapsInterval(read.startMicros(), read.endMicros()))) {
+      return;
+    }
+    if (row.completeThroughMicros() == 0) {
+      findings.addViolation("complete_through is null while no task has failed", read);
+      return;
+    }
+    long ageMicros = read.startMicros() - row.completeThroughMicros();
+    maxCompletenessAgeMicros = Math.max(maxCompletenessAgeMicros, ageMicros);
+    if (ageMicros > LIMIT_MICROS + clockErrorMicros) {
+      findings.addViolation(
+          "complete_through is over 2 s old while no task has failed",
+          read,
+          Overload.describeStalls(history, row.completeThroughMicros(), read.endMicros()));
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.braid.blackbox.check;
+
+import dev.braid.blackbox.history.History;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The findings of all checkers.
+ *
+ * @param safetyFindings those that hold on a machine of any speed
+ * @param timingFindings those that an overloaded machine can fail, by delays or by lapsed leases
+ */
+public record Report(List<Findings> safetyFindings, List<Findings> timingFindings) {
+  /** {@code clockError} is the largest difference of a worker's wall clock from the recorder's. */
+  public static Report checkHistory(History history, Duration clockError) {
+    Collection<KeyHistory> keys = KeyHistory.groupByKey(history);
+    List<FaultWindow> windows = FaultWindow.findWindows(history);
+    return new Report(
+        List.of(
+            KafkaAssumptionChecker.checkHistory(history, keys),
+            ExactlyOnceChecker.checkHistory(history, keys),
+            ForwardOnlyChecker.checkHistory(keys),
+            NeverWrongChecker.checkHistory(keys, clockError)),
+        List.of(
+            new IsolationChecker(history, windows, clockError.toNanos() / 1000).checkKeys(keys),
+            LocalRecoveryChecker.checkHistory(history, windows)));
+  }
+
+  public Report addSafetyFindings(Findings findings) {
+    return new Report(
+        Stream.concat(safetyFindings.stream(), Stream.of(findings)).toList(), timingFindings);
+  }
+
+  public boolean isSafe() {
+    return safetyFindings.stream().allMatch(Findings::hasPassed);
+  }
+
+  /** Returns 0 if all checkers passed, 3 if only timing checkers failed, and 1 otherwise. */
+  public int getExitCode() {
+    if (!isSafe()) {
+      return 1;
+    }
+    return timingFindings.stream().allMatch(Findings::hasPassed) ? 0 : 3;
+  }
+
+  public String formatText() {
+    return Stream.concat(safetyFindings.stream(), timingFindings.stream())
+        .map(Findings::formatText)
+        .collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,2 @@
+/** One offline checker for each promise. */
+package dev.braid.blackbox.check;

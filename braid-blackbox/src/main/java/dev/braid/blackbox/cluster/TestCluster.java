@@ -1,0 +1,220 @@
+package dev.braid.blackbox.cluster;
+
+import dev.braid.blackbox.record.ClientThreads.Step;
+import dev.braid.localkafka.DetachedJvm;
+import dev.braid.localkafka.KafkaBroker;
+import dev.braid.localkafka.LocalKafka;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+
+/** Kafka, coordinators and workers as local processes. Closing it or ending this JVM kills them. */
+public final class TestCluster implements AutoCloseable {
+  private static final int COORDINATOR_COUNT = 3;
+  private static final int RACK_COUNT = 2;
+  // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
+  private static final int MIN_PORT = 10_000;
+  private static final int MAX_PORT = 32_000;
+
+  /** The listeners of a node, and the proxies that it advertises. */
+  private record Ports(int node, int nodeProxy, int http, int httpProxy) {}
+
+  private final Path directory;
+  private final LocalKafka kafka;
+  private final List<Node> nodes = new CopyOnWriteArrayList<>();
+  private final Network network = new Network(nodes);
+  private final Thread shutdownHook = new Thread(this::killProcesses);
+  // A node refuses to start without its storage directory, so starts and outages exclude each
+  // other.
+  private final Object storageLock = new Object();
+  private int nextPort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
+
+  public TestCluster(Path directory, int brokerCount) throws IOException {
+    this.directory = directory.toAbsolutePath();
+    kafka = LocalKafka.openCluster(this.directory.resolve("data/kafka"), brokerCount);
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  public void startCluster(int workerCount) throws Exception {
+    Files.createDirectories(getStorageDirectory());
+    List<Ports> coordinatorPorts = new ArrayList<>();
+    for (int index = 0; index < COORDINATOR_COUNT; index++) {
+      coordinatorPorts.add(findFreePorts());
+    }
+    String coordinators =
+        coordinatorPorts.stream()
+            .map(ports -> formatAddress(ports.nodeProxy()))
+            .collect(Collectors.joining(","));
+    for (int index = 0; index < COORDINATOR_COUNT; index++) {
+      addNode(
+          "coordinator",
+          index,
+          coordinatorPorts.get(index),
+          List.of("--coordinators=" + coordinators));
+    }
+    for (int index = 0; index < workerCount; index++) {
+      addNode(
+          "worker",
+          index,
+          findFreePorts(),
+          List.of(
+              "--coordinators=" + coordinators,
+              "--threads=2",
+              "--rack=rack-" + index % RACK_COUNT));
+    }
+    for (Node node : nodes) {
+      node.startProcess();
+    }
+    for (KafkaBroker broker : kafka.getBrokers()) {
+      broker.start();
+    }
+    for (KafkaBroker broker : kafka.getBrokers()) {
+      broker.waitUntilReady();
+    }
+    waitUntilReady();
+  }
+
+  /** Starts those of {@code stoppedNodes} that do not run, and waits until they serve HTTP. */
+  public void startNodes(List<Node> stoppedNodes) throws Exception {
+    synchronized (storageLock) {
+      for (Node node : stoppedNodes) {
+        node.startProcess();
+      }
+      for (Node node : stoppedNodes) {
+        node.waitForProbe("/healthz");
+      }
+    }
+  }
+
+  /** Waits until every worker holds a lease and every coordinator grants leases. */
+  public void waitUntilReady() throws Exception {
+    for (Node node : nodes) {
+      node.waitForProbe("/readyz");
+    }
+  }
+
+  /** Renames the storage directory while {@code action} runs. Fails if a node has recreated it. */
+  public void runWithoutStorage(Step action) throws Exception {
+    Path hiddenDirectory = directory.resolve("data/storage-unavailable");
+    synchronized (storageLock) {
+      Files.move(getStorageDirectory(), hiddenDirectory);
+      try {
+        action.run();
+      } finally {
+        Files.move(hiddenDirectory, getStorageDirectory());
+      }
+    }
+  }
+
+  public List<Node> getNodes() {
+    return List.copyOf(nodes);
+  }
+
+  public List<Node> getCoordinators() {
+    return getNodes().subList(0, COORDINATOR_COUNT);
+  }
+
+  public List<Node> getWorkers() {
+    return getNodes().subList(COORDINATOR_COUNT, nodes.size());
+  }
+
+  public Map<String, URI> getWorkerUrls() {
+    Map<String, URI> urls = new LinkedHashMap<>();
+    getWorkers().forEach(worker -> urls.put(worker.getId(), worker.getUrl()));
+    return urls;
+  }
+
+  public LocalKafka getKafka() {
+    return kafka;
+  }
+
+  public Network getNetwork() {
+    return network;
+  }
+
+  public Path getStorageDirectory() {
+    return directory.resolve("data/storage");
+  }
+
+  @Override
+  public void close() throws IOException {
+    killProcesses();
+    network.close();
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  }
+
+  private void addNode(String role, int index, Ports ports, List<String> options)
+      throws IOException {
+    String id = role + "-" + index;
+    Path dataDirectory = directory.resolve("data").resolve(id);
+    String home = Objects.requireNonNull(System.getProperty("braid.home"), "braid.home is not set");
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "@" + Path.of(home, "bin/lib/node-jvm.options").toAbsolutePath(),
+                "-Xmx768m",
+                "dev.braid.cli.Braid",
+                role,
+                "--id=" + id,
+                "--storage=" + getStorageDirectory().toUri(),
+                "--data-directory=" + dataDirectory,
+                "--listen=" + formatAddress(ports.node()),
+                "--advertise=" + formatAddress(ports.nodeProxy()),
+                "--http-listen=" + formatAddress(ports.http()),
+                "--http-advertise=" + formatAddress(ports.httpProxy())));
+    arguments.addAll(options);
+    DetachedJvm jvm =
+        new DetachedJvm(
+            directory.resolve("data/" + id + ".pid"), directory.resolve("logs/" + id + ".log"));
+    Node node =
+        new Node(
+            id, URI.create("http://" + formatAddress(ports.http())), dataDirectory, jvm, arguments);
+    nodes.add(node);
+    network.startProxy(ports.nodeProxy(), node, ports.node());
+    network.startProxy(ports.httpProxy(), node, ports.http());
+  }
+
+  private void killProcesses() {
+    nodes.forEach(Node::destroyProcess);
+    try {
+      for (KafkaBroker broker : kafka.getBrokers()) {
+        broker.kill();
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private Ports findFreePorts() throws IOException {
+    return new Ports(findFreePort(), findFreePort(), findFreePort(), findFreePort());
+  }
+
+  private int findFreePort() throws IOException {
+    IOException lastFailure = null;
+    for (int attempt = 0; attempt < 500; attempt++) {
+      try (ServerSocket socket =
+          new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException portInUse) {
+        lastFailure = portInUse;
+      }
+    }
+    throw new IOException("No free port below " + nextPort, lastFailure);
+  }
+
+  private static String formatAddress(int port) {
+    return "127.0.0.1:" + port;
+  }
+}

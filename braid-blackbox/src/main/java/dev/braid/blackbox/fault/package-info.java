@@ -1,0 +1,2 @@
+/** Faults of the local processes, and their seeded random schedule. */
+package dev.braid.blackbox.fault;

@@ -1,0 +1,28 @@
+package dev.braid.blackbox.history;
+
+import java.util.List;
+
+/**
+ * A fault, from before its injection until after its repair, in epoch milliseconds.
+ *
+ * @param workers the workers whose tasks and readers may fail
+ * @param tasks further tasks that may fail
+ * @param global whether every task may stop, as without Kafka or a majority of the coordinators
+ */
+public record Fault(
+    String name,
+    long startMs,
+    long endMs,
+    List<String> workers,
+    List<String> tasks,
+    boolean global) {
+  public Fault {
+    if (name == null || startMs <= 0 || endMs < startMs) {
+      throw new IllegalArgumentException(
+          "A fault needs a name and 0 < start_ms <= end_ms, but has name=%s, start_ms=%d, end_ms=%d"
+              .formatted(name, startMs, endMs));
+    }
+    workers = workers == null ? List.of() : List.copyOf(workers);
+    tasks = tasks == null ? List.of() : List.copyOf(tasks);
+  }
+}

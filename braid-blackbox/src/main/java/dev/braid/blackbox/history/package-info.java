@@ -1,0 +1,2 @@
+/** The entries of a history, and their files. Times are on the recorder's clock. */
+package dev.braid.blackbox.history;

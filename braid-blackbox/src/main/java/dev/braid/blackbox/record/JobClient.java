@@ -1,0 +1,123 @@
+package dev.braid.blackbox.record;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.blackbox.history.KeyPath;
+import dev.braid.blackbox.history.TaskSample;
+import dev.braid.blackbox.record.NodeClient.Reply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** The job's routes, through any worker. A getter is empty if the current worker gave no 200. */
+public final class JobClient {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SUBMIT_TIMEOUT = Duration.ofMinutes(2);
+  private static final TypeReference<List<TaskSample.Task>> TASK_LIST = new TypeReference<>() {};
+  private static final TypeReference<List<String>> STRING_LIST = new TypeReference<>() {};
+
+  private final RecorderSettings settings;
+  private final String jobPath;
+  private final List<NodeClient> workers;
+  private final AtomicInteger failureCount = new AtomicInteger();
+
+  JobClient(RecorderSettings settings) {
+    this.settings = settings;
+    jobPath = "/v1/jobs/" + settings.job().name();
+    workers = settings.workerUrls().values().stream().map(NodeClient::new).toList();
+  }
+
+  void submitJob() throws Exception {
+    TrackedJob job = settings.job();
+    Map<String, String> parameters =
+        Map.of(
+            "kafka", job.bootstrapServers(),
+            "input", job.getInputTopic(),
+            "results", job.getResultTopic());
+    Map<String, Object> body =
+        Map.of(
+            "name", job.name(),
+            "sql", job.formatSql(),
+            "parameters", parameters,
+            "parallelism", settings.parallelism());
+    AtomicReference<Optional<Reply>> lastReply = new AtomicReference<>(Optional.empty());
+    RecorderClock.waitUntil(
+        SUBMIT_TIMEOUT,
+        () -> {
+          lastReply.set(getWorker().sendPost("/v1/jobs", body, SUBMIT_TIMEOUT));
+          return lastReply.get().filter(reply -> reply.status() != 503).isPresent();
+        });
+    // After a 503 the job may be stored all the same, and the next attempt then gets 409.
+    boolean isStored =
+        lastReply.get().filter(reply -> reply.status() == 201 || reply.status() == 409).isPresent();
+    if (!isStored || !waitUntilRunning(SUBMIT_TIMEOUT)) {
+      throw new IOException("Job '" + job.name() + "' does not run. Reply: " + lastReply.get());
+    }
+  }
+
+  public boolean waitUntilRunning(Duration timeout) throws Exception {
+    return RecorderClock.waitUntil(
+        timeout, () -> getTasks().filter(TaskSample::areAllRunning).isPresent());
+  }
+
+  public Optional<JsonNode> getStatus() throws InterruptedException {
+    return getJson(jobPath);
+  }
+
+  public Optional<TaskSample> getTasks() throws InterruptedException {
+    long startMicros = RecorderClock.getMicros();
+    return getJson(jobPath + "/tasks")
+        .map(reply -> NodeClient.JSON.convertValue(reply.path("tasks"), TASK_LIST))
+        .map(tasks -> new TaskSample(startMicros, RecorderClock.getMicros(), tasks));
+  }
+
+  public Optional<KeyPath> getPath(String key) throws InterruptedException {
+    return getJson(formatKeyPath("paths", key))
+        .map(
+            reply ->
+                new KeyPath(
+                    key,
+                    reply.path("owner").asText(),
+                    NodeClient.JSON.convertValue(reply.path("partials"), STRING_LIST),
+                    reply.path("sink").asText()));
+  }
+
+  /** Returns the reply of any status, for keys that the history does not track. */
+  public Optional<Reply> readRow(String key) throws InterruptedException {
+    return sendGet(formatKeyPath("rows", key) + "?timeout_ms=100");
+  }
+
+  /** Returns whether the restart was confirmed. An unconfirmed one may still happen. */
+  public boolean restartTask(String task, long holdMillis) throws InterruptedException {
+    return getWorker()
+        .sendPost(jobPath + "/tasks/" + task + "/restart?hold_ms=" + holdMillis, Map.of(), TIMEOUT)
+        .filter(reply -> reply.status() == 202)
+        .isPresent();
+  }
+
+  private String formatKeyPath(String route, String key) {
+    return "%s/views/%s/%s/%s"
+        .formatted(jobPath, TrackedJob.VIEW, route, NodeClient.encodeSegment(key));
+  }
+
+  private Optional<JsonNode> getJson(String path) throws InterruptedException {
+    return sendGet(path).filter(reply -> reply.status() == 200).map(Reply::parseJson);
+  }
+
+  private Optional<Reply> sendGet(String path) throws InterruptedException {
+    int oldFailureCount = failureCount.get();
+    Optional<Reply> reply = getWorker().sendGet(path, TIMEOUT);
+    if (reply.isEmpty() || reply.get().status() == 503) {
+      failureCount.compareAndSet(oldFailureCount, oldFailureCount + 1);
+    }
+    return reply;
+  }
+
+  private NodeClient getWorker() {
+    return workers.get(failureCount.get() % workers.size());
+  }
+}

@@ -1,0 +1,240 @@
+package dev.braid.blackbox.record;
+
+import dev.braid.blackbox.history.Ending;
+import dev.braid.blackbox.history.Fault;
+import dev.braid.blackbox.history.HistoryWriter;
+import dev.braid.blackbox.history.Observation;
+import dev.braid.blackbox.history.Observation.Kind;
+import dev.braid.blackbox.history.RejectedCountSample;
+import dev.braid.blackbox.history.Stall;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+
+/** Submits the job, runs all clients, and writes the history. It injects no fault. */
+public final class Recorder {
+  private static final long WARM_UP_MILLIS = 3000;
+  private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final long SINGLE_READ_INTERVAL_MILLIS = 20;
+  private static final long RANDOM_BATCH_INTERVAL_MILLIS = 500;
+  private static final int RANDOM_BATCH_SIZE = 20;
+  private static final int FINAL_BATCH_SIZE = 1000;
+  private static final long STATUS_INTERVAL_MILLIS = 250;
+  private static final long STALL_THRESHOLD_MICROS = 50_000;
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration PATH_TIMEOUT = Duration.ofSeconds(30);
+  private static final long LATE_DUPLICATE_MILLIS = 2000;
+
+  private final RecorderSettings settings;
+  private final HistoryWriter history;
+  private final JobClient jobClient;
+  private final Workload workload;
+  private final List<WorkerReader> readers = new ArrayList<>();
+  private final Map<String, Long> highestVersions = new ConcurrentHashMap<>();
+  private final ClientThreads threads = new ClientThreads();
+  private final ResultConsumer resultConsumer;
+  private final Load load;
+
+  /** Creates the input topic, submits the job, and returns when the clients have warmed up. */
+  public static Recorder startRecording(RecorderSettings settings, Path directory)
+      throws Exception {
+    HistoryWriter history = new HistoryWriter(directory);
+    try (Admin admin = KafkaClients.createAdmin(settings.job())) {
+      NewTopic topic =
+          new NewTopic(
+              settings.job().getInputTopic(),
+              Optional.of(settings.partitionCount()),
+              Optional.empty());
+      admin.createTopics(List.of(topic)).all().get();
+    }
+    JobClient jobClient = new JobClient(settings);
+    jobClient.submitJob();
+    long startMillis = RecorderClock.getMillis();
+    Recorder recorder = new Recorder(settings, history, jobClient);
+    recorder.startReaders();
+    Thread.sleep(WARM_UP_MILLIS);
+    history.appendEntry(
+        new Fault("warm-up", startMillis, RecorderClock.getMillis(), List.of(), List.of(), true));
+    return recorder;
+  }
+
+  private Recorder(RecorderSettings settings, HistoryWriter history, JobClient jobClient) {
+    this.settings = settings;
+    this.history = history;
+    this.jobClient = jobClient;
+    workload = new Workload(settings.seed());
+    resultConsumer = new ResultConsumer(settings.job());
+    load = new Load(settings, workload, history);
+  }
+
+  public TrackedJob getJob() {
+    return settings.job();
+  }
+
+  public JobClient getJobClient() {
+    return jobClient;
+  }
+
+  public Load getLoad() {
+    return load;
+  }
+
+  public void recordFault(Fault fault) {
+    history.appendEntry(fault);
+  }
+
+  /** Stops the load, lets the job converge if it is expected to, and completes the history. */
+  public void finishRecording(boolean expectsConvergence) throws Exception {
+    load.stopLoad();
+    if (expectsConvergence) {
+      InputScan input = InputScan.scanTopic(settings.job(), history);
+      // The checker reports what is missing after a timeout.
+      RecorderClock.waitUntil(CONVERGENCE_TIMEOUT, () -> hasConverged(input));
+    }
+    Thread.sleep(LATE_DUPLICATE_MILLIS);
+    for (WorkerReader reader : readers) {
+      readAllKeys(reader).forEach(this::recordObservation);
+    }
+    threads.stopLoops();
+    resultConsumer.close();
+    long endMicros = RecorderClock.getMicros();
+    recordPaths();
+    history.appendEntry(new Ending(endMicros, expectsConvergence));
+    history.close();
+  }
+
+  private void startReaders() {
+    SplittableRandom seeds = new SplittableRandom(settings.seed());
+    settings
+        .workerUrls()
+        .forEach(
+            (id, url) -> startWorkerReader(id, new WorkerReader(id, url, settings.job()), seeds));
+    threads.startLoop(
+        "results", 0, () -> resultConsumer.pollRows().forEach(this::recordObservation));
+    threads.startLoop(
+        "tasks",
+        STATUS_INTERVAL_MILLIS,
+        () -> jobClient.getTasks().ifPresent(history::appendEntry));
+    threads.startLoop("status", STATUS_INTERVAL_MILLIS, this::recordRejectedCount);
+    threads.startLoop("stalls", 0, this::recordStall);
+  }
+
+  private void startWorkerReader(String id, WorkerReader reader, SplittableRandom seeds) {
+    readers.add(reader);
+    SplittableRandom singleRandom = seeds.split();
+    SplittableRandom batchRandom = seeds.split();
+    threads.startLoop(
+        "poll-" + id,
+        POLL_INTERVAL_MILLIS,
+        () -> recordBatch(reader, Kind.POLL, workload.getWatchedKeys()));
+    threads.startLoop(
+        "batch-" + id,
+        RANDOM_BATCH_INTERVAL_MILLIS,
+        () ->
+            recordBatch(
+                reader,
+                Kind.BATCH,
+                Stream.generate(() -> workload.drawKeyName(batchRandom))
+                    .limit(RANDOM_BATCH_SIZE)
+                    .toList()));
+    threads.startLoop(
+        "single-" + id, SINGLE_READ_INTERVAL_MILLIS, () -> recordSingleRead(reader, singleRandom));
+  }
+
+  private void recordBatch(WorkerReader reader, Kind kind, List<String> keys)
+      throws InterruptedException {
+    if (!keys.isEmpty()) {
+      reader.readBatch(kind, keys).forEach(this::recordObservation);
+    }
+  }
+
+  /** One read in five asks for the highest version that any client has seen, or the next one. */
+  private void recordSingleRead(WorkerReader reader, SplittableRandom random)
+      throws InterruptedException {
+    String key = workload.drawKeyName(random);
+    long seenVersion = highestVersions.getOrDefault(key, 0L);
+    long minVersion =
+        seenVersion > 0 && random.nextInt(5) == 0 ? seenVersion + random.nextInt(2) : 0;
+    recordObservation(reader.readRow(key, minVersion));
+  }
+
+  private void recordObservation(Observation observation) {
+    history.appendEntry(observation);
+    highestVersions.merge(observation.key(), observation.getVersion(), Math::max);
+  }
+
+  private void recordRejectedCount() throws InterruptedException {
+    jobClient
+        .getStatus()
+        .map(status -> status.path("rejected_count").asLong())
+        .ifPresent(
+            count ->
+                history.appendEntry(new RejectedCountSample(RecorderClock.getMicros(), count)));
+  }
+
+  private void recordStall() throws InterruptedException {
+    long expectedEndMicros = RecorderClock.getMicros() + 10_000;
+    Thread.sleep(10);
+    long endMicros = RecorderClock.getMicros();
+    if (endMicros - expectedEndMicros > STALL_THRESHOLD_MICROS) {
+      history.appendEntry(new Stall(endMicros, endMicros - expectedEndMicros));
+    }
+  }
+
+  private void recordPaths() throws Exception {
+    List<String> remainingKeys = new ArrayList<>(workload.getAllKeys());
+    RecorderClock.waitUntil(
+        PATH_TIMEOUT,
+        () -> {
+          while (!remainingKeys.isEmpty()) {
+            var path = jobClient.getPath(remainingKeys.get(remainingKeys.size() - 1));
+            if (path.isEmpty()) {
+              return false;
+            }
+            history.appendEntry(path.get());
+            remainingKeys.remove(remainingKeys.size() - 1);
+          }
+          return true;
+        });
+  }
+
+  private boolean hasConverged(InputScan input) throws InterruptedException {
+    Map<String, Long> expectedVersions = input.validCountsByKey();
+    boolean isJobComplete =
+        jobClient
+            .getStatus()
+            .filter(status -> status.path("state").asText().equals("running"))
+            .filter(status -> status.path("rejected_count").asLong() >= input.invalidCount())
+            .isPresent();
+    if (!isJobComplete
+        || expectedVersions.entrySet().stream()
+            .anyMatch(entry -> resultConsumer.getLastVersion(entry.getKey()) < entry.getValue())) {
+      return false;
+    }
+    for (WorkerReader reader : readers) {
+      if (readAllKeys(reader).stream()
+          .anyMatch(read -> !read.hasValue() && read.outcome() != Observation.Outcome.FAILED)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<Observation> readAllKeys(WorkerReader reader) throws InterruptedException {
+    List<String> keys = workload.getAllKeys();
+    List<Observation> observations = new ArrayList<>();
+    for (int start = 0; start < keys.size(); start += FINAL_BATCH_SIZE) {
+      List<String> batch = keys.subList(start, Math.min(keys.size(), start + FINAL_BATCH_SIZE));
+      observations.addAll(reader.readBatch(Kind.FINAL, batch));
+    }
+    return observations;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.braid.blackbox.record;
+
+import dev.braid.blackbox.history.Event;
+import dev.braid.blackbox.history.Event.Outcome;
+import dev.braid.blackbox.history.HistoryWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/** Writes transactions that stay open for a moment after their records are stored, or abort. */
+final class TransactionWriter implements AutoCloseable {
+  private static final double ABORT_SHARE = 0.25;
+  private static final int MAX_OPEN_MILLIS = 100;
+
+  private final TrackedJob job;
+  private final HistoryWriter history;
+  private final SplittableRandom random;
+  private @Nullable KafkaProducer<byte[], byte[]> producer;
+  private boolean mayHaveOpenTransaction;
+
+  TransactionWriter(TrackedJob job, HistoryWriter history, long seed) {
+    this.job = job;
+    this.history = history;
+    this.random = new SplittableRandom(seed);
+  }
+
+  void writeTransaction(List<PlannedEvent> events) throws InterruptedException {
+    if (events.isEmpty()) {
+      return;
+    }
+    long[] offsets = new long[events.size()];
+    Arrays.fill(offsets, -1);
+    Outcome outcome = Outcome.ABORTED;
+    long commitMicros = Event.NEVER;
+    try {
+      KafkaProducer<byte[], byte[]> activeProducer = getProducer();
+      mayHaveOpenTransaction = true;
+      activeProducer.beginTransaction();
+      List<Future<RecordMetadata>> sends = new ArrayList<>();
+      for (PlannedEvent event : events) {
+        sends.add(activeProducer.send(event.createRecord(job.getInputTopic())));
+      }
+      for (int index = 0; index < offsets.length; index++) {
+        offsets[index] = sends.get(index).get().offset();
+      }
+      Thread.sleep(random.nextInt(MAX_OPEN_MILLIS));
+      if (random.nextDouble() < ABORT_SHARE) {
+        activeProducer.abortTransaction();
+      } else {
+        outcome = Outcome.UNKNOWN;
+        commitMicros = RecorderClock.getMicros();
+        activeProducer.commitTransaction();
+        outcome = Outcome.ACKNOWLEDGED;
+      }
+      mayHaveOpenTransaction = false;
+    } catch (KafkaException | ExecutionException failure) {
+      closeProducer();
+    }
+    for (int index = 0; index < offsets.length; index++) {
+      history.appendEntry(events.get(index).createEntry(offsets[index], outcome, commitMicros));
+    }
+  }
+
+  @Override
+  public void close() {
+    if (mayHaveOpenTransaction) {
+      getProducer();
+    }
+    closeProducer();
+  }
+
+  /** A new producer first ends the transaction that a failed one has left open. */
+  private KafkaProducer<byte[], byte[]> getProducer() {
+    if (producer == null) {
+      producer =
+          KafkaClients.createProducer(
+              job, Map.of("transactional.id", job.name() + "-load", "retry.backoff.ms", 20));
+      producer.initTransactions();
+      mayHaveOpenTransaction = false;
+    }
+    return producer;
+  }
+
+  private void closeProducer() {
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+      producer = null;
+    }
+  }
+}

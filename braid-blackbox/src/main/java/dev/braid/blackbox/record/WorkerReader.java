@@ -1,0 +1,112 @@
+package dev.braid.blackbox.record;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.blackbox.history.Observation;
+import dev.braid.blackbox.history.Observation.Kind;
+import dev.braid.blackbox.history.Observation.Outcome;
+import dev.braid.blackbox.history.Row;
+import dev.braid.blackbox.record.NodeClient.Reply;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads rows from one worker only, whatever its state, and classifies the replies. */
+final class WorkerReader {
+  // A short timeout keeps recent requests in the socket of a paused worker for when it resumes.
+  private static final Duration SINGLE_TIMEOUT = Duration.ofMillis(700);
+  private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(5);
+  private static final int SERVER_TIMEOUT_MILLIS = 100;
+
+  private final String workerId;
+  private final NodeClient client;
+  private final String viewPath;
+
+  WorkerReader(String workerId, URI url, TrackedJob job) {
+    this.workerId = workerId;
+    client = new NodeClient(url);
+    viewPath = "/v1/jobs/" + job.name() + "/views/" + TrackedJob.VIEW;
+  }
+
+  Observation readRow(String key, long minVersion) throws InterruptedException {
+    String path =
+        "%s/rows/%s?timeout_ms=%d&min_version=%d"
+            .formatted(
+                viewPath, NodeClient.encodeSegment(key), 3 * SERVER_TIMEOUT_MILLIS, minVersion);
+    long startMicros = RecorderClock.getMicros();
+    Optional<Reply> optionalReply = client.sendGet(path, SINGLE_TIMEOUT);
+    Request request = new Request(Kind.SINGLE, workerId, startMicros, minVersion);
+    if (optionalReply.isEmpty()) {
+      return request.createObservation(key, Outcome.FAILED, null, "");
+    }
+    Reply reply = optionalReply.get();
+    if (reply.status() == 200) {
+      return request.decodeRow(key, reply.parseJson());
+    }
+    return reply.status() == 404 && reply.body().contains("no events")
+        ? request.createObservation(key, Outcome.ABSENT, null, "")
+        : request.classifyError(key, reply);
+  }
+
+  List<Observation> readBatch(Kind kind, List<String> keys) throws InterruptedException {
+    int timeoutMillis = kind == Kind.FINAL ? 30 * SERVER_TIMEOUT_MILLIS : SERVER_TIMEOUT_MILLIS;
+    long startMicros = RecorderClock.getMicros();
+    Optional<Reply> reply =
+        client.sendPost(
+            viewPath + "/batch-get",
+            Map.of("keys", keys, "timeout_ms", timeoutMillis),
+            BATCH_TIMEOUT);
+    Request request = new Request(kind, workerId, startMicros, 0);
+    if (reply.isEmpty()) {
+      return List.of(request.createObservation("", Outcome.FAILED, null, ""));
+    }
+    JsonNode results = reply.get().parseJson().path("results");
+    if (reply.get().status() != 200 || results.size() != keys.size()) {
+      return List.of(request.classifyError("", reply.get()));
+    }
+    List<Observation> observations = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      String key = keys.get(index);
+      JsonNode result = results.get(index);
+      boolean isInOrder = key.equals(result.path("key").textValue());
+      observations.add(
+          switch (isInOrder ? result.path("status").asText() : "") {
+            case "ok" -> request.decodeRow(key, result.path("row"));
+            case "absent" -> request.createObservation(key, Outcome.ABSENT, null, "");
+            case "unavailable" -> request.createObservation(key, Outcome.UNAVAILABLE, null, "");
+            default -> request.createObservation(key, Outcome.INVALID, null, result.toString());
+          });
+    }
+    return observations;
+  }
+
+  /** A request that has just ended. */
+  private record Request(
+      Kind kind, String workerId, long startMicros, long endMicros, long minVersion) {
+    Request(Kind kind, String workerId, long startMicros, long minVersion) {
+      this(kind, workerId, startMicros, RecorderClock.getMicros(), minVersion);
+    }
+
+    Observation decodeRow(String key, JsonNode row) {
+      try {
+        return createObservation(key, Outcome.ROW, TrackedJob.decodeRow(key, row), "");
+      } catch (IllegalArgumentException invalidRow) {
+        return createObservation(key, Outcome.INVALID, null, invalidRow.toString());
+      }
+    }
+
+    Observation classifyError(String key, Reply reply) {
+      return reply.status() == 503 && reply.hasRetryAfter()
+          ? createObservation(key, Outcome.UNAVAILABLE, null, "")
+          : createObservation(key, Outcome.INVALID, null, reply.toString());
+    }
+
+    Observation createObservation(String key, Outcome outcome, @Nullable Row row, String detail) {
+      return new Observation(
+          kind, workerId, key, startMicros, endMicros, minVersion, outcome, row, detail);
+    }
+  }
+}

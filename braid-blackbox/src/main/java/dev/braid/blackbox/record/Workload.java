@@ -1,0 +1,126 @@
+package dev.braid.blackbox.record;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * Chooses the events, and knows their keys. Thread-safe.
+ *
+ * <p>Each partition has two hot keys that all partitions share, a hot key of its own, cold keys of
+ * both kinds, and keys with a single event. A hot key becomes a cold one when most of its indexes
+ * are used, and a new key replaces it.
+ */
+final class Workload {
+  private static final int SHARED_HOT_KEY_COUNT = 2;
+  private static final int SHARED_COLD_KEY_COUNT = 400;
+  private static final int LOCAL_COLD_KEY_COUNT = 50;
+  private static final int HOT_EVENT_COUNT = TrackedJob.MAX_EVENTS_PER_KEY * 9 / 10;
+  private static final int WATCHED_COLD_KEY_INTERVAL = 5;
+  private static final long WATCH_MILLIS = 60_000;
+  private static final double INVALID_SHARE = 0.01;
+
+  private static final class Key {
+    final String name;
+    final boolean isWatched;
+    int eventCount;
+
+    Key(String name, boolean isWatched) {
+      this.name = name;
+      this.isWatched = isWatched;
+    }
+  }
+
+  private final SplittableRandom random;
+  private final List<String> keyNames = new ArrayList<>();
+  private final Map<String, List<Key>> pools = new HashMap<>();
+  private final Map<String, Long> lastEventMillisOfWatchedKeys = new LinkedHashMap<>();
+
+  Workload(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  synchronized PlannedEvent planEvent(List<Integer> partitions) {
+    int partition = partitions.get(random.nextInt(partitions.size()));
+    double draw = random.nextDouble();
+    Key key;
+    if (draw < 0.10) {
+      key = drawHotKey("all", SHARED_HOT_KEY_COUNT);
+    } else if (draw < 0.20) {
+      key = drawHotKey("p" + partition, 1);
+    } else if (draw < 0.30) {
+      key = drawColdKey("p" + partition, LOCAL_COLD_KEY_COUNT);
+    } else if (draw < 0.998) {
+      key = drawColdKey("all", SHARED_COLD_KEY_COUNT);
+    } else {
+      key = createKey("once", false);
+    }
+    if (key.isWatched) {
+      lastEventMillisOfWatchedKeys.put(key.name, RecorderClock.getMillis());
+    }
+    return new PlannedEvent(
+        key.name,
+        key.eventCount++,
+        random.nextLong(-1_000_000, 1_000_000),
+        random.nextDouble() >= INVALID_SHARE,
+        partition);
+  }
+
+  /** Returns the keys that measure freshness: hot keys and some cold ones, with recent events. */
+  synchronized List<String> getWatchedKeys() {
+    long oldestMillis = RecorderClock.getMillis() - WATCH_MILLIS;
+    lastEventMillisOfWatchedKeys.values().removeIf(millis -> millis < oldestMillis);
+    return List.copyOf(lastEventMillisOfWatchedKeys.keySet());
+  }
+
+  synchronized List<String> getAllKeys() {
+    return List.copyOf(keyNames);
+  }
+
+  /** Returns any key, or now and then one that never has events. */
+  synchronized String drawKeyName(RandomGenerator readerRandom) {
+    return keyNames.isEmpty() || readerRandom.nextInt(20) == 0
+        ? "unused-" + readerRandom.nextInt(100)
+        : keyNames.get(readerRandom.nextInt(keyNames.size()));
+  }
+
+  private Key drawHotKey(String scope, int poolSize) {
+    List<Key> pool = getPool("hot-" + scope);
+    if (pool.size() < poolSize) {
+      pool.add(createKey("hot-" + scope, true));
+    }
+    Key key = pool.get(random.nextInt(pool.size()));
+    if (key.eventCount + 1 == HOT_EVENT_COUNT) {
+      pool.remove(key);
+      getPool("cold-" + scope).add(key);
+    }
+    return key;
+  }
+
+  private Key drawColdKey(String scope, int poolSize) {
+    List<Key> pool = getPool("cold-" + scope);
+    while (pool.size() < poolSize) {
+      pool.add(createKey("cold-" + scope, keyNames.size() % WATCHED_COLD_KEY_INTERVAL == 0));
+    }
+    Key key = pool.get(random.nextInt(pool.size()));
+    if (key.eventCount + 1 == TrackedJob.MAX_EVENTS_PER_KEY) {
+      pool.remove(key);
+    }
+    return key;
+  }
+
+  private List<Key> getPool(String poolName) {
+    return pools.computeIfAbsent(poolName, unused -> new ArrayList<>());
+  }
+
+  private Key createKey(String prefix, boolean isWatched) {
+    // Some names need percent-encoding in a path.
+    String name = prefix + "-" + keyNames.size() + (keyNames.size() % 7 == 0 ? "/é+ %" : "");
+    keyNames.add(name);
+    return new Key(name, isWatched);
+  }
+}

@@ -1,0 +1,10 @@
+package dev.braid.blackbox.scenario;
+
+/** The size of a local cluster, its job and its load. */
+public record RunSettings(
+    int workerCount,
+    int brokerCount,
+    int partitionCount,
+    int parallelism,
+    int eventsPerSecond,
+    long seed) {}

@@ -1,0 +1,134 @@
+package dev.braid.blackbox.scenario;
+
+import dev.braid.blackbox.history.KeyPath;
+import dev.braid.blackbox.history.Observation;
+import dev.braid.blackbox.history.TaskSample.Task;
+import dev.braid.blackbox.record.JobClient;
+import dev.braid.blackbox.record.RecorderClock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Scenarios in which single tasks fail. */
+final class TaskScenarios {
+  private static final long HOLD_MILLIS = 20_000;
+
+  /** Rows that were in transit at a fault have arrived after this time. */
+  private static final long TRANSIT_MILLIS = 2000;
+
+  private static final FileTime UNREAD_TIME = FileTime.fromMillis(0);
+
+  private TaskScenarios() {}
+
+  /** IsolationChecker requires each event of the other partitions. */
+  static void holdSource(LocalRun run) throws Exception {
+    Interval hold = createHoldInterval(HOLD_MILLIS);
+    run.getInjector().restartTask(run.getInjector().getTasks("source").get(0).id(), HOLD_MILLIS);
+    run.addHistoryCheck(
+        history -> {
+          long keyCount = hold.findTopicRows(history).map(Observation::key).distinct().count();
+          run.checkFigure(keyCount > 0, keyCount + " keys advanced while the source was down");
+        });
+  }
+
+  static void holdPartialAndRestartOwner(LocalRun run) throws Exception {
+    KeyPath path = findSplitKey(run.recorder.getJobClient());
+    String partial = path.partials().get(0);
+    Interval hold = createHoldInterval(HOLD_MILLIS / 2);
+    run.getInjector()
+        .recordFault(
+            "hold " + partial,
+            List.of(),
+            List.of(partial),
+            false,
+            () -> {
+              run.checkFigure(
+                  run.recorder.getJobClient().restartTask(partial, HOLD_MILLIS),
+                  partial + " must be held");
+              Thread.sleep(HOLD_MILLIS / 2);
+              run.getInjector().restartTask(path.owner(), 0);
+              Thread.sleep(HOLD_MILLIS / 2);
+            });
+    run.addHistoryCheck(
+        history -> {
+          long rowCount =
+              hold.findTopicRows(history).filter(row -> row.key().equals(path.key())).count();
+          run.checkFigure(
+              rowCount > 0, "its hot key advanced " + rowCount + " times while it was down");
+        });
+  }
+
+  /** Finds the objects that a recovery reads by their access times, which noatime disables. */
+  static void traceRecoveryReads(LocalRun run) throws Exception {
+    // Every task with progress has a checkpoint after 60 s.
+    Thread.sleep(60_000);
+    Path storageDirectory = run.cluster.getStorageDirectory();
+    for (String kind : List.of("source", "partial", "aggregate")) {
+      Task task = run.getInjector().getTasks(kind).get(0);
+      List<Path> objects = listFiles(storageDirectory.resolve("jobs"));
+      for (Path object : objects) {
+        resetAccessTime(object);
+      }
+      run.getInjector().restartTask(task.id(), 0);
+      Thread.sleep(TRANSIT_MILLIS);
+      run.getInjector().waitForRecovery();
+      List<Path> readObjects = objects.stream().filter(TaskScenarios::wasRead).toList();
+      List<Path> foreignObjects =
+          readObjects.stream()
+              .filter(object -> !object.startsWith(storageDirectory.resolve(task.storagePrefix())))
+              .toList();
+      run.checkFigure(
+          !readObjects.isEmpty() && foreignObjects.isEmpty(),
+          "the recovery of %s read %d of %d objects; of other tasks: %s"
+              .formatted(task.id(), readObjects.size(), objects.size(), foreignObjects));
+    }
+  }
+
+  private static Interval createHoldInterval(long holdMillis) {
+    long nowMillis = RecorderClock.getMillis();
+    return new Interval((nowMillis + TRANSIT_MILLIS) * 1000, (nowMillis + holdMillis) * 1000);
+  }
+
+  private static KeyPath findSplitKey(JobClient job) throws Exception {
+    List<KeyPath> paths = new ArrayList<>();
+    RecorderClock.waitUntil(
+        Duration.ofMinutes(1),
+        () -> {
+          String key =
+              job.getStatus().map(status -> status.at("/hot_keys/0/key").asText()).orElse("");
+          return job.getPath(key)
+              .filter(path -> !path.partials().isEmpty())
+              .map(paths::add)
+              .isPresent();
+        });
+    return paths.stream()
+        .findAny()
+        .orElseThrow(() -> new IOException("No key was split in a minute"));
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  private static void resetAccessTime(Path file) throws IOException {
+    Files.getFileAttributeView(file, BasicFileAttributeView.class)
+        .setTimes(null, UNREAD_TIME, null);
+  }
+
+  private static boolean wasRead(Path file) {
+    try {
+      return Files.exists(file) && !Files.getAttribute(file, "lastAccessTime").equals(UNREAD_TIME);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

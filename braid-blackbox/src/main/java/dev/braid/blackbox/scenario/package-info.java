@@ -1,0 +1,2 @@
+/** Runs on a local cluster: the random run and the named scenarios. */
+package dev.braid.blackbox.scenario;
