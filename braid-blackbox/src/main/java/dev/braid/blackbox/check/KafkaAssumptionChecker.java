@@ -24,7 +24,8 @@ final class KafkaAssumptionChecker {
         Long offset = key.committedOffsets.get(event.index());
         if (event.outcome() == Event.Outcome.ACKNOWLEDGED
             && (offset == null || offset != event.offset())) {
-          findings.addViolation("Kafka lost or moved an acknowledged event", event, offset);
+          findings.addViolation(
+              "Kafka lost or moved an acknowledged event", event, "found at: " + offset);
         } else if (event.outcome() == Event.Outcome.ABORTED && offset != null) {
           findings.addViolation("Kafka committed an aborted event", event);
         }

@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,7 @@ public final class FaultInjector {
 
   private final TestCluster cluster;
   private final Recorder recorder;
+  private final MajorityLosses majorityLosses = new MajorityLosses();
   // The topics survive the loss of only one broker.
   private final Object brokerLock = new Object();
 
@@ -54,6 +57,14 @@ public final class FaultInjector {
           "The task list did not answer in " + RECOVERY_TIMEOUT.toSeconds() + " s");
     }
     return tasks.stream().filter(task -> task.kind().equals(kind)).toList();
+  }
+
+  /** Returns the ids of the workers that have tasks, or none if the task list does not answer. */
+  Set<String> getBusyWorkers() throws InterruptedException {
+    return recorder.getJobClient().getTasks().stream()
+        .flatMap(sample -> sample.tasks().stream())
+        .map(task -> String.valueOf(task.worker()))
+        .collect(Collectors.toSet());
   }
 
   public void restartTask(String task, long holdMillis) throws Exception {
@@ -181,7 +192,16 @@ public final class FaultInjector {
     List<String> workers =
         nodes.stream().filter(cluster.getWorkers()::contains).map(Node::getId).toList();
     boolean losesMajority = nodes.size() - workers.size() > cluster.getCoordinators().size() / 2;
+    long startMillis = RecorderClock.getMillis();
     recordFault(name, workers, List.of(), losesMajority, action);
+    if (!losesMajority) {
+      nodes.stream()
+          .filter(cluster.getCoordinators()::contains)
+          .flatMap(
+              node ->
+                  majorityLosses.addOutage(node, startMillis, RecorderClock.getMillis()).stream())
+          .forEach(recorder::recordFault);
+    }
   }
 
   private int findLeader(String topic) throws Exception {

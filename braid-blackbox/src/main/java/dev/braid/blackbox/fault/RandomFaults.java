@@ -7,8 +7,10 @@ import dev.braid.blackbox.record.ClientThreads.Step;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** A seeded sequence of faults. Every kind occurs once before any is repeated. */
@@ -53,6 +55,15 @@ public final class RandomFaults {
     threads.stopLoops();
   }
 
+  /** Injects one fault of each of {@code kinds}, however long that takes. */
+  public static void injectEachFault(FaultInjector injector, List<FaultKind> kinds, long seed)
+      throws Exception {
+    RandomFaults sequence = new RandomFaults(injector, kinds, seed);
+    for (int index = 0; index < kinds.size(); index++) {
+      sequence.injectNextFault(true);
+    }
+  }
+
   private void injectNextFault(boolean waitsForRecovery) throws Exception {
     if (remainingKinds.isEmpty()) {
       remainingKinds.addAll(kinds);
@@ -71,6 +82,9 @@ public final class RandomFaults {
     Step delay = () -> Thread.sleep(millis);
     Step kafkaDelay = () -> Thread.sleep(KAFKA_FAULT_MILLIS);
     List<Node> workers = shuffleNodes(cluster.getWorkers());
+    // A worker that has just returned has no task, so its failure would test little.
+    Set<String> busyWorkers = injector.getBusyWorkers();
+    workers.sort(Comparator.comparing(node -> !busyWorkers.contains(node.getId())));
     List<Node> coordinators = shuffleNodes(cluster.getCoordinators());
     Node worker = workers.get(0);
     Node coordinator = coordinators.get(0);

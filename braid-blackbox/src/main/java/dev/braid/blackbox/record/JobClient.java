@@ -7,11 +7,11 @@ import dev.braid.blackbox.history.TaskSample;
 import dev.braid.blackbox.record.NodeClient.Reply;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** The job's routes, through any worker. A getter is empty if the current worker gave no 200. */
 public final class JobClient {
@@ -44,18 +44,20 @@ public final class JobClient {
             "sql", job.formatSql(),
             "parameters", parameters,
             "parallelism", settings.parallelism());
-    AtomicReference<Optional<Reply>> lastReply = new AtomicReference<>(Optional.empty());
+    List<Reply> finalReplies = new ArrayList<>();
     RecorderClock.waitUntil(
         SUBMIT_TIMEOUT,
-        () -> {
-          lastReply.set(getWorker().sendPost("/v1/jobs", body, SUBMIT_TIMEOUT));
-          return lastReply.get().filter(reply -> reply.status() != 503).isPresent();
-        });
+        () ->
+            getWorker()
+                .sendPost("/v1/jobs", body, SUBMIT_TIMEOUT)
+                .filter(reply -> reply.status() != 503)
+                .map(finalReplies::add)
+                .isPresent());
     // After a 503 the job may be stored all the same, and the next attempt then gets 409.
     boolean isStored =
-        lastReply.get().filter(reply -> reply.status() == 201 || reply.status() == 409).isPresent();
+        finalReplies.stream().anyMatch(reply -> reply.status() == 201 || reply.status() == 409);
     if (!isStored || !waitUntilRunning(SUBMIT_TIMEOUT)) {
-      throw new IOException("Job '" + job.name() + "' does not run. Reply: " + lastReply.get());
+      throw new IOException("Job '" + job.name() + "' does not run. Reply: " + finalReplies);
     }
   }
 

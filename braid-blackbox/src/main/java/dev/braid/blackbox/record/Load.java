@@ -32,11 +32,15 @@ public final class Load {
     RateLimiter transactionalRate =
         new RateLimiter(settings.eventsPerSecond() * TRANSACTIONAL_SHARE);
     threads.startLoop(
-        "plain-producer", INTERVAL_MILLIS, () -> planEvents(plainRate).forEach(this::sendEvent));
+        "plain-producer",
+        INTERVAL_MILLIS,
+        () -> planEvents(plainRate, false).forEach(this::sendEvent));
     threads.startLoop(
         "transactional-producer",
         10 * INTERVAL_MILLIS,
-        () -> transactionWriter.writeTransaction(planEvents(transactionalRate)));
+        () ->
+            transactionWriter.writeTransaction(
+                isAborted -> planEvents(transactionalRate, isAborted)));
   }
 
   /** Sends later events only to {@code activePartitions}. An empty list suspends the load. */
@@ -51,11 +55,11 @@ public final class Load {
     transactionWriter.close();
   }
 
-  private List<PlannedEvent> planEvents(RateLimiter rate) {
+  private List<PlannedEvent> planEvents(RateLimiter rate, boolean isAborted) {
     List<Integer> activePartitions = partitions;
     int eventCount = rate.takePermits();
     return IntStream.range(0, activePartitions.isEmpty() ? 0 : eventCount)
-        .mapToObj(unused -> workload.planEvent(activePartitions))
+        .mapToObj(unused -> workload.planEvent(activePartitions, isAborted))
         .toList();
   }
 

@@ -12,7 +12,10 @@ public final class RecorderClock {
   // Reading the wall clock last makes times late rather than early, which is the safe error when
   // an acknowledgement is compared with complete_through.
   private static final long ORIGIN_NANOS = System.nanoTime();
+
+  @SuppressWarnings("TimeInStaticInitializer") // All times of a process share this origin.
   private static final long ORIGIN_MICROS = convertToMicros(Instant.now());
+
   private static final long POLL_INTERVAL_MILLIS = 50;
 
   private RecorderClock() {}

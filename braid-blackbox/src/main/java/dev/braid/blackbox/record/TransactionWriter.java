@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -33,7 +34,10 @@ final class TransactionWriter implements AutoCloseable {
     this.random = new SplittableRandom(seed);
   }
 
-  void writeTransaction(List<PlannedEvent> events) throws InterruptedException {
+  /** {@code planner} is told whether the transaction will abort, and returns its events. */
+  void writeTransaction(Function<Boolean, List<PlannedEvent>> planner) throws InterruptedException {
+    boolean isAborted = random.nextDouble() < ABORT_SHARE;
+    List<PlannedEvent> events = planner.apply(isAborted);
     if (events.isEmpty()) {
       return;
     }
@@ -53,7 +57,7 @@ final class TransactionWriter implements AutoCloseable {
         offsets[index] = sends.get(index).get().offset();
       }
       Thread.sleep(random.nextInt(MAX_OPEN_MILLIS));
-      if (random.nextDouble() < ABORT_SHARE) {
+      if (isAborted) {
         activeProducer.abortTransaction();
       } else {
         outcome = Outcome.UNKNOWN;

@@ -28,6 +28,7 @@ final class Workload {
     final String name;
     final boolean isWatched;
     int eventCount;
+    int uncountedEventCount;
 
     Key(String name, boolean isWatched) {
       this.name = name;
@@ -44,7 +45,7 @@ final class Workload {
     random = new SplittableRandom(seed);
   }
 
-  synchronized PlannedEvent planEvent(List<Integer> partitions) {
+  synchronized PlannedEvent planEvent(List<Integer> partitions, boolean isAborted) {
     int partition = partitions.get(random.nextInt(partitions.size()));
     double draw = random.nextDouble();
     Key key;
@@ -62,12 +63,15 @@ final class Workload {
     if (key.isWatched) {
       lastEventMillisOfWatchedKeys.put(key.name, RecorderClock.getMillis());
     }
+    boolean isValid = random.nextDouble() >= INVALID_SHARE;
+    // Events that must not be counted take the highest indexes, so that a row has few ranges.
+    int index =
+        isValid && !isAborted
+            ? key.eventCount - key.uncountedEventCount
+            : TrackedJob.MAX_EVENTS_PER_KEY - ++key.uncountedEventCount;
+    key.eventCount++;
     return new PlannedEvent(
-        key.name,
-        key.eventCount++,
-        random.nextLong(-1_000_000, 1_000_000),
-        random.nextDouble() >= INVALID_SHARE,
-        partition);
+        key.name, index, random.nextLong(-1_000_000, 1_000_000), isValid, partition);
   }
 
   /** Returns the keys that measure freshness: hot keys and some cold ones, with recent events. */

@@ -65,6 +65,7 @@ final class NodeScenarios {
     FaultInjector injector = run.getInjector();
     Task sink = injector.getTasks("sink").get(0);
     Node worker = findWorker(run, sink);
+    long brokerPid = run.cluster.getKafka().getBrokers().get(0).findPid().orElseThrow();
     try (Admin admin = KafkaClients.createAdmin(run.recorder.getJob())) {
       injector.recordFault(
           "kill " + sink.id() + " in a transaction",
@@ -73,7 +74,8 @@ final class NodeScenarios {
           false,
           () -> {
             run.checkFigure(
-                RecorderClock.waitUntil(TIMEOUT, () -> pauseInTransaction(admin, worker, sink)),
+                RecorderClock.waitUntil(
+                    TIMEOUT, () -> pauseInTransaction(admin, brokerPid, worker, sink)),
                 sink.id() + " must have an open transaction when it is killed");
             injector.removeStorage(
                 () -> {
@@ -143,10 +145,14 @@ final class NodeScenarios {
   }
 
   /** Leaves {@code worker} paused if it returns true. Otherwise the pause is below a lease. */
-  private static boolean pauseInTransaction(Admin admin, Node worker, Task sink) throws Exception {
+  private static boolean pauseInTransaction(Admin admin, long brokerPid, Node worker, Task sink)
+      throws Exception {
+    // A transaction is open for only a few milliseconds, unless the broker delays its write.
+    Signal.STOP.sendToProcess(brokerPid);
+    Thread.sleep(200);
     worker.sendSignal(Signal.STOP);
-    // A commit that was already sent completes meanwhile.
-    Thread.sleep(50);
+    Signal.CONT.sendToProcess(brokerPid);
+    Thread.sleep(200);
     if (hasOpenTransaction(admin, sink)) {
       return true;
     }

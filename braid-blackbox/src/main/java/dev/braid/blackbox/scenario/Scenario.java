@@ -1,6 +1,7 @@
 package dev.braid.blackbox.scenario;
 
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 
 /** The named scenarios. All checkers apply to each, beside its own expectations. */
 public enum Scenario {
@@ -30,7 +31,7 @@ public enum Scenario {
 
   /** Runs the scenario after a time without faults, which gives the normal freshness. */
   public void runScript(LocalRun run) throws Exception {
-    Thread.sleep(STEADY_STATE_MILLIS);
+    TimeUnit.MILLISECONDS.sleep(STEADY_STATE_MILLIS);
     script.runScript(run);
   }
 
