@@ -6,6 +6,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.state.object.ObjectStore;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,6 @@ import org.slf4j.LoggerFactory;
 final class StoreProbe {
   private static final Logger LOG = LoggerFactory.getLogger(StoreProbe.class);
 
-  /** A client that repeats a write that had succeeded gets a refusal, so one is not conclusive. */
-  private static final int MAX_REFUSAL_COUNT = 3;
-
   private final ObjectStore store;
   private final ControlEnvironment environment;
   private final Runnable onSuccess;
@@ -26,7 +24,6 @@ final class StoreProbe {
   private String objectName = "";
   private long nextAttemptNanos;
   private int writeCount;
-  private int refusalCount;
   private boolean hasSucceeded;
 
   StoreProbe(
@@ -64,7 +61,7 @@ final class StoreProbe {
         expectedTag,
         firstTag -> {
           if (firstTag.isEmpty()) {
-            handleRefusal();
+            refuseStore("it refused a write whose condition held");
             return;
           }
           writeObject(
@@ -79,18 +76,28 @@ final class StoreProbe {
         });
   }
 
+  /**
+   * Passes on the new tag, or nothing if the write had no effect. A client library that repeats a
+   * write that had succeeded gets a refusal, so the object's content decides.
+   */
   private void writeObject(@Nullable String expectedTag, Consumer<Optional<String>> onResult) {
     byte[] content = Integer.toString(++writeCount).getBytes(StandardCharsets.UTF_8);
+    Consumer<Optional<ObjectStore.StoredObject>> onRead =
+        object ->
+            onResult.accept(
+                object
+                    .filter(stored -> Arrays.equals(stored.content(), content))
+                    .map(ObjectStore.StoredObject::tag));
+    Consumer<Optional<String>> onWritten =
+        tag -> {
+          if (tag.isPresent()) {
+            onResult.accept(tag);
+          } else {
+            store.get(objectName, Callback.of(onRead, this::handleFailure));
+          }
+        };
     store.compareAndSwap(
-        objectName, expectedTag, content, Callback.of(onResult, this::handleFailure));
-  }
-
-  private void handleRefusal() {
-    if (++refusalCount < MAX_REFUSAL_COUNT) {
-      scheduleRetry();
-    } else {
-      refuseStore("it refused " + refusalCount + " writes whose condition held");
-    }
+        objectName, expectedTag, content, Callback.of(onWritten, this::handleFailure));
   }
 
   private void handleFailure(Exception failure) {
