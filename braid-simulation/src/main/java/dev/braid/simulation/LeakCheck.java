@@ -35,7 +35,8 @@ final class LeakCheck {
       runUntil("retention may delete all input", () -> log.getStartOffset() == log.getEndOffset());
     }
     for (TaskId task : topology.listTasks()) {
-      for (TaskMetric metric : List.of(TaskMetric.BUFFER_BYTES, TaskMetric.UNCONFIRMED_ROWS)) {
+      for (TaskMetric metric :
+          List.of(TaskMetric.BUFFER_BYTES, TaskMetric.UNCONFIRMED_ROWS, TaskMetric.SPILLED_EDGES)) {
         runUntil(
             metric + " of " + topology.getTaskName(task) + " is zero",
             () -> monitor.getMetric(task, metric) <= 0);

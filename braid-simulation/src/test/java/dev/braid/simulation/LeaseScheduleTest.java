@@ -138,7 +138,7 @@ class LeaseScheduleTest {
     ScriptedJob job = new ScriptedJob();
     job.runWithLoad(SECOND);
     WorkerLoop oldLoop = job.getLoop(job.owner);
-    oldLoop.getWorker().getProcess().freezeFor(5 * SECOND);
+    job.faults.freezeNode(job.getMachine(job.owner), 5 * SECOND);
     job.faults.pauseThread(oldLoop.getWorker().getHeartbeatThread(), 7 * SECOND);
     job.runWithLoad(5 * SECOND);
     assertThat(job.getEpoch(job.owner)).isEqualTo(2);

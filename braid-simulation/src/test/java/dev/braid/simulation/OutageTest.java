@@ -9,8 +9,10 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.read.ReadResult;
 import dev.braid.simulation.checker.IsolationChecker;
+import dev.braid.simulation.cluster.SimulatedCluster;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.runtime.RemoteService;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,7 +50,13 @@ class OutageTest {
       job.restartTasks(job.owner);
     }
     job.assertConverges();
-    job.runWithLoad(SECOND);
+    // With this spillRowCount the scan checks one key for each frame. It must end under load too.
+    long startNanos = job.getNanos();
+    while (job.getMetric(job.owner, TaskMetric.SPILLED_EDGES) > 0
+        && job.getNanos() - startNanos < 10 * SECOND) {
+      job.runWithLoad(100 * MILLISECOND);
+    }
+    System.out.println("spill ended after " + (job.getNanos() - startNanos) / MILLISECOND + " ms");
     assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isZero();
   }
 
@@ -135,6 +143,22 @@ class OutageTest {
         .isEqualTo(version);
     assertThat(job.readKey(job.getLoop(job.owner)).result().status())
         .isEqualTo(ReadResult.Status.UNAVAILABLE);
+    job.assertConverges();
+  }
+
+  @Test
+  void coordinatorStartsAlthoughItsStoreClientRepeatsEveryWrite() {
+    ScriptedJob job = new ScriptedJob();
+    SimulatedCluster cluster = job.simulation.getCluster();
+    job.faults.disturbStore(
+        "repeat every request",
+        new RemoteService.ServiceFault(request -> true, 1, List.of(RemoteService.Effect.REPEATED)),
+        600 * SECOND);
+    for (int restart = 0; restart < 10; restart++) {
+      job.faults.crashNode("coordinator-0", false);
+      cluster.startNode("coordinator-0");
+      job.simulation.runUntil("coordinator-0 is ready", cluster.listCoordinators().get(0)::isReady);
+    }
     job.assertConverges();
   }
 

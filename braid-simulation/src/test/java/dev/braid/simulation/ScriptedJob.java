@@ -77,6 +77,8 @@ final class ScriptedJob {
     faults = simulation.getFaults();
     simulation.submitJob();
     simulation.runUntilAllTasksRun();
+    // A coordinator ignores the closed connection of a worker that it has not heard from yet.
+    simulation.runFor(SECOND);
     KeyRouter router = new KeyRouter(simulation.getTopology());
     key = simulation.getProducer().getKey(0, "celebrity");
     owner = router.getOwner(0, key.encodeKey());

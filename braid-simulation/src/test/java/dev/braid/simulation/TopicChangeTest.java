@@ -57,6 +57,15 @@ class TopicChangeTest {
   }
 
   @Test
+  void sourceStopsWhenItsPartitionIsTruncated() {
+    ScriptedJob job = new ScriptedJob();
+    job.produceKeyEvents(5);
+    job.readUntilKeyIsCurrent();
+    job.getInputLog().truncateAt(2);
+    assertFails(job, SOURCE, "was truncated");
+  }
+
+  @Test
   void sourcesStopWhenTheInputTopicIsRecreated() {
     ScriptedJob job = new ScriptedJob();
     job.runWithLoad(SECOND);

@@ -186,6 +186,7 @@ public final class SimulatedCluster {
             loop.getThread(),
             SimulatedNetwork.Traffic.DATA,
             packet,
+            MessageDescriptions::describePacket,
             () ->
                 requireNonNull(workers.get(destination.address()))
                     .getLoops()
@@ -206,6 +207,7 @@ public final class SimulatedCluster {
               worker.getHeartbeatThread(),
               SimulatedNetwork.Traffic.CONTROL,
               message,
+              MessageDescriptions::describeControlMessage,
               deliver);
       return;
     }
@@ -217,6 +219,7 @@ public final class SimulatedCluster {
             coordinator.getThread(),
             SimulatedNetwork.Traffic.CONTROL,
             message,
+            MessageDescriptions::describeControlMessage,
             () -> coordinator.callCoordinator(target -> target.handleMessage(message)));
   }
 

@@ -74,18 +74,40 @@ public final class FaultInjector {
 
   /** Loses every message that enters or leaves {@code machine}. */
   public void isolateNode(String machine, long durationNanos) {
-    recordFault("isolate " + machine, durationNanos);
+    disturbLinksOf(
+        machine,
+        "isolate " + machine,
+        SimulatedNetwork.LinkFault.ofPartition(message -> message.crossesBoundaryOf(machine)),
+        durationNanos);
+  }
+
+  /** Injects a fault that matches only messages from or to {@code machine}. */
+  public void disturbLinksOf(
+      String machine, String description, SimulatedNetwork.LinkFault fault, long durationNanos) {
+    recordFault(description, durationNanos);
     addToScope(machine);
-    SimulatedNetwork.LinkFault partition =
-        SimulatedNetwork.LinkFault.ofPartition(message -> message.crossesBoundaryOf(machine));
-    infrastructure.network().getFaults().addFault(partition, durationNanos);
+    infrastructure.network().getFaults().addFault(fault, durationNanos);
+  }
+
+  /** Makes the coordinators take a live worker for dead, while its lease still holds. */
+  public void closeConnections(String machine) {
+    recordFault("close the connections of " + machine, 0);
+    addToScope(machine);
+    cluster.closeConnections(machine);
+  }
+
+  public void freezeNode(String machine, long durationNanos) {
+    recordFault("freeze " + machine, durationNanos);
+    addToScope(machine);
+    cluster.getProcess(machine).freezeFor(durationNanos);
   }
 
   /**
    * Lets a coordinator's process talk to workers only, so that it cannot learn that it is replaced.
    */
   public void cutOffCoordinator(SimulatedProcess process, long durationNanos) {
-    disturbNetwork(
+    disturbLinksOf(
+        process.getMachine(),
         "cut off " + process.getMachine() + " from its peers",
         SimulatedNetwork.LinkFault.ofPartition(
             message ->
@@ -112,10 +134,18 @@ public final class FaultInjector {
     infrastructure.bucket().getService().getFaults().addFault(fault, durationNanos);
   }
 
+  /**
+   * Injects a fault that matches only the requests of tasks whose name has {@code taskNamePrefix}.
+   */
   public void disturbKafka(
-      String description, RemoteService.ServiceFault fault, long durationNanos) {
+      String taskNamePrefix,
+      String description,
+      RemoteService.ServiceFault fault,
+      long durationNanos) {
     recordFault(description, durationNanos);
-    checkers.getScope().removeBound();
+    topology.get().listTasks().stream()
+        .filter(task -> topology.get().getTaskName(task).startsWith(taskNamePrefix))
+        .forEach(checkers.getScope()::addTask);
     infrastructure.kafka().getService().getFaults().addFault(fault, durationNanos);
   }
 

@@ -31,6 +31,18 @@ public final class FaultSchedule {
           FaultKind.ISOLATE_WORKER,
           FaultKind.CRASH_COORDINATOR,
           FaultKind.PAUSE_COORDINATOR,
+          FaultKind.RESTART_WITH_SOURCES,
+          FaultKind.CRASH_INSIDE_STEP,
+          FaultKind.FREEZE_WORKER,
+          FaultKind.BLOCK_HEARTBEATS,
+          FaultKind.BLOCK_GRANTS,
+          FaultKind.DEGRADE_WORKER_LINKS,
+          FaultKind.CLOSE_CONNECTIONS,
+          FaultKind.INTERRUPT_COORDINATOR,
+          FaultKind.REPLACE_COORDINATOR,
+          FaultKind.DISTURB_TASK_KAFKA,
+          FaultKind.DISTURB_TASK_STORAGE,
+          FaultKind.DISTURB_COORDINATOR_STORAGE,
           FaultKind.DISTURB_ALL_STORAGE);
 
   private final Simulation simulation;

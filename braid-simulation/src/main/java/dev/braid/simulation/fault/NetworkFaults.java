@@ -36,7 +36,8 @@ final class NetworkFaults {
             message.traffic() == SimulatedNetwork.Traffic.CONTROL
                 && (isOutgoing ? message.isFrom(machine) : message.isTo(machine))
                 && !message.crossesBoundaryOf(spared);
-    faults.disturbNetwork(
+    faults.disturbLinksOf(
+        machine,
         "block %s %s, except for %s"
             .formatted(isOutgoing ? "heartbeats from" : "grants to", machine, spared),
         SimulatedNetwork.LinkFault.ofPartition(filter),
@@ -75,32 +76,27 @@ final class NetworkFaults {
     }
   }
 
-  void degradeLinks(
-      String description, Predicate<SimulatedNetwork.Message> filter, long durationNanos) {
-    boolean sparesControl = random.nextBoolean();
+  void degradeLinksOf(String machine, long durationNanos) {
     SimulatedNetwork.LinkFault fault =
-        new SimulatedNetwork.LinkFault(
-            filter.and(
-                message -> !sparesControl || message.traffic() == SimulatedNetwork.Traffic.DATA),
-            random.chooseDouble(0, 0.05, 0.3),
-            random.chooseDouble(0, 0.1, 0.3),
-            random.chooseInt(5, 200, 8000) * MILLISECOND);
-    faults.disturbNetwork(
-        "degrade the %s links of %s: loss %s, repetition %s, delay up to %d ms"
-            .formatted(
-                sparesControl ? "data" : "data and control",
-                description,
-                fault.lossRate(),
-                fault.repetitionRate(),
-                fault.maxDelayNanos() / MILLISECOND),
-        fault,
-        durationNanos);
+        drawDegradation(message -> message.isFrom(machine) || message.isTo(machine));
+    faults.disturbLinksOf(
+        machine, "degrade the links of " + machine + ": " + fault, fault, durationNanos);
   }
 
-  /** The coordinators take a live worker for dead, while its lease still holds. */
-  void closeConnections(String machine) {
-    faults.recordFault("close the connections of " + machine, 0);
-    cluster.closeConnections(machine);
+  void degradeAllLinks(long durationNanos) {
+    SimulatedNetwork.LinkFault fault = drawDegradation(message -> true);
+    faults.disturbNetwork("degrade all links: " + fault, fault, durationNanos);
+  }
+
+  /** Half of these spare control traffic, so that leases hold while data is disturbed. */
+  private SimulatedNetwork.LinkFault drawDegradation(Predicate<SimulatedNetwork.Message> filter) {
+    return new SimulatedNetwork.LinkFault(
+        random.nextBoolean()
+            ? filter
+            : filter.and(message -> message.traffic() == SimulatedNetwork.Traffic.DATA),
+        random.chooseDouble(0, 0.05, 0.3),
+        random.chooseDouble(0, 0.1, 0.3),
+        random.chooseInt(5, 200, 8000) * MILLISECOND);
   }
 
   void reportBrokenLink(WorkerProcess worker, long durationNanos) {

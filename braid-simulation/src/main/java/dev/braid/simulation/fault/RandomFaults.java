@@ -59,7 +59,7 @@ final class RandomFaults {
       case CRASH_INSIDE_STEP ->
           loop.getThread().interruptAt(drawPoint(), () -> crashWorker(worker, durationNanos));
       case PAUSE_WORKER -> faults.pauseNode(machine, durationNanos);
-      case FREEZE_WORKER -> freezeWorker(worker, durationNanos);
+      case FREEZE_WORKER -> faults.freezeNode(machine, durationNanos);
       case PAUSE_EVENT_LOOP -> faults.pauseThread(loop.getThread(), durationNanos);
       case PAUSE_HEARTBEAT_THREAD -> faults.pauseThread(worker.getHeartbeatThread(), durationNanos);
       case PAUSE_BACKGROUND_THREAD -> faults.pauseThread(loop.getBackgroundThread(), durationNanos);
@@ -70,12 +70,9 @@ final class RandomFaults {
       case BLOCK_GRANTS -> network.blockControlTraffic(machine, false, durationNanos);
       case BLOCK_LINK_ONE_WAY -> network.blockLink(machine, durationNanos);
       case SPLIT_CLUSTER -> network.splitCluster(durationNanos);
-      case DEGRADE_WORKER_LINKS ->
-          network.degradeLinks(
-              machine, message -> message.isFrom(machine) || message.isTo(machine), durationNanos);
-      case DEGRADE_ALL_LINKS ->
-          network.degradeLinks("all machines", message -> true, durationNanos);
-      case CLOSE_CONNECTIONS -> network.closeConnections(machine);
+      case DEGRADE_WORKER_LINKS -> network.degradeLinksOf(machine, durationNanos);
+      case DEGRADE_ALL_LINKS -> network.degradeAllLinks(durationNanos);
+      case CLOSE_CONNECTIONS -> faults.closeConnections(machine);
       case REPORT_BROKEN_LINK -> network.reportBrokenLink(worker, durationNanos);
       case CRASH_COORDINATOR -> crashNode(drawCoordinator(), durationNanos);
       case PAUSE_COORDINATOR -> faults.pauseNode(drawCoordinator(), durationNanos);
@@ -108,11 +105,6 @@ final class RandomFaults {
         faults.restartTask(task, 0);
       }
     }
-  }
-
-  private void freezeWorker(WorkerProcess worker, long durationNanos) {
-    faults.recordFault("freeze " + worker.getMachine(), durationNanos);
-    worker.getProcess().freezeFor(durationNanos);
   }
 
   /** Pauses the whole process, or lets its fetches and background work go on meanwhile. */

@@ -8,6 +8,13 @@ import java.util.function.Predicate;
 
 /** Faults of requests to the object store and to Kafka, with random details. */
 final class ServiceFaults {
+  private static final List<RemoteService.Effect> STORE_EFFECTS =
+      List.of(RemoteService.Effect.values());
+
+  /** A broker discards the repeated requests of an idempotent producer. */
+  private static final List<RemoteService.Effect> KAFKA_EFFECTS =
+      STORE_EFFECTS.stream().filter(effect -> effect != RemoteService.Effect.REPEATED).toList();
+
   private final Simulation simulation;
   private final FaultInjector faults;
   private final SeededRandom random;
@@ -20,7 +27,7 @@ final class ServiceFaults {
 
   void disturbStore(String prefix, long durationNanos) {
     RemoteService.ServiceFault fault =
-        drawServiceFault(request -> request.target().startsWith(prefix));
+        drawServiceFault(STORE_EFFECTS, request -> request.target().startsWith(prefix));
     faults.disturbStore("store requests under /" + prefix + ": " + fault, fault, durationNanos);
   }
 
@@ -30,7 +37,7 @@ final class ServiceFaults {
             ? random.chooseElement(simulation.getCluster().listCoordinatorMachines())
             : "coordinator";
     RemoteService.ServiceFault fault =
-        drawServiceFault(request -> request.sender().getName().startsWith(machine));
+        drawServiceFault(STORE_EFFECTS, request -> request.sender().getName().startsWith(machine));
     faults.disturbStore("store requests of " + machine + ": " + fault, fault, durationNanos);
   }
 
@@ -40,10 +47,14 @@ final class ServiceFaults {
             List.of("", "", "", "fetch", "listOffsets", "initialize", "commit", "scan"));
     RemoteService.ServiceFault fault =
         drawServiceFault(
+            KAFKA_EFFECTS,
             request ->
                 request.target().startsWith(taskName) && request.operation().startsWith(operation));
     faults.disturbKafka(
-        "Kafka requests " + operation + "* of " + taskName + "*: " + fault, fault, durationNanos);
+        taskName,
+        "Kafka requests " + operation + "* of " + taskName + "*: " + fault,
+        fault,
+        durationNanos);
   }
 
   void applyLateRequests() {
@@ -52,8 +63,8 @@ final class ServiceFaults {
     simulation.getKafka().getService().applyLateRequests();
   }
 
-  private RemoteService.ServiceFault drawServiceFault(Predicate<RemoteService.Request> filter) {
-    List<RemoteService.Effect> effects = List.of(RemoteService.Effect.values());
+  private RemoteService.ServiceFault drawServiceFault(
+      List<RemoteService.Effect> effects, Predicate<RemoteService.Request> filter) {
     return new RemoteService.ServiceFault(
         filter,
         random.chooseDouble(0.1, 0.5, 1, 1),

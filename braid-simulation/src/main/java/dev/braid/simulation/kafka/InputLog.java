@@ -69,6 +69,11 @@ public final class InputLog {
     return deletedCount;
   }
 
+  /** Loses the acknowledged records from {@code offset} on, as an unclean leader election does. */
+  public void truncateAt(int offset) {
+    values.subList(offset, values.size()).clear();
+  }
+
   /** Runs {@code listener} once, after the next append. */
   void awaitAppend(Runnable listener) {
     appendListeners.add(listener);

@@ -34,7 +34,12 @@ public final class RemoteService {
     /** Takes effect and succeeds, each after a delay of up to the timeout. */
     SLOW,
     /** Times out or fails, and takes effect up to {@link #MAX_LATE_NANOS} later. */
-    LATE
+    LATE,
+    /**
+     * The client library sends it twice. The caller gets one attempt's reply, and the other attempt
+     * takes effect before that or late.
+     */
+    REPEATED
   }
 
   /** Applies one of {@code effects} to a share {@code rate} of the requests that match. */
@@ -124,13 +129,28 @@ public final class RemoteService {
               () -> call.executeAction(random.nextLong(TIMEOUT_NANOS / 2)));
       case LATE -> {
         call.failAfter(random.drawLogUniform(latencyNanos, TIMEOUT_NANOS));
-        Runnable operation = () -> call.executeAction(TIMEOUT_NANOS);
-        lateOperations.add(operation);
-        scheduler.schedule(
-            random.drawLogUniform(50 * MILLISECOND, MAX_LATE_NANOS),
-            () -> applyLateOperation(operation));
+        scheduleLateAttempt(call);
+      }
+      case REPEATED -> {
+        if (random.nextBoolean()) {
+          call.executeAction(TIMEOUT_NANOS);
+        } else {
+          scheduleLateAttempt(call);
+        }
+        scheduler.schedule(latencyNanos, () -> call.executeAction(drawLatencyNanos()));
       }
     }
+  }
+
+  /** The attempt's reply comes after the call has completed in another way. */
+  private void scheduleLateAttempt(Call<?> call) {
+    Runnable operation = () -> call.executeAction(TIMEOUT_NANOS);
+    lateOperations.add(operation);
+    context
+        .scheduler()
+        .schedule(
+            context.random().drawLogUniform(50 * MILLISECOND, MAX_LATE_NANOS),
+            () -> applyLateOperation(operation));
   }
 
   private void applyLateOperation(Runnable operation) {

@@ -6,6 +6,7 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Carries messages between machines. A healthy link keeps their order, as a connection does. */
@@ -39,6 +40,12 @@ public final class SimulatedNetwork {
     public static LinkFault ofPartition(Predicate<Message> filter) {
       return new LinkFault(filter, 1, 0, 0);
     }
+
+    @Override
+    public String toString() {
+      return "loss %s, repetition %s, delay up to %s ms"
+          .formatted(lossRate, repetitionRate, maxDelayNanos / MILLISECOND);
+    }
   }
 
   private record Link(SimulatedThread sender, SimulatedThread receiver) {}
@@ -67,6 +74,7 @@ public final class SimulatedNetwork {
       SimulatedThread receiver,
       Traffic traffic,
       byte[] content,
+      Function<byte[], String> describer,
       Runnable deliver) {
     if (!sender.passPoint(InterruptionPoint.BEFORE_SEND)) {
       return;
@@ -77,7 +85,7 @@ public final class SimulatedNetwork {
         .recordDetail(
             sender.getName(),
             Arrays.hashCode(content),
-            () -> "sends " + content.length + " bytes to " + receiver.getName());
+            () -> "sends to " + receiver.getName() + ": " + describer.apply(content));
     interceptor.passItem(message, () -> transmitMessage(message, deliver));
   }
 

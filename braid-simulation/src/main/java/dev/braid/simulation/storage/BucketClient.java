@@ -4,6 +4,7 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.state.object.ObjectStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -61,7 +62,7 @@ final class BucketClient implements ObjectStore {
 
   @Override
   public void list(String prefix, Callback<List<ObjectSummary>> callback) {
-    sendRequest("list", prefix, () -> bucket.listObjects(prefix), callback);
+    listPages(prefix, new ArrayList<>(), callback);
   }
 
   @Override
@@ -74,6 +75,29 @@ final class BucketClient implements ObjectStore {
           return name;
         },
         callback);
+  }
+
+  /** A listing may take several requests, so it is not a snapshot. */
+  private void listPages(
+      String prefix, List<ObjectSummary> listed, Callback<List<ObjectSummary>> callback) {
+    String lastName = listed.isEmpty() ? "" : listed.get(listed.size() - 1).name();
+    int pageSize = bucket.drawPageSize();
+    Callable<List<ObjectSummary>> listPage =
+        () ->
+            bucket.listObjects(prefix).stream()
+                .filter(object -> object.name().compareTo(lastName) > 0)
+                .limit(pageSize)
+                .toList();
+    Consumer<List<ObjectSummary>> onPage =
+        page -> {
+          listed.addAll(page);
+          if (page.size() < pageSize) {
+            callback.handleSuccess(listed);
+          } else {
+            listPages(prefix, listed, callback);
+          }
+        };
+    sendRequest("list", prefix, listPage, Callback.of(onPage, callback::handleFailure));
   }
 
   private <T> void sendRequest(

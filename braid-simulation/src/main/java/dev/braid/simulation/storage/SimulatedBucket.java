@@ -79,6 +79,10 @@ public final class SimulatedBucket {
     return tag;
   }
 
+  int drawPageSize() {
+    return context.random().chooseInt(2, 5, 1000, 1000);
+  }
+
   static byte[] flipBit(byte[] content, SeededRandom random) {
     byte[] corrupt = content.clone();
     corrupt[random.nextInt(corrupt.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));

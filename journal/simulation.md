@@ -1,0 +1,104 @@
+# Deterministic simulation
+
+## Problem
+
+A fault test on real processes tries a few interleavings a minute, and cannot repeat one. A model
+tries many, but says nothing about the code. The simulation has to run the production classes, be
+cheap enough for 100,000 seeds, and notice a single lost or doubled event. It was written from the
+interfaces and the promises, apart from the code that it tests.
+
+## Decisions
+
+**Event identity through the real plan.** Counts alone let a lost and a doubled event cancel out. A
+random fingerprint per event would detect that, but cannot tell which events a row covers, which the
+prefix, superset and `complete_through` checks need. Powers of four in `SUM` columns can, with no
+hook in the product. The price is 31 events per column: a key has at most 248 events in a random run
+and is then replaced by a new key, which also makes hot keys change.
+
+**Pausing inside a step.** The simple way is to run a step to its end and delay what it sent. That
+never lets a step continue with data that arrived during the pause, which is the case that R5 is
+about. Real threads with hand-over would do it, at a context switch per event. Instead the paused
+thread runs the scheduler from inside its own stack. Pauses nest, so an outer one can last longer
+than planned, which is just another fault.
+
+The first version still missed the case: fetches completed on the event loop, so a paused loop never
+found new records. The mutant that checks the lease only before the step survived. Fetches now
+complete on a thread of their own, as in the Kafka connector.
+
+**P3 and P4 only where they are decidable.** Under a lossy network any worker may rightly be revoked.
+So one seed in five has a single fault, whose reach is recorded when it is injected.
+
+**Which keys were split** is not known when a row is checked: a key's hot events may still be on
+their way through a partial task. So the prefix check keeps the first gap of each key, and judges it
+after convergence, when the owner's slots tell.
+
+**`FencingChecker` looks inside.** A stale lease is visible to clients only if a read falls into it.
+Checking R6 directly is what caught the five mutants of R6 and R12 that random seeds caught.
+
+## Bugs found
+
+Seeds refer to the code of that moment. Any change to the code changes the traces.
+
+| Seeds | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 170, 387 of the first 1,000 | No convergence within 60 s | The emit limit's stride followed the measured read rate, which waiting at the limit lowers. With a checkpoint round trip above twice the minimum checkpoint interval, a backlog was read at the minimum stride forever. | The stride doubles whenever the source has waited at the limit. |
+| 533, 930, 1436 of 1,500 with longer bursts | A coordinator exits: "does not support conditional writes" | A client library that repeats a successful compare-and-swap gets a refusal. The start-up probe took three of those as proof. | After a refusal the probe reads the object, and its content decides. |
+
+Both cost availability. No seed has shown a wrong row, a lost event or a broken lease.
+
+Three more failures were the simulation's own:
+
+- 289, 441, 448, 883: two live replacements of one coordinator registered in the opposite order of
+  their starts, and the newer one exited. That is right, so the simulation now restarts the loser.
+- 1943: a row with an "unknown event". A pause was injected into a thread that was already paused,
+  from inside the producer's append, before the event was recorded.
+- 951: with credit for one batch and 4 KB of store memory, each batch waits for a checkpoint. The
+  trace showed steady progress of a few offsets a second. That one combination of limits now gets
+  600 s to converge. All others keep 60 s, the timeout that found the emit limit's bug.
+
+## Can it fail?
+
+12,000 seeds in a row passed as soon as those were fixed, which says little until the checkers are
+known to fail. So 37 mutants each removed a part of one rule (`mutants.csv`).
+
+| First attempt, 500 seeds and the scripts for edges, leases and hot keys | Mutants |
+| --- | --- |
+| Caught by a seed (median: seed 6; the rarest at 399) | 26 |
+| Caught only by a script | 4 |
+| Not caught | 7 |
+
+The seven were: a checkpoint confirmed without a later grant, no drift margin, a replaced coordinator
+that still counts, the lease checked only before the step, a silent receiver that paces its source
+(a script that was not in that run catches it), and both rules on when an emit limit binds. Each has
+a script now. The exercise also showed that:
+
+- The script for a slow compaction passed with its rule removed, so it did not test it. It now holds
+  only the later segments of one compaction, and asserts that checkpoints go on meanwhile.
+- The script for a replaced coordinator paused the old process, which then reads the store before it
+  grants, so generations never mattered. It now also runs with an old process that never pauses.
+- Any corruption excused any failure of that task, which hid a missing fallback from random seeds.
+  Now a task may fail only if the corrupt checkpoint was its only one or its second corrupt one, or
+  if a running epoch built on it.
+- The mutant without R11's grant broke no promise in 500 seeds. A task steps only under its lease,
+  and as far as I can tell a valid lease after the PUT already shows that no successor has started.
+  The grant adds independence from clocks, so its script checks the rule itself.
+
+## Runs
+
+The machine was shared and at about twice its capacity, so times are rough.
+
+| Code | Seeds | Failed | Time |
+| --- | --- | --- | --- |
+| `eff1d9b`, before the merge that it was landed with | 1 to 100,000 (910,000 simulated seconds, 1.1 million recoveries) | 0 | 565 s on 12 threads, 68 ms a seed |
+| With repeated requests, paged listings and the probe's fix; bursts about seven times as long | 3,000 | 0 | 108 s on 10 threads |
+
+Of the 100,000, 83% split a key, 69% had a sink scan, 67% a backfill, 6.6% restored an emit limit,
+1.8% fell back to an older checkpoint, and 1.6% fenced a producer. 756 ended with a task that
+corruption had rightly stopped.
+
+The script for a held sink expected the spill to end within 1 s of convergence, and failed when all
+scripts got a second of warm-up. With a `spillRowCount` of 2 the scan checks one key for each frame,
+so under load it ends after 2.2 s, or 4.1 s if the owner restarts. The script now allows 10 s.
+
+A seed simulates about 9 s. In a profile the event queue is the largest single cost, so there was
+little to gain in the checkers.
