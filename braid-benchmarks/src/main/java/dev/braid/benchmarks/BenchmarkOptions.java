@@ -50,7 +50,7 @@ final class BenchmarkOptions {
       split = ",",
       completionCandidates = FaultNames.class,
       description =
-          "Freshness: the faults in order, or all, or none. Default: all but the holds. Names:"
+          "Freshness: the faults in order, or all, or none. Default: all but the holds and slow-worker. Names:"
               + " ${COMPLETION-CANDIDATES}.")
   private @Nullable List<String> faultNames;
 
@@ -75,7 +75,7 @@ final class BenchmarkOptions {
   @Option(
       names = "--hold",
       paramLabel = "TIME",
-      description = "Freshness: how long a held task stays down. Default: 20s.")
+      description = "Freshness: how long a task is held, or a worker slow. Default: 20s.")
   private Duration hold = Duration.ofSeconds(20);
 
   @Option(

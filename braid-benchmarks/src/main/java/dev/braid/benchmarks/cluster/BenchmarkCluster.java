@@ -113,6 +113,11 @@ public final class BenchmarkCluster implements Closeable {
     cluster.pauseNode(id);
   }
 
+  /** Resumes a node that will be paused again, and so stays out of {@link #listLiveWorkers}. */
+  public void resumeNodeUnlisted(String id) {
+    cluster.resumeNode(id);
+  }
+
   public void resumeNode(String id) {
     cluster.resumeNode(id);
     failedNodes.remove(id);

@@ -1,5 +1,6 @@
 package dev.braid.benchmarks.fault;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.cluster.NodeRole;
 import dev.braid.cli.pollenfeed.PollenfeedJob;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The faults by name. Each one hits the path of the hottest key, or a coordinator. */
 public enum Fault {
@@ -19,6 +22,8 @@ public enum Fault {
   RESTART_SINK,
   HOLD_AGGREGATE,
   HOLD_PARTIAL,
+  HOLD_SINK,
+  SLOW_WORKER,
   KILL_COORDINATOR,
   KILL_WORKER,
   PAUSE_WORKER;
@@ -45,7 +50,7 @@ public enum Fault {
   /** Returns {@code window}, extended if the fault is a hold that would not end within it. */
   public Duration getWindow(Duration window, Duration hold) {
     Duration holdWindow = hold.plus(MIN_CATCH_UP_WINDOW);
-    boolean isHold = this == HOLD_AGGREGATE || this == HOLD_PARTIAL;
+    boolean isHold = Set.of(HOLD_AGGREGATE, HOLD_PARTIAL, HOLD_SINK, SLOW_WORKER).contains(this);
     return isHold && holdWindow.compareTo(window) > 0 ? holdWindow : window;
   }
 
@@ -56,9 +61,11 @@ public enum Fault {
       case RESTART_SOURCE -> restartTask(context, context.tasks().listSources().get(0).id());
       case RESTART_PARTIAL -> restartTask(context, getHotPartial(context));
       case RESTART_AGGREGATE -> restartTask(context, owner);
-      case RESTART_SINK -> restartTask(context, Objects.requireNonNull(context.hotPath().sink()));
-      case HOLD_AGGREGATE -> new TaskHold(context, owner).holdTask();
-      case HOLD_PARTIAL -> new TaskHold(context, getHotPartial(context)).holdTask();
+      case RESTART_SINK -> restartTask(context, getHotSink(context));
+      case HOLD_AGGREGATE -> new Outage(context).holdTask(owner);
+      case HOLD_PARTIAL -> new Outage(context).holdTask(getHotPartial(context));
+      case HOLD_SINK -> new Outage(context).holdTask(getHotSink(context));
+      case SLOW_WORKER -> new Outage(context).slowWorker(context.tasks().getWorker(owner));
       case KILL_COORDINATOR ->
           killNode(context, context.cluster().listNodes(NodeRole.COORDINATOR).get(0).id());
       case KILL_WORKER -> killNode(context, context.tasks().getWorker(owner));
@@ -70,7 +77,7 @@ public enum Fault {
       throws InterruptedException {
     context.cluster().openClient().restartTask(PollenfeedJob.NAME, task, Duration.ZERO);
     context.waitUntilWindowEnds();
-    return new FaultOutcome(Set.of(task), "");
+    return FaultOutcome.ofFailure(Set.of(task), "");
   }
 
   private static FaultOutcome killNode(FaultContext context, String node)
@@ -78,7 +85,7 @@ public enum Fault {
     context.cluster().killNode(node);
     context.waitUntilWindowEnds();
     context.cluster().startNode(node);
-    return new FaultOutcome(context.tasks().listTasksOn(node), "");
+    return describeNodeLoss(context, node);
   }
 
   private static FaultOutcome pauseNode(FaultContext context, String node)
@@ -89,7 +96,28 @@ public enum Fault {
     } finally {
       context.cluster().resumeNode(node);
     }
-    return new FaultOutcome(context.tasks().listTasksOn(node), "");
+    return describeNodeLoss(context, node);
+  }
+
+  /** Adds the phases of a worker's recovery, in milliseconds since its last heartbeat. */
+  private static FaultOutcome describeNodeLoss(FaultContext context, String node) {
+    Set<String> tasks = context.tasks().listTasksOn(node);
+    for (JsonNode recovery :
+        context.cluster().openClient().getJob(PollenfeedJob.NAME).path("recoveries")) {
+      if (recovery.path("cause").asText().equals("worker_lost")
+          && recovery.path("worker").asText().equals(node)) {
+        return FaultOutcome.ofFailure(
+            tasks,
+            Stream.of("placed", "fenced", "restored", "running")
+                .map(phase -> phase + "=" + recovery.path(phase + "_after_ms").asText())
+                .collect(Collectors.joining(" ")));
+      }
+    }
+    return FaultOutcome.ofFailure(tasks, "");
+  }
+
+  private static String getHotSink(FaultContext context) {
+    return Objects.requireNonNull(context.hotPath().sink());
   }
 
   private static String getHotPartial(FaultContext context) {

@@ -81,7 +81,7 @@ record FaultSequence(
         fault.getName(),
         startNanos,
         endNanos,
-        failedTasks,
+        outcome.affectedTasks(),
         countOtherRestarts(failedTasks, before),
         outcome.details());
   }

@@ -35,17 +35,17 @@ record FreshnessReport(ProbeKeys keys, PathIndex paths, Map<Channel, List<Inclus
   }
 
   private List<WindowFreshness> computeFreshness(Window window) {
-    Set<String> failedTasks = window.failedTasks();
+    Set<String> affectedTasks = window.affectedTasks();
     return Arrays.stream(Channel.values())
         .map(
             channel ->
                 WindowFreshness.computeFreshness(
                     window,
                     channel,
-                    paths.getShareOnPath(failedTasks, channel),
+                    paths.getShareOnPath(affectedTasks, channel),
                     inclusions.getOrDefault(channel, List.of()),
                     inclusion -> keys.isHot(inclusion.probe()),
-                    inclusion -> paths.isOnPath(inclusion, failedTasks, channel)))
+                    inclusion -> paths.isOnPath(inclusion, affectedTasks, channel)))
         .toList();
   }
 

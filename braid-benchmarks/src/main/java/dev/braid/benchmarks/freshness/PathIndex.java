@@ -50,17 +50,17 @@ final class PathIndex {
         unused -> client.getPath(PollenfeedJob.NAME, view.getViewName(), view.formatKey(key)));
   }
 
-  boolean isOnPath(Inclusion inclusion, Set<String> failedTasks, Channel channel) {
+  boolean isOnPath(Inclusion inclusion, Set<String> affectedTasks, Channel channel) {
     EventPath path =
         getEventPath(
             inclusion.probe().getEvent(), inclusion.probe().getPartition(), inclusion.view());
-    return path.getProbabilityOfPassing(failedTasks, channel) > 0;
+    return path.getProbabilityOfPassing(affectedTasks, channel) > 0;
   }
 
   /** Returns the share of the workload's pairs of an event and a view that pass a failed task. */
-  double getShareOnPath(Set<String> failedTasks, Channel channel) {
+  double getShareOnPath(Set<String> affectedTasks, Channel channel) {
     return samplePaths.stream()
-        .mapToDouble(path -> path.getProbabilityOfPassing(failedTasks, channel))
+        .mapToDouble(path -> path.getProbabilityOfPassing(affectedTasks, channel))
         .average()
         .orElse(0);
   }

@@ -6,7 +6,7 @@ import java.util.Set;
  * A measured interval, on {@link System#nanoTime}.
  *
  * @param name {@code steady}, or the fault at its start
- * @param failedTasks the tasks that the fault hit
+ * @param affectedTasks the tasks that the fault hit
  * @param otherRestartCount the other tasks that got a new epoch, which P4 forbids
  * @param details further figures as {@code name=value} pairs, or the empty string
  */
@@ -14,6 +14,6 @@ record Window(
     String name,
     long startNanos,
     long endNanos,
-    Set<String> failedTasks,
+    Set<String> affectedTasks,
     int otherRestartCount,
     String details) {}
