@@ -1,6 +1,7 @@
 package dev.braid.cli;
 
 import dev.braid.cli.cluster.ClusterCommand;
+import dev.braid.cli.cluster.DrainCommand;
 import dev.braid.cli.demo.DemoCommand;
 import dev.braid.cli.job.CancelCommand;
 import dev.braid.cli.job.GetCommand;
@@ -46,6 +47,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TasksCommand.class,
       RestartCommand.class,
       CancelCommand.class,
+      DrainCommand.class,
       LoadCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -25,11 +25,16 @@ public final class Deadline {
 
   /** Sleeps for one poll interval and returns true, or returns false if the deadline has passed. */
   public boolean waitForRetry() {
+    return waitForRetry(Duration.ofMillis(POLL_INTERVAL_MILLIS));
+  }
+
+  /** Like {@link #waitForRetry()}, with another poll interval. */
+  public boolean waitForRetry(Duration interval) {
     if (System.nanoTime() - expiryNanos >= 0) {
       return false;
     }
     try {
-      Thread.sleep(POLL_INTERVAL_MILLIS);
+      Thread.sleep(interval.toMillis());
       return true;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

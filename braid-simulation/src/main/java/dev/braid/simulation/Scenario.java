@@ -4,6 +4,7 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.task.TaskSettings;
@@ -44,6 +45,7 @@ public record Scenario(
     NodeLimits limits =
         new NodeLimits(
             drawControlSettings(random, isTimed),
+            drawCoordinatorSettings(random, isTimed),
             drawTaskSettings(random, isTimed),
             drawStoreSettings(random, isTimed),
             random.chooseInt(1, 2 << 10, 16 << 10, 64 << 20, 64 << 20));
@@ -95,6 +97,18 @@ public record Scenario(
         leaseNanos * random.chooseInt(isTimed ? 2 : 1, 2),
         defaults.joinSettleNanos() / 10,
         defaults.takeoverDelayNanos());
+  }
+
+  /** A short delay lets a restarted worker get its share while other faults still occur. */
+  private static CoordinatorSettings drawCoordinatorSettings(SeededRandom random, boolean isTimed) {
+    boolean hasSmallBudget = !isTimed && random.drawChance(0.3);
+    return new CoordinatorSettings(
+        random.drawChance(0.9),
+        hasSmallBudget ? 20 << 10 : CoordinatorSettings.DEFAULT.storeBytesPerSecond(),
+        hasSmallBudget ? 100 : CoordinatorSettings.DEFAULT.storeRequestsPerSecond(),
+        random.drawChance(0.8),
+        random.chooseInt(0, 300, 2000),
+        random.drawChance(0.4));
   }
 
   private static TaskSettings drawTaskSettings(SeededRandom random, boolean isTimed) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.core.host.HostAssignment;
+import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
@@ -81,11 +82,19 @@ public final class TaskMonitor implements TaskObserver {
       }
     }
     for (TaskAssignment task : assignment.tasks()) {
+      countMove(loop, task);
       registry.handleAssignment(loop, task);
       simulation
           .getCheckers()
           .getLocalRecovery()
           .checkAssignment(requireNonNull(topology), loop, task);
+    }
+    for (PreloadAssignment preload : assignment.preloads()) {
+      registry.handlePreload(loop, preload.task());
+      simulation
+          .getCheckers()
+          .getLocalRecovery()
+          .recordPreload(requireNonNull(topology), loop, preload);
     }
   }
 
@@ -139,6 +148,21 @@ public final class TaskMonitor implements TaskObserver {
       }
     }
     context.scheduler().schedule(POLL_INTERVAL_NANOS, this::startPolling);
+  }
+
+  private void countMove(WorkerLoop loop, TaskAssignment task) {
+    TaskRegistry.Instance previous = registry.findInstance(task.task());
+    if (previous != null
+        && task.epoch() > previous.epoch()
+        && !previous.loop().getWorker().equals(loop.getWorker())
+        && registry.getSuccessor(task.task()).equals(loop.getWorker())) {
+      context
+          .coverage()
+          .countPath(
+              previous.state() == TaskState.STOPPED
+                  ? "planned move of " + task.task().kind()
+                  : "failover to a preloading worker");
+    }
   }
 
   private void countRestore(TaskId task, RestoredCheckpoint checkpoint) {

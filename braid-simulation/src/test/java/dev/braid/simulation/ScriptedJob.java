@@ -8,6 +8,7 @@ import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.PacketFormat;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.Parallelism;
@@ -52,6 +53,8 @@ final class ScriptedJob {
     int spillRowCount = TaskSettings.DEFAULT.spillRowCount();
     int maxHotSetCount = TaskSettings.DEFAULT.maxHotSetCount();
     double maxClockDrift;
+    long storeLatencyNanos = 5 * MILLISECOND;
+    CoordinatorSettings coordinator = CoordinatorSettings.DEFAULT;
     StoreSettings store = new StoreSettings(64 << 20, 2048, 128, 100 * MILLISECOND);
   }
 
@@ -286,6 +289,7 @@ final class ScriptedJob {
                 2 * options.leaseNanos,
                 control.joinSettleNanos(),
                 Math.max(options.leaseNanos, control.takeoverDelayNanos())),
+            options.coordinator,
             new TaskSettings(
                 task.flushIntervalNanos(),
                 task.maxBatchDeltas(),
@@ -313,7 +317,7 @@ final class ScriptedJob {
         new ClusterShape(8, 1, 2, 3, options.maxClockDrift),
         job,
         limits,
-        5 * MILLISECOND,
+        options.storeLatencyNanos,
         options.maxFetchOffsetCount);
   }
 }

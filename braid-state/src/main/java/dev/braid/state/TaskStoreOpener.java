@@ -7,4 +7,7 @@ public interface TaskStoreOpener {
    * run, on the event loop, whenever the store wants {@link TaskStore#step} to be called early.
    */
   TaskStore openStore(StoreSpecification specification, Runnable requestStep);
+
+  /** Returns an idle preloader. It ignores the epoch of {@code specification}. */
+  StatePreloader openPreloader(StoreSpecification specification, Runnable requestStep);
 }

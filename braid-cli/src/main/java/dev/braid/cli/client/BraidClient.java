@@ -91,6 +91,12 @@ public final class BraidClient {
     return getJson("/v1/cluster");
   }
 
+  /** Starts to drain a worker unless it is draining, and returns its id and remaining tasks. */
+  public JsonNode drainWorker(String worker) {
+    String target = "/v1/workers/" + encodeSegment(worker) + "/drain";
+    return transport.sendRequest(new ApiRequest("POST", target, "", true, CHANGE_TIMEOUT));
+  }
+
   /** Stops a job. Unless its state is deleted, submitting it again resumes it. */
   public JsonNode cancelJob(String job, boolean deleteState) {
     String target = formatJobPath(job) + (deleteState ? "?delete_state=true" : "");

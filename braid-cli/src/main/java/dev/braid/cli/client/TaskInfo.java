@@ -19,6 +19,8 @@ public record TaskInfo(
     String storagePrefix,
     long restoredBytes,
     boolean isStateLocal,
+    @Nullable String standby,
+    boolean isStandbyWarm,
     @Nullable Integer partition,
     Map<String, Long> metrics) {
 

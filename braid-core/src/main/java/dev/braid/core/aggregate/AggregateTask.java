@@ -129,6 +129,11 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   }
 
   @Override
+  public boolean prepareHandover(long requestNanos) {
+    return checkpointer.requestCheckpointAfter(requestNanos);
+  }
+
+  @Override
   public void collectStatistics(TaskStatistics statistics) {
     deltas.collectStatistics(statistics);
     checkpointer.collectStatistics(statistics);

@@ -96,6 +96,11 @@ public final class PartialTask implements Task, UnconfirmedRows.Table {
   }
 
   @Override
+  public boolean prepareHandover(long requestNanos) {
+    return checkpointer.requestCheckpointAfter(requestNanos);
+  }
+
+  @Override
   public void collectStatistics(TaskStatistics statistics) {
     deltas.collectStatistics(statistics);
     checkpointer.collectStatistics(statistics);

@@ -51,6 +51,9 @@ public sealed interface ControlMessage {
   /** A worker has seen more partitions in a job's input topic than the job lists. */
   record PartitionCount(int jobId, int partitionCount) implements ControlMessage {}
 
+  /** A worker has just refreshed the preloads of the tasks with these placement keys. */
+  record PreloadedTasks(int session, List<Long> taskKeys) implements ControlMessage {}
+
   /** A worker cannot deliver packets to the workers at {@code peerAddresses}. */
   record BrokenLinks(int session, List<String> peerAddresses) implements ControlMessage {}
 

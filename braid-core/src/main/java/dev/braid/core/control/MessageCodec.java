@@ -9,6 +9,7 @@ import dev.braid.core.control.ControlMessage.Heartbeat;
 import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PeerStatus;
+import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.StoredChange;
@@ -74,7 +75,16 @@ public final class MessageCodec {
                 writer.writeString(stored.tag());
               },
               reader -> new StoredChange(StateCodec.readChange(reader), reader.readString())),
-          new Format<>(PeerStatus.class, MessageCodec::writeStatus, MessageCodec::readStatus));
+          new Format<>(PeerStatus.class, MessageCodec::writeStatus, MessageCodec::readStatus),
+          new Format<>(
+              PreloadedTasks.class,
+              (writer, preloaded) -> {
+                writer.writeVarLong(preloaded.session());
+                FieldCodec.writeList(writer, preloaded.taskKeys(), ByteWriter::writeVarLong);
+              },
+              reader ->
+                  new PreloadedTasks(
+                      reader.readVarInt(), FieldCodec.readList(reader, ByteReader::readVarLong))));
 
   private record Format<T extends ControlMessage>(
       Class<T> type, BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) {
@@ -134,8 +144,8 @@ public final class MessageCodec {
     FieldCodec.writeIntegers(writer, grant.generations());
     writer.writeVarLong(grant.stateVersion());
     writer.writeVarLong(grant.receivedReportSequence());
-    writer.writeVarLong(grant.restoreShare().bytesPerSecond());
-    writer.writeVarLong(grant.restoreShare().requestsPerSecond());
+    writeRate(writer, grant.restoreShare().bytesPerSecond());
+    writeRate(writer, grant.restoreShare().requestsPerSecond());
   }
 
   private static Grant readGrant(ByteReader reader) {
@@ -145,7 +155,17 @@ public final class MessageCodec {
         FieldCodec.readIntegers(reader),
         reader.readVarLong(),
         reader.readVarLong(),
-        new RestoreShare(reader.readVarLong(), reader.readVarLong()));
+        new RestoreShare(readRate(reader), readRate(reader)));
+  }
+
+  /** Most grants have no limit, which is written as 0 so that it takes one byte. */
+  private static void writeRate(ByteWriter writer, long rate) {
+    writer.writeVarLong(rate == Long.MAX_VALUE ? 0 : rate);
+  }
+
+  private static long readRate(ByteReader reader) {
+    long rate = reader.readVarLong();
+    return rate == 0 ? Long.MAX_VALUE : rate;
   }
 
   private static void writeReports(ByteWriter writer, TaskReports reports) {

@@ -10,7 +10,7 @@ import dev.braid.core.placement.StateDraft;
 import org.jspecify.annotations.Nullable;
 
 /** Stops a job, and completes once all its tasks are fenced and, on request, its state is gone. */
-final class CancelOperation implements Operation {
+final class CancelOperation implements Operation<JobTopology> {
   private final String jobName;
   private final boolean deletesState;
   private @Nullable JobTopology target;

@@ -22,6 +22,8 @@ public record ClusterStatus(
   /** The life cycle of a session. */
   public enum WorkerState {
     ACTIVE,
+    DRAINING,
+    DRAINED,
     SUSPECTED,
     REVOKED
   }

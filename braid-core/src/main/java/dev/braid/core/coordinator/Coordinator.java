@@ -10,6 +10,7 @@ import dev.braid.core.control.ControlMessage.Heartbeat;
 import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PeerStatus;
+import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
@@ -59,6 +60,7 @@ public final class Coordinator {
   private final FailureDetector detector;
   private final PeerTracker peers;
   private final ReportTable reports;
+  private final PreloadTable preloads = new PreloadTable();
   private final RecoveryLog recoveries;
   private final Planner planner;
   private final OperationQueue operations;
@@ -104,9 +106,18 @@ public final class Coordinator {
     peers = new PeerTracker(clock, settings);
     reports = new ReportTable(clock);
     recoveries = new RecoveryLog(clock, detector, reports);
-    planner = new Planner(environment, store, detector, peers, reports, this::requestRound);
+    planner =
+        new Planner(
+            environment,
+            coordinatorSettings,
+            store,
+            detector,
+            peers,
+            reports,
+            preloads,
+            this::requestRound);
     operations = new OperationQueue(clock, replica);
-    statusView = new StatusView(detector, peers, reports);
+    statusView = new StatusView(detector, peers, reports, preloads);
   }
 
   /** Returns whether this process holds its slot and grants leases. */
@@ -144,6 +155,8 @@ public final class Coordinator {
       planner.recordPartitionCount(count, getClusterState());
     } else if (message instanceof BrokenLinks links) {
       planner.recordBrokenLinks(links);
+    } else if (message instanceof PreloadedTasks preloaded) {
+      preloads.recordPreloads(preloaded, getClusterState());
     }
   }
 
@@ -189,6 +202,14 @@ public final class Coordinator {
   /** Gives a task that has reported {@link TaskState#FAILED} a new epoch. */
   public void restartFailedTask(String jobName, TaskId task, Callback<JobTopology> callback) {
     addOperation(new RestartOperation(jobName, task, reports), callback);
+  }
+
+  /**
+   * Makes a worker give up its tasks and get no others until it restarts. Completes once that is
+   * stored, with the number of tasks that the worker still has.
+   */
+  public void drainWorker(String workerId, Callback<Integer> callback) {
+    addOperation(new DrainOperation(workerId), callback);
   }
 
   public ClusterStatus getClusterStatus() {
@@ -336,7 +357,7 @@ public final class Coordinator {
     }
   }
 
-  private void addOperation(Operation operation, Callback<JobTopology> callback) {
+  private <T> void addOperation(Operation<T> operation, Callback<T> callback) {
     operations.addOperation(operation, callback);
     requestRound();
   }
@@ -360,6 +381,7 @@ public final class Coordinator {
       recoveries.handleStateChange(previous, current, change);
       planner.handleStateChange(previous, current, change);
       reports.handleStateChange(previous, current);
+      preloads.handleChange(change);
       grants.handleState(current);
       restoreBudget.handleState(current);
       peers.handleState(current);

@@ -130,6 +130,12 @@ final class FailureDetector {
         : liveness.lastHeartbeatNanos;
   }
 
+  /** Returns for how long this coordinator has known the active session, or 0. */
+  long measureMembershipNanos(int sessionId) {
+    Liveness liveness = sessions.get(sessionId);
+    return liveness == null ? 0 : clock.getNanos() - liveness.joinNanos;
+  }
+
   /** Returns whether the session is revoked, or looks dead from this coordinator. */
   boolean isUnreachable(int sessionId) {
     Liveness liveness = sessions.get(sessionId);

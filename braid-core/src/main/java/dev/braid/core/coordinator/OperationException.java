@@ -1,12 +1,12 @@
 package dev.braid.core.coordinator;
 
-/** An operation on a job was refused, or did not complete in time. */
+/** An operation was refused, or did not complete in time. */
 public final class OperationException extends RuntimeException {
   /** Why the operation failed. */
   public enum Reason {
-    /** The job or task does not exist. */
+    /** The job, task or worker does not exist. */
     NOT_FOUND,
-    /** The job's or task's state does not permit the operation. */
+    /** The cluster's state does not permit the operation. */
     CONFLICT,
     /** The outcome is unknown: the operation may still take effect, and is safe to repeat. */
     UNAVAILABLE

@@ -3,7 +3,6 @@ package dev.braid.core.coordinator;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.coordinator.OperationException.Reason;
-import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateDraft;
 import java.util.ArrayList;
@@ -18,19 +17,19 @@ final class OperationQueue {
 
   private final Clock clock;
   private final StateReplica replica;
-  private final List<Pending> operations = new ArrayList<>();
+  private final List<Pending<?>> operations = new ArrayList<>();
 
   /** An operation is evaluated only after {@code readNumber}, so no stale state refuses it. */
-  private record Pending(
-      Operation operation, Callback<JobTopology> callback, long startNanos, long readNumber) {}
+  private record Pending<T>(
+      Operation<T> operation, Callback<T> callback, long startNanos, long readNumber) {}
 
   OperationQueue(Clock clock, StateReplica replica) {
     this.clock = clock;
     this.replica = replica;
   }
 
-  void addOperation(Operation operation, Callback<JobTopology> callback) {
-    operations.add(new Pending(operation, callback, clock.getNanos(), replica.requestRead()));
+  <T> void addOperation(Operation<T> operation, Callback<T> callback) {
+    operations.add(new Pending<>(operation, callback, clock.getNanos(), replica.requestRead()));
   }
 
   /**
@@ -40,25 +39,11 @@ final class OperationQueue {
   StateDraft advanceOperations(boolean isCoordinatorReady) {
     ClusterState state = replica.getState();
     StateDraft selected = new StateDraft(state);
-    List<Pending> batch = List.copyOf(operations);
+    List<Pending<?>> batch = List.copyOf(operations);
     operations.clear();
-    for (Pending pending : batch) {
+    for (Pending<?> pending : batch) {
       StateDraft draft = new StateDraft(state);
-      JobTopology result = null;
-      try {
-        if (isCoordinatorReady && replica.hasRead(pending.readNumber())) {
-          result = pending.operation().evaluateState(state, draft);
-        }
-        if (result == null) {
-          checkLimits(pending);
-        }
-      } catch (OperationException failure) {
-        pending.callback().handleFailure(failure);
-        continue;
-      }
-      if (result != null) {
-        pending.callback().handleSuccess(result);
-      } else {
+      if (!tryCompleteOperation(pending, draft, isCoordinatorReady)) {
         operations.add(pending);
         selected = selected.isEmpty() ? draft : selected;
       }
@@ -66,7 +51,27 @@ final class OperationQueue {
     return selected;
   }
 
-  private void checkLimits(Pending pending) {
+  /** Returns whether the operation's callback has run. */
+  private <T> boolean tryCompleteOperation(
+      Pending<T> pending, StateDraft draft, boolean isCoordinatorReady) {
+    T result = null;
+    try {
+      if (isCoordinatorReady && replica.hasRead(pending.readNumber())) {
+        result = pending.operation().evaluateState(draft.getState(), draft);
+      }
+      if (result == null) {
+        checkLimits(pending);
+        return false;
+      }
+    } catch (OperationException failure) {
+      pending.callback().handleFailure(failure);
+      return true;
+    }
+    pending.callback().handleSuccess(result);
+    return true;
+  }
+
+  private void checkLimits(Pending<?> pending) {
     long ageNanos = clock.getNanos() - pending.startNanos();
     String cause;
     if (operations.size() >= MAX_OPERATION_COUNT) {

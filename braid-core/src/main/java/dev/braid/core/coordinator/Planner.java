@@ -18,15 +18,18 @@ final class Planner {
   private final BrokenLinkTracker brokenLinks;
   private final SessionPlanner sessions;
   private final TaskPlanner tasks;
+  private final MovePlanner moves;
   private final JobCleaner cleaner;
   private final WriteScheduler scheduler;
 
   Planner(
       ControlEnvironment environment,
+      CoordinatorSettings coordinatorSettings,
       ObjectStore store,
       FailureDetector detector,
       PeerTracker peers,
       ReportTable reports,
+      PreloadTable preloads,
       Runnable onProgress) {
     Clock clock = environment.clock();
     ControlSettings settings = environment.settings();
@@ -34,6 +37,7 @@ final class Planner {
     brokenLinks = new BrokenLinkTracker(clock, detector);
     sessions = new SessionPlanner(clock, settings, detector, peers, brokenLinks);
     tasks = new TaskPlanner(clock, settings, detector, brokenLinks, reports);
+    moves = new MovePlanner(clock, coordinatorSettings, detector, reports, preloads);
     cleaner = new JobCleaner(store, clock, onProgress);
     scheduler = new WriteScheduler(clock, settings);
   }
@@ -43,6 +47,7 @@ final class Planner {
     brokenLinks.handleChange(change);
     sessions.handleStateChange(previous, current, change);
     tasks.handleStateChange(previous, current);
+    moves.handleStateChange(previous, current, change);
   }
 
   /** Queues a request that has no session yet, and returns whether it is new. */
@@ -74,6 +79,10 @@ final class Planner {
     cleaner.editDraft(draft);
     sessions.editDraft(draft, state);
     tasks.editDraft(draft, state);
+    if (rank == 0) {
+      // Moves are not urgent, and a single planner cannot disagree with another.
+      moves.editDraft(draft, tasks::listCandidates);
+    }
     return hasOwnEdits || scheduler.shouldWrite(rank, draft, state.getVersion());
   }
 }

@@ -23,6 +23,8 @@ public record Recovery(
   /** Why the tasks needed new epochs. */
   public enum Cause {
     WORKER_LOST,
-    TASK_RESTART
+    TASK_RESTART,
+    /** A drain or rebalancing. The time until they run is the pause of the handover. */
+    PLANNED_MOVE
   }
 }

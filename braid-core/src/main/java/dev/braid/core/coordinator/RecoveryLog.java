@@ -34,7 +34,7 @@ final class RecoveryLog {
     RUNNING
   }
 
-  private record Origin(int jobId, int sessionId) {}
+  private record Origin(int jobId, int sessionId, Recovery.Cause cause) {}
 
   private static final class Entry {
     final Recovery.Cause cause;
@@ -94,15 +94,15 @@ final class RecoveryLog {
       }
       TaskPlacement old = job.getPlacement(placement.task());
       if (old.isAssigned() && (placement.epoch() > old.epoch() || !placement.isAssigned())) {
-        lostEpochs
-            .computeIfAbsent(new Origin(old.jobId(), old.session()), origin -> new ArrayList<>())
-            .add(old);
+        Origin origin =
+            new Origin(old.jobId(), old.session(), classifyCause(old, placement, current));
+        lostEpochs.computeIfAbsent(origin, absent -> new ArrayList<>()).add(old);
       }
     }
     lostEpochs.forEach(
         (origin, epochs) -> {
           WorkerSession session = Objects.requireNonNull(previous.findSession(origin.sessionId()));
-          addEntry(session, !current.isSessionActive(session.id()), epochs);
+          addEntry(session, origin.cause(), epochs);
         });
     updatePhases(current);
   }
@@ -127,14 +127,24 @@ final class RecoveryLog {
         .toList();
   }
 
-  private void addEntry(WorkerSession session, boolean isWorkerLost, List<TaskPlacement> epochs) {
+  private static Recovery.Cause classifyCause(
+      TaskPlacement old, TaskPlacement next, ClusterState current) {
+    if (!current.isSessionActive(old.session())) {
+      return Recovery.Cause.WORKER_LOST;
+    }
+    return next.session() == old.session()
+        ? Recovery.Cause.TASK_RESTART
+        : Recovery.Cause.PLANNED_MOVE;
+  }
+
+  private void addEntry(WorkerSession session, Recovery.Cause cause, List<TaskPlacement> epochs) {
     long startNanos =
-        isWorkerLost
+        cause == Recovery.Cause.WORKER_LOST
             ? detector.getLastHeartbeatNanos(session.id())
             : reports.getStopNanos(epochs.get(0));
     entries.addFirst(
         new Entry(
-            isWorkerLost ? Recovery.Cause.WORKER_LOST : Recovery.Cause.TASK_RESTART,
+            cause,
             session.getNode().id(),
             epochs,
             startNanos,

@@ -12,7 +12,7 @@ import dev.braid.core.placement.TaskPlacement;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a failed task one new epoch, in place. */
-final class RestartOperation implements Operation {
+final class RestartOperation implements Operation<JobTopology> {
   private final String jobName;
   private final TaskId task;
   private final ReportTable reports;

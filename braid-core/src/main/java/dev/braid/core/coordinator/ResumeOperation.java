@@ -9,7 +9,7 @@ import dev.braid.core.placement.StateDraft;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a cancelled job again, once all its tasks are fenced, so that each gets a higher epoch. */
-final class ResumeOperation implements Operation {
+final class ResumeOperation implements Operation<JobTopology> {
   private final JobTopology target;
   private boolean hasEdited;
 

@@ -19,11 +19,14 @@ final class StatusView {
   private final FailureDetector detector;
   private final PeerTracker peers;
   private final ReportTable reports;
+  private final PreloadTable preloads;
 
-  StatusView(FailureDetector detector, PeerTracker peers, ReportTable reports) {
+  StatusView(
+      FailureDetector detector, PeerTracker peers, ReportTable reports, PreloadTable preloads) {
     this.detector = detector;
     this.peers = peers;
     this.reports = reports;
+    this.preloads = preloads;
   }
 
   ClusterStatus describeCluster(ClusterState state, boolean isStoreReachable) {
@@ -66,6 +69,8 @@ final class StatusView {
       state = WorkerState.REVOKED;
     } else if (detector.isUnreachable(session.id())) {
       state = WorkerState.SUSPECTED;
+    } else if (session.isDraining()) {
+      state = taskCount == 0 ? WorkerState.DRAINED : WorkerState.DRAINING;
     }
     return new WorkerStatus(
         session.getNode(), session.id(), session.registration().loopCount(), state, taskCount);
@@ -73,6 +78,7 @@ final class StatusView {
 
   private TaskStatus describeTask(ClusterState state, TaskPlacement placement) {
     WorkerSession session = state.findSession(placement.session());
+    WorkerSession successor = state.findSession(placement.getSuccessorSession());
     TaskReport report = reports.findReport(placement);
     TaskState reportedState = report == null ? TaskState.RESTORING : report.state();
     return new TaskStatus(
@@ -82,7 +88,10 @@ final class StatusView {
         placement.epoch(),
         detector.isUnreachable(placement.session()) ? null : reportedState,
         reports.findLastCause(placement),
-        report == null ? 0 : report.restoredBytes());
+        report == null ? 0 : report.restoredBytes(),
+        successor == null ? null : successor.getNode(),
+        placement.isMoving(),
+        preloads.isPreloaded(placement));
   }
 
   private static JobStatus.State classifyIncompleteJob(List<TaskStatus> tasks) {

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a new job, or resumes a cancelled one with the same name and plan. */
-final class SubmitOperation implements Operation {
+final class SubmitOperation implements Operation<JobTopology> {
   private static final int MAX_JOB_COUNT = 256;
 
   private final JobSubmission submission;

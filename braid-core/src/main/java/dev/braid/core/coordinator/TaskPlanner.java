@@ -11,6 +11,7 @@ import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.TaskPlacer;
 import dev.braid.core.placement.WorkerSession;
@@ -111,10 +112,8 @@ final class TaskPlanner {
         topology.results());
   }
 
-  /**
-   * Restarts stopped tasks in place, and takes the ended tasks of cancelled jobs off their worker.
-   */
-  private static void replaceEndedEpochs(StateDraft draft, Collection<TaskReport> endReports) {
+  /** Gives stopped tasks their next epoch, and takes those of cancelled jobs off their worker. */
+  private void replaceEndedEpochs(StateDraft draft, Collection<TaskReport> endReports) {
     ClusterState state = draft.getState();
     for (TaskReport report : endReports) {
       JobState job = state.findJob(report.jobId());
@@ -128,9 +127,20 @@ final class TaskPlanner {
       if (!job.isRunning()) {
         draft.putTask(placement.unassignStopped());
       } else if (report.state() == TaskState.STOPPED) {
-        draft.putTask(placement.startNextEpoch(placement.session(), placement.loop()));
+        draft.putTask(createNextEpoch(placement));
       }
     }
+  }
+
+  /** Completes a handover, unless the successor looks dead. Any other task restarts in place. */
+  private TaskPlacement createNextEpoch(TaskPlacement stopped) {
+    Successor successor = stopped.successor();
+    if (successor == null || !stopped.isHandingOver()) {
+      return stopped.startNextEpoch(stopped.session(), stopped.loop());
+    }
+    return detector.isHealthy(successor.session())
+        ? stopped.startNextEpoch(successor.session(), successor.loop())
+        : stopped.withSuccessor(null).startNextEpoch(stopped.session(), stopped.loop());
   }
 
   private void placeTasks(StateDraft draft) {
@@ -153,13 +163,17 @@ final class TaskPlanner {
       }
       draft.setExpectedWorkerCount(candidates.size());
     }
+    if (isColdStart) {
+      candidates.forEach(draft::settleSession);
+    }
     placer.placeTasks(MAX_TASKS_PER_CHANGE).forEach(draft::putTask);
   }
 
-  private List<WorkerSession> listCandidates(ClusterState state) {
+  /** Returns the sessions that may get tasks. */
+  List<WorkerSession> listCandidates(ClusterState state) {
     List<WorkerSession> healthy =
         state.listActiveSessions().stream()
-            .filter(session -> detector.isHealthy(session.id()))
+            .filter(session -> !session.isDraining() && detector.isHealthy(session.id()))
             .toList();
     List<WorkerSession> connected =
         healthy.stream().filter(session -> !brokenLinks.isExcluded(session)).toList();

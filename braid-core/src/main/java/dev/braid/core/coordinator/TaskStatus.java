@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param state null while the task has no worker, or its worker looks dead; an epoch that has not
  *     reported yet is restoring
  * @param cause the last cause that any epoch of the task has reported
+ * @param successor the target of a planned move if {@code isMoving}, and otherwise the standby
  */
 public record TaskStatus(
     TaskId task,
@@ -19,4 +20,7 @@ public record TaskStatus(
     int epoch,
     @Nullable TaskState state,
     @Nullable String cause,
-    long restoredBytes) {}
+    long restoredBytes,
+    @Nullable NodeInfo successor,
+    boolean isMoving,
+    boolean isPreloaded) {}

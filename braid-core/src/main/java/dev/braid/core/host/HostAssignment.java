@@ -10,4 +10,8 @@ import java.util.List;
  *
  * @param jobs all running jobs, including those with no task on this event loop
  */
-public record HostAssignment(Lease lease, List<JobPlacement> jobs, List<TaskAssignment> tasks) {}
+public record HostAssignment(
+    Lease lease,
+    List<JobPlacement> jobs,
+    List<TaskAssignment> tasks,
+    List<PreloadAssignment> preloads) {}

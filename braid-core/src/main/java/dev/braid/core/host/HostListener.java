@@ -1,5 +1,7 @@
 package dev.braid.core.host;
 
+import dev.braid.core.job.TaskId;
+
 /** Receives an event loop's notifications, on that loop's thread. */
 public interface HostListener {
   /** Called once for each state transition of a task. */
@@ -9,4 +11,7 @@ public interface HostListener {
    * Called repeatedly while the input topic has more partitions than the job's metadata lists (R1).
    */
   void handlePartitionCount(int jobId, int partitionCount);
+
+  /** Called after each refresh of a task that is preloaded here, once it is ready to move. */
+  void handlePreload(int jobId, TaskId task);
 }

@@ -39,7 +39,11 @@ final class LoadedTask {
     this.store =
         context.getId().kind() == TaskKind.SINK
             ? null
-            : environment.stores().openStore(specifyStore(context), context::requestStep);
+            : environment
+                .stores()
+                .openStore(
+                    specifyStore(context.getTopology(), context.getId(), context.getEpoch()),
+                    context::requestStep);
   }
 
   /** Returns the task, or null until its checkpoint is restored. */
@@ -117,15 +121,10 @@ final class LoadedTask {
     };
   }
 
-  private static StoreSpecification specifyStore(TaskContext context) {
-    JobTopology topology = context.getTopology();
-    TaskId id = context.getId();
+  static StoreSpecification specifyStore(JobTopology topology, TaskId id, int epoch) {
     OwnedRowLayout layout = OwnedRowLayout.of(topology.plan(), id.stage());
     int residentRowCount = id.kind() == TaskKind.AGGREGATE ? topology.parallelism().fanOut() : 1;
     return new StoreSpecification(
-        topology.getStoragePrefix(id),
-        context.getEpoch(),
-        layout,
-        residentRowCount * layout.view().getWidth());
+        topology.getStoragePrefix(id), epoch, layout, residentRowCount * layout.view().getWidth());
   }
 }

@@ -7,5 +7,7 @@ import dev.braid.core.job.TaskId;
  *
  * @param isFenced whether every earlier epoch is fenced (R6); until then the task only loads and
  *     replays
+ * @param isHandingOver whether the epoch is to stop as soon as that is cheap for its successor
  */
-public record TaskAssignment(int jobId, TaskId task, int epoch, boolean isFenced) {}
+public record TaskAssignment(
+    int jobId, TaskId task, int epoch, boolean isFenced, boolean isHandingOver) {}

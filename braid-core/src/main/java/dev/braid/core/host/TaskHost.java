@@ -17,6 +17,7 @@ import dev.braid.core.task.LoopServices;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ public final class TaskHost {
    * The highest epoch of each task that has run here, so that no placement can start it again (R6).
    */
   private final Long2IntOpenHashMap startedEpochs = new Long2IntOpenHashMap();
+
+  private final Long2ObjectLinkedOpenHashMap<TaskPreloader> preloaders =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   private @Nullable Lease lease;
 
@@ -92,6 +96,7 @@ public final class TaskHost {
                 environment, services, assignment.lease(), task, jobs.get(task.jobId())));
       }
     }
+    applyPreloads(assignment.preloads());
   }
 
   /**
@@ -117,6 +122,9 @@ public final class TaskHost {
     long nowNanos = clock.getNanos();
     for (TaskRunner runner : runners.values()) {
       deadline = Math.min(deadline, runner.step(nowNanos, hasLease));
+    }
+    for (TaskPreloader preloader : preloaders.values()) {
+      deadline = Math.min(deadline, preloader.step(nowNanos));
     }
     deadline = Math.min(deadline, reads.step(nowNanos));
     if (!outbox.isEmpty()) {
@@ -158,6 +166,25 @@ public final class TaskHost {
     reads.close();
   }
 
+  private void applyPreloads(List<PreloadAssignment> preloads) {
+    LongOpenHashSet assignedKeys = new LongOpenHashSet();
+    for (PreloadAssignment preload : preloads) {
+      long key = packKey(preload.jobId(), preload.task());
+      assignedKeys.add(key);
+      if (preloaders.containsKey(key)) {
+        preloaders.get(key).handleAssignment(preload);
+      } else {
+        preloaders.put(
+            key, new TaskPreloader(environment, jobs.get(preload.jobId()).getTopology(), preload));
+      }
+    }
+    for (long key : preloaders.keySet().toLongArray()) {
+      if (!assignedKeys.contains(key)) {
+        preloaders.remove(key).close();
+      }
+    }
+  }
+
   private void handleMessage(Message message) {
     MessageType type = message.header().type();
     TaskRunner runner = runners.get(packKey(message.header().jobId(), message.target()));
@@ -175,6 +202,7 @@ public final class TaskHost {
     while (!runners.isEmpty()) {
       runners.removeFirst().stop();
     }
+    applyPreloads(List.of());
     outbox.discardMessages();
   }
 

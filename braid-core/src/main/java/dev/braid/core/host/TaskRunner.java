@@ -39,6 +39,7 @@ final class TaskRunner {
   private @Nullable String endCause;
   private long deadlineNanos;
   private long holdEndNanos;
+  private long handoverRequestNanos;
 
   TaskRunner(
       HostEnvironment environment,
@@ -63,6 +64,9 @@ final class TaskRunner {
   }
 
   void handleAssignment(TaskAssignment newAssignment, JobPlacement newPlacement) {
+    if (newAssignment.isHandingOver() && !assignment.isHandingOver()) {
+      handoverRequestNanos = services.clock().getNanos();
+    }
     assignment = newAssignment;
     placement = newPlacement;
     handleLoadedEvent(current -> current.handlePlacement(newPlacement));
@@ -83,6 +87,9 @@ final class TaskRunner {
         return holdEndNanos;
       }
       setState(TaskState.STOPPED);
+    }
+    if (assignment.isHandingOver() && state != TaskState.RUNNING && state != TaskState.STOPPED) {
+      stop();
     }
     if (hasEnded() || !hasLease) {
       return Clock.NEVER;
@@ -141,6 +148,10 @@ final class TaskRunner {
     }
     if (state == TaskState.RESTORING && assignment.isFenced()) {
       maybeStartTask(current, task);
+    }
+    if (assignment.isHandingOver() && task.prepareHandover(handoverRequestNanos)) {
+      stop();
+      return;
     }
     long taskDeadline = task.step(nowNanos);
     deadlineNanos = Math.min(deadlineNanos, taskDeadline);

@@ -1,6 +1,7 @@
 package dev.braid.core.placement;
 
 import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.TaskId;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -118,6 +119,12 @@ public final class ClusterState {
   public @Nullable JobPlacement findRunningJob(String name) {
     JobState job = findJob(name);
     return job != null && job.isRunning() ? job : null;
+  }
+
+  /** Returns the task with a {@link TaskPlacement#packKey key}, or null if its job is gone. */
+  public @Nullable TaskPlacement findPlacement(long key) {
+    JobState job = jobs.get((int) (key >>> Integer.SIZE));
+    return job == null ? null : job.getPlacement(TaskId.unpack((int) key));
   }
 
   /** Returns the tasks of all jobs that have ever been placed. */

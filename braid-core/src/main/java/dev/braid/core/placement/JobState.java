@@ -68,7 +68,8 @@ public final class JobState implements JobPlacement {
         tasks.getEpoch(task),
         tasks.getSession(task),
         tasks.getLoop(task),
-        tasks.getUnfencedSessions(task));
+        tasks.getUnfencedSessions(task),
+        tasks.getSuccessor(task));
   }
 
   /** Returns the placements of all tasks, in the order of {@link JobTopology#listTasks}. */
@@ -83,6 +84,15 @@ public final class JobState implements JobPlacement {
         && tasks.getAssignedCount()
             < countTasks(
                 topology.plan(), topology.parallelism(), topology.input(), topology.results());
+  }
+
+  /** Returns whether the job has a planned move that has not ended. */
+  public boolean hasMoves() {
+    return tasks.getMovingCount() > 0;
+  }
+
+  public int countStandbys() {
+    return tasks.getStandbyCount();
   }
 
   /** Returns whether every epoch of every task is fenced. */

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.job.TaskId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary form of a {@link StateChange}. The enclosing object or message carries the format
@@ -42,12 +43,17 @@ public final class StateCodec {
     writer.writeVarLong(registration.loopCount());
     writer.writeVarLong(registration.leaseNanos());
     writer.writeLong(registration.nonce());
+    writer.writeBoolean(registration.isDrained());
   }
 
   public static WorkerRegistration readRegistration(ByteReader reader) {
     try {
       return new WorkerRegistration(
-          readNode(reader), reader.readVarInt(), reader.readVarLong(), reader.readLong());
+          readNode(reader),
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.readLong(),
+          reader.readBoolean());
     } catch (IllegalArgumentException failure) {
       throw new FormatException("malformed worker registration: " + failure.getMessage());
     }
@@ -101,10 +107,15 @@ public final class StateCodec {
     writer.writeVarLong(session.id());
     writeRegistration(writer, session.registration());
     writer.writeBoolean(session.isRevoked());
+    FieldCodec.writeEnum(writer, session.mode());
   }
 
   private static WorkerSession readSession(ByteReader reader) {
-    return new WorkerSession(reader.readVarInt(), readRegistration(reader), reader.readBoolean());
+    return new WorkerSession(
+        reader.readVarInt(),
+        readRegistration(reader),
+        reader.readBoolean(),
+        FieldCodec.readEnum(reader, WorkerSession.Mode.class));
   }
 
   private static void writeJob(ByteWriter writer, JobDefinition job) {
@@ -124,6 +135,12 @@ public final class StateCodec {
     writer.writeVarLong(placement.session());
     writer.writeVarLong(placement.loop());
     FieldCodec.writeIntegers(writer, placement.unfencedSessions());
+    writer.writeVarLong(placement.getSuccessorSession());
+    Successor successor = placement.successor();
+    if (successor != null) {
+      writer.writeVarLong(successor.loop());
+      FieldCodec.writeEnum(writer, successor.phase());
+    }
   }
 
   private static TaskPlacement readTask(ByteReader reader) {
@@ -133,6 +150,15 @@ public final class StateCodec {
         reader.readVarInt(),
         reader.readVarInt(),
         reader.readVarInt(),
-        FieldCodec.readIntegers(reader));
+        FieldCodec.readIntegers(reader),
+        readSuccessor(reader));
+  }
+
+  private static @Nullable Successor readSuccessor(ByteReader reader) {
+    int session = reader.readVarInt();
+    return session == WorkerSession.NONE
+        ? null
+        : new Successor(
+            session, reader.readVarInt(), FieldCodec.readEnum(reader, Successor.Phase.class));
   }
 }

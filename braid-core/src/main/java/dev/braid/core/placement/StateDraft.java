@@ -71,8 +71,30 @@ public final class StateDraft {
   }
 
   public void addSession(WorkerRegistration registration) {
-    sessions.add(new WorkerSession(++lastSessionId, registration, false));
+    WorkerSession.Mode mode =
+        base.listRunningJobs().isEmpty()
+            ? WorkerSession.Mode.NORMAL
+            : WorkerSession.Mode.NEEDS_SHARE;
+    sessions.add(
+        new WorkerSession(
+            ++lastSessionId,
+            registration,
+            false,
+            registration.isDrained() ? WorkerSession.Mode.DRAINING : mode));
     markEdited();
+  }
+
+  /** Exempts an active session from rebalancing, if it is still waiting for that. */
+  public void settleSession(WorkerSession session) {
+    if (session.mode() == WorkerSession.Mode.NEEDS_SHARE) {
+      setMode(session, WorkerSession.Mode.NORMAL);
+    }
+  }
+
+  /** Marks an active session as draining, and cancels the moves to it. */
+  public void drainSession(WorkerSession session) {
+    cancelSuccessors(Set.of(session.id()));
+    setMode(session, WorkerSession.Mode.DRAINING);
   }
 
   /** Revokes sessions and unassigns their tasks, which then wait for them to be fenced (R6). */
@@ -83,8 +105,9 @@ public final class StateDraft {
     Set<Integer> sessionIds = new HashSet<>();
     for (WorkerSession session : revokedSessions) {
       sessionIds.add(session.id());
-      sessions.add(new WorkerSession(session.id(), session.registration(), true));
+      sessions.add(new WorkerSession(session.id(), session.registration(), true, session.mode()));
     }
+    cancelSuccessors(sessionIds);
     for (TaskPlacement placement : getState().listPlacements()) {
       if (sessionIds.contains(placement.session())) {
         putTask(placement.unassignRevoked());
@@ -131,6 +154,22 @@ public final class StateDraft {
         List.copyOf(jobs),
         List.copyOf(removedJobs),
         List.copyOf(tasks.values()));
+  }
+
+  private void setMode(WorkerSession session, WorkerSession.Mode mode) {
+    sessions.add(
+        new WorkerSession(session.id(), session.registration(), session.isRevoked(), mode));
+    markEdited();
+  }
+
+  private void cancelSuccessors(Set<Integer> sessionIds) {
+    List<TaskPlacement> affected =
+        getState().getJobs().stream()
+            .filter(job -> job.hasMoves() || job.countStandbys() > 0)
+            .flatMap(job -> job.listPlacements().stream())
+            .filter(placement -> sessionIds.contains(placement.getSuccessorSession()))
+            .toList();
+    affected.forEach(placement -> putTask(placement.withSuccessor(null)));
   }
 
   private void markEdited() {

@@ -3,6 +3,7 @@ package dev.braid.core.placement;
 import dev.braid.core.job.TaskId;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The current epoch of one task.
@@ -10,9 +11,16 @@ import java.util.stream.Stream;
  * @param session where the epoch runs, or {@link WorkerSession#NONE} if it has ended and the task
  *     has no next epoch yet
  * @param unfencedSessions the revoked sessions that may still run an earlier epoch (R6)
+ * @param successor never a revoked or draining session
  */
 public record TaskPlacement(
-    int jobId, TaskId task, int epoch, int session, int loop, List<Integer> unfencedSessions) {
+    int jobId,
+    TaskId task,
+    int epoch,
+    int session,
+    int loop,
+    List<Integer> unfencedSessions,
+    @Nullable Successor successor) {
 
   /** Returns a key that is unique among the tasks of all jobs. */
   public static long packKey(int jobId, TaskId task) {
@@ -31,19 +39,37 @@ public record TaskPlacement(
     return unfencedSessions.isEmpty();
   }
 
+  /** Returns whether a planned move has begun. */
+  public boolean isMoving() {
+    return successor != null && !successor.isStandby();
+  }
+
+  public boolean isHandingOver() {
+    return successor != null && successor.phase() == Successor.Phase.HANDOVER;
+  }
+
+  public int getSuccessorSession() {
+    return successor == null ? WorkerSession.NONE : successor.session();
+  }
+
+  public TaskPlacement withSuccessor(@Nullable Successor newSuccessor) {
+    return new TaskPlacement(jobId, task, epoch, session, loop, unfencedSessions, newSuccessor);
+  }
+
   /** Returns the next epoch. The current one must have stopped, or have been unassigned. */
   public TaskPlacement startNextEpoch(int newSession, int newLoop) {
-    return new TaskPlacement(jobId, task, epoch + 1, newSession, newLoop, unfencedSessions);
+    Successor next = newSession == session ? successor : null;
+    return new TaskPlacement(jobId, task, epoch + 1, newSession, newLoop, unfencedSessions, next);
   }
 
   /** Returns this task without a worker, after its worker has reported that the epoch ended. */
   public TaskPlacement unassignStopped() {
-    return new TaskPlacement(jobId, task, epoch, WorkerSession.NONE, 0, unfencedSessions);
+    return new TaskPlacement(jobId, task, epoch, WorkerSession.NONE, 0, unfencedSessions, null);
   }
 
   /** Returns this task without a worker, after its session has been revoked. */
   public TaskPlacement unassignRevoked() {
     List<Integer> sessions = Stream.concat(unfencedSessions.stream(), Stream.of(session)).toList();
-    return new TaskPlacement(jobId, task, epoch, WorkerSession.NONE, 0, sessions);
+    return new TaskPlacement(jobId, task, epoch, WorkerSession.NONE, 0, sessions, successor);
   }
 }

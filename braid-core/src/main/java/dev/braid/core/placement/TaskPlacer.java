@@ -1,95 +1,72 @@
 package dev.braid.core.placement;
 
-import dev.braid.core.job.TaskKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
-/**
- * One round of placement: gives a worker to the tasks of running jobs that have none, sources
- * first. It never moves a task that has a worker.
- */
+/** One round of placement: chooses workers for tasks of running jobs, sources first. */
 public final class TaskPlacer {
-  /** From this many workers on, sources get workers of their own, which bounds the connections. */
-  private static final int LARGE_CLUSTER_WORKER_COUNT = 256;
-
   private static final int MIN_SOURCE_WORKER_COUNT = 32;
   private static final int WORKERS_PER_SOURCE_WORKER = 20;
 
-  private final Map<Integer, WorkerLoad> loads = new LinkedHashMap<>();
-
-  /** The stages, each with all its tasks, in which some task needs a worker. */
-  private final List<List<TaskPlacement>> incompleteStages = new ArrayList<>();
+  private final ClusterLoad load;
 
   /** Prepares to place the tasks of {@code state} on {@code candidates}, which is not empty. */
   public TaskPlacer(ClusterState state, List<WorkerSession> candidates) {
-    candidates.forEach(session -> loads.put(session.id(), new WorkerLoad(session)));
-    for (JobState job : state.getJobs()) {
-      if (!job.isRunning()) {
-        continue;
-      }
-      Map<Integer, List<TaskPlacement>> stages = new LinkedHashMap<>();
-      for (TaskPlacement placement : job.listPlacements()) {
-        stages
-            .computeIfAbsent(TaskTable.getStageKey(placement.task()), key -> new ArrayList<>())
-            .add(placement);
-        WorkerLoad load = loads.get(placement.session());
-        if (load != null) {
-          load.countExistingTask(placement);
-        }
-      }
-      stages.values().stream()
-          .filter(stage -> !stage.stream().allMatch(TaskPlacement::isAssigned))
-          .forEach(incompleteStages::add);
-    }
+    load = new ClusterLoad(state, candidates);
   }
 
   /** Returns whether any candidate already runs a task. */
   public boolean hasLoadedCandidate() {
-    return loads.values().stream().anyMatch(WorkerLoad::hadTasks);
+    return load.listWorkers().stream().anyMatch(WorkerLoad::hadTasks);
   }
 
-  /** Returns the next epochs of at most {@code maxTaskCount} tasks. */
+  /** Returns the next epochs of at most {@code maxTaskCount} tasks that have no worker. */
   public List<TaskPlacement> placeTasks(int maxTaskCount) {
+    return placeTasks(placement -> !placement.isAssigned(), maxTaskCount);
+  }
+
+  /**
+   * Returns the next epochs of at most {@code maxTaskCount} tasks that match {@code needsWorker},
+   * none of which may be on a candidate. A task goes to its successor if that is a candidate.
+   */
+  public List<TaskPlacement> placeTasks(Predicate<TaskPlacement> needsWorker, int maxTaskCount) {
     List<TaskPlacement> placements = new ArrayList<>();
-    for (List<TaskPlacement> stage : incompleteStages) {
-      if (placements.size() >= maxTaskCount) {
-        break;
+    for (List<TaskPlacement> stage : load.getStages()) {
+      List<TaskPlacement> selected =
+          stage.stream().filter(needsWorker).limit(maxTaskCount - placements.size()).toList();
+      if (selected.isEmpty()) {
+        continue;
       }
-      countStageTasks(stage);
-      StageBalancer balancer = new StageBalancer(selectWorkers(stage));
-      for (TaskPlacement placement : stage) {
-        if (!placement.isAssigned() && placements.size() < maxTaskCount) {
-          placements.add(balancer.assignTask(placement));
+      load.countStageTasks(stage);
+      List<TaskPlacement> remaining = new ArrayList<>();
+      for (TaskPlacement placement : selected) {
+        WorkerLoad successor = load.findWorker(placement.getSuccessorSession());
+        if (successor == null) {
+          remaining.add(placement);
+        } else {
+          placements.add(successor.assignTask(placement));
         }
       }
+      StageBalancer balancer = new StageBalancer(selectWorkers(stage));
+      remaining.forEach(placement -> placements.add(balancer.assignTask(placement)));
     }
     return placements;
   }
 
-  private void countStageTasks(List<TaskPlacement> stage) {
-    loads.values().forEach(WorkerLoad::clearStageCounts);
-    for (TaskPlacement placement : stage) {
-      WorkerLoad load = loads.get(placement.session());
-      if (load != null) {
-        load.countStageTask(placement);
-      }
-    }
-  }
-
   private List<WorkerLoad> selectWorkers(List<TaskPlacement> stage) {
-    List<WorkerLoad> workers = List.copyOf(loads.values());
-    if (workers.size() < LARGE_CLUSTER_WORKER_COUNT) {
+    List<WorkerLoad> workers = load.listWorkers();
+    if (!load.isLargeCluster()) {
       return workers;
     }
-    if (stage.get(0).task().kind() == TaskKind.SOURCE) {
+    if (ClusterLoad.isSourceStage(stage)) {
       return selectSourceWorkers(workers);
     }
-    List<WorkerLoad> receivers = workers.stream().filter(load -> !load.hostsSource()).toList();
+    List<WorkerLoad> receivers = workers.stream().filter(worker -> !worker.hostsSource()).toList();
     return receivers.size() >= workers.size() / 2 ? receivers : workers;
   }
 

@@ -6,19 +6,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The placements of one job's tasks, as an immutable table of primitives. An update copies only the
  * chunks that it touches, so its cost does not grow with the job.
  */
 final class TaskTable {
-  static final TaskTable EMPTY = new TaskTable(new int[0][][], new HashMap<>(), 0);
+  static final TaskTable EMPTY = new TaskTable(new int[0][][], new HashMap<>(), new Counts());
 
   private static final int CHUNK_SIZE = 128;
   private static final int EPOCH = 0;
   private static final int SESSION = 1;
   private static final int LOOP = 2;
-  private static final int FIELD_COUNT = 3;
+  private static final int SUCCESSOR_SESSION = 3;
+  private static final int SUCCESSOR_LOOP = 4;
+  private static final int SUCCESSOR_PHASE = 5;
+  private static final int FIELD_COUNT = 6;
+  private static final Successor.Phase[] PHASES = Successor.Phase.values();
   private static final int[] EMPTY_CHUNK = new int[CHUNK_SIZE * FIELD_COUNT];
   private static final int[][] EMPTY_STAGE = {};
 
@@ -28,13 +33,42 @@ final class TaskTable {
   /** Has an entry only for a packed task id with unfenced sessions. */
   private final Map<Integer, List<Integer>> unfencedSessions;
 
-  private final int assignedCount;
+  private final Counts counts;
 
-  private TaskTable(
-      int[][][] stages, Map<Integer, List<Integer>> unfencedSessions, int assignedCount) {
+  /** The numbers of tasks that have a worker, a planned move, and a standby. */
+  private static final class Counts {
+    int assignedCount;
+    int movingCount;
+    int standbyCount;
+
+    Counts createCopy() {
+      Counts copy = new Counts();
+      copy.assignedCount = assignedCount;
+      copy.movingCount = movingCount;
+      copy.standbyCount = standbyCount;
+      return copy;
+    }
+
+    /** Adds {@code sign} to each count that includes the task at {@code offset}. */
+    void countTask(int[] chunk, int offset, int sign) {
+      if (chunk[offset + SESSION] != WorkerSession.NONE) {
+        assignedCount += sign;
+      }
+      if (chunk[offset + SUCCESSOR_SESSION] == WorkerSession.NONE) {
+        return;
+      }
+      if (PHASES[chunk[offset + SUCCESSOR_PHASE]] == Successor.Phase.STANDBY) {
+        standbyCount += sign;
+      } else {
+        movingCount += sign;
+      }
+    }
+  }
+
+  private TaskTable(int[][][] stages, Map<Integer, List<Integer>> unfencedSessions, Counts counts) {
     this.stages = stages;
     this.unfencedSessions = unfencedSessions;
-    this.assignedCount = assignedCount;
+    this.counts = counts;
   }
 
   /** Returns a small number that identifies the task's kind and stage. */
@@ -58,8 +92,24 @@ final class TaskTable {
     return unfencedSessions.getOrDefault(task.pack(), List.of());
   }
 
+  @Nullable Successor getSuccessor(TaskId task) {
+    int session = getField(task, SUCCESSOR_SESSION);
+    return session == WorkerSession.NONE
+        ? null
+        : new Successor(
+            session, getField(task, SUCCESSOR_LOOP), PHASES[getField(task, SUCCESSOR_PHASE)]);
+  }
+
   int getAssignedCount() {
-    return assignedCount;
+    return counts.assignedCount;
+  }
+
+  int getMovingCount() {
+    return counts.movingCount;
+  }
+
+  int getStandbyCount() {
+    return counts.standbyCount;
   }
 
   boolean hasUnfencedTask() {
@@ -73,17 +123,15 @@ final class TaskTable {
     }
     int[][][] newStages = stages.clone();
     Map<Integer, List<Integer>> newUnfenced = new HashMap<>(unfencedSessions);
-    int newAssignedCount = assignedCount;
+    Counts newCounts = counts.createCopy();
     for (TaskPlacement update : updates) {
       int stageKey = getStageKey(update.task());
       newStages = growArray(newStages, stageKey, EMPTY_STAGE);
       int[] chunk = getWritableChunk(newStages, stageKey, update.task().index() / CHUNK_SIZE);
       int offset = update.task().index() % CHUNK_SIZE * FIELD_COUNT;
-      boolean wasAssigned = chunk[offset + SESSION] != WorkerSession.NONE;
-      newAssignedCount += Boolean.compare(update.isAssigned(), wasAssigned);
-      chunk[offset + EPOCH] = update.epoch();
-      chunk[offset + SESSION] = update.session();
-      chunk[offset + LOOP] = update.loop();
+      newCounts.countTask(chunk, offset, -1);
+      writeFields(chunk, offset, update);
+      newCounts.countTask(chunk, offset, 1);
       if (update.isFenced()) {
         newUnfenced.remove(update.task().pack());
       } else {
@@ -95,7 +143,20 @@ final class TaskTable {
           (task, ids) -> ids.stream().filter(id -> !fencedSessions.contains(id)).toList());
       newUnfenced.values().removeIf(List::isEmpty);
     }
-    return new TaskTable(newStages, newUnfenced, newAssignedCount);
+    return new TaskTable(newStages, newUnfenced, newCounts);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private static void writeFields(int[] chunk, int offset, TaskPlacement placement) {
+    Successor successor = placement.successor();
+    chunk[offset + EPOCH] = placement.epoch();
+    chunk[offset + SESSION] = placement.session();
+    chunk[offset + LOOP] = placement.loop();
+    chunk[offset + SUCCESSOR_SESSION] = placement.getSuccessorSession();
+    if (successor != null) {
+      chunk[offset + SUCCESSOR_LOOP] = successor.loop();
+      chunk[offset + SUCCESSOR_PHASE] = successor.phase().ordinal();
+    }
   }
 
   /** Returns a chunk of {@code newStages}, after copying every array that this table shares. */

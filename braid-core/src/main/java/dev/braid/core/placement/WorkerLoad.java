@@ -27,6 +27,14 @@ final class WorkerLoad {
     return session.getNode().rack();
   }
 
+  int getLoopCount() {
+    return loopTaskCounts.length;
+  }
+
+  int getTaskCount() {
+    return taskCount;
+  }
+
   int getStageCount() {
     return stageCount;
   }
@@ -51,6 +59,11 @@ final class WorkerLoad {
   void countExistingTask(TaskPlacement placement) {
     wasEmpty = false;
     countTask(placement);
+  }
+
+  void removeTask(TaskPlacement placement) {
+    loopTaskCounts[placement.loop()]--;
+    taskCount--;
   }
 
   void clearStageCounts() {

@@ -6,8 +6,10 @@ package dev.braid.core.placement;
  * @param leaseNanos the worker's lease period, which coordinators wait out whatever their own
  *     settings are
  * @param nonce a random value by which the worker recognizes the session that it asked for
+ * @param isDrained whether an earlier session of this process was drained
  */
-public record WorkerRegistration(NodeInfo node, int loopCount, long leaseNanos, long nonce) {
+public record WorkerRegistration(
+    NodeInfo node, int loopCount, long leaseNanos, long nonce, boolean isDrained) {
   public static final int MAX_LOOP_COUNT = 1024;
 
   public WorkerRegistration {

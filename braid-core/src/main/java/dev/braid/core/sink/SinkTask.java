@@ -126,6 +126,12 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     return isInitialized;
   }
 
+  /** An open transaction would have to be aborted before the successor could write. */
+  @Override
+  public boolean prepareHandover(long requestNanos) {
+    return !isBusy && encodedBatch == null;
+  }
+
   @Override
   public void collectStatistics(TaskStatistics statistics) {
     statistics.values().put(TaskMetric.ROWS_WRITTEN, writtenRowCount);

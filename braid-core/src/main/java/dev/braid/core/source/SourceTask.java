@@ -145,6 +145,11 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   }
 
   @Override
+  public boolean prepareHandover(long requestNanos) {
+    return checkpointer.requestCheckpointAfter(requestNanos);
+  }
+
+  @Override
   public void collectStatistics(TaskStatistics statistics) {
     Map<TaskMetric, Long> values = statistics.values();
     values.put(TaskMetric.POSITION, builder.getPosition());

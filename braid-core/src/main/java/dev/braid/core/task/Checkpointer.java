@@ -49,6 +49,8 @@ public final class Checkpointer {
   private final TaskStore store;
   private final Subject subject;
   private boolean isUnconfirmed;
+  private boolean isRequested;
+  private long capturedNanos = Long.MIN_VALUE;
   private long storedNanos = NOT_STORED;
   private long dueByVolumeNanos;
   private long dueByAgeNanos;
@@ -102,11 +104,17 @@ public final class Checkpointer {
           case BY_AGE -> dueByAgeNanos;
           case NONE -> Clock.NEVER;
         };
-    if (nowNanos < dueNanos && !store.isCheckpointNeeded()) {
+    if (nowNanos < dueNanos && !isRequested && !store.isCheckpointNeeded()) {
       return dueNanos;
     }
     writeCheckpoint(nowNanos);
     return Clock.NEVER;
+  }
+
+  /** Returns whether a checkpoint captured at {@code nanos} or later is stored, or asks for one. */
+  public boolean requestCheckpointAfter(long nanos) {
+    isRequested = capturedNanos < nanos;
+    return !isRequested && storedNanos != NOT_STORED;
   }
 
   public void collectStatistics(TaskStatistics statistics) {
@@ -123,6 +131,8 @@ public final class Checkpointer {
     metadata.writeByte(METADATA_VERSION);
     subject.captureMetadata(metadata);
     isUnconfirmed = true;
+    isRequested = false;
+    capturedNanos = context.getNanos();
     storedNanos = NOT_STORED;
     scheduleNextCheckpoint(nowNanos);
     store.writeCheckpoint(

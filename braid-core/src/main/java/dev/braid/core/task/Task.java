@@ -29,6 +29,13 @@ public interface Task {
   /** Returns whether the task has passed its barrier (R7). */
   boolean isPublishing();
 
+  /**
+   * Prepares to stop for a planned move, and returns whether a successor would now have little to
+   * redo. It is called before each step of a publishing task from {@code requestNanos} on, and the
+   * task works as usual meanwhile.
+   */
+  boolean prepareHandover(long requestNanos);
+
   /** Adds the task's measurements to the collections of {@code statistics}. */
   void collectStatistics(TaskStatistics statistics);
 

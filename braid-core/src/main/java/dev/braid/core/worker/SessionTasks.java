@@ -1,16 +1,21 @@
 package dev.braid.core.worker;
 
 import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The task epochs that are placed on one session, and their numbered reports. */
@@ -22,6 +27,9 @@ final class SessionTasks {
 
   /** The last report of each task, by its number. */
   private final TreeMap<Long, TaskReport> reports = new TreeMap<>();
+
+  /** The keys of the tasks whose successor is this session. */
+  private final Set<Long> preloadKeys = new TreeSet<>();
 
   private long lastSequence;
 
@@ -45,6 +53,11 @@ final class SessionTasks {
   /** Takes note of the tasks that a change has placed here, or elsewhere. */
   void applyPlacements(List<TaskPlacement> placements) {
     for (TaskPlacement placement : placements) {
+      if (placement.getSuccessorSession() == sessionId) {
+        preloadKeys.add(placement.getKey());
+      } else {
+        preloadKeys.remove(placement.getKey());
+      }
       LocalTask task = tasks.get(placement.getKey());
       boolean isLocal = placement.session() == sessionId;
       if (task != null && isLocal && task.placement.epoch() == placement.epoch()) {
@@ -61,8 +74,7 @@ final class SessionTasks {
 
   /** Returns what each event loop is to run in {@code state}, and withdraws all other tasks. */
   List<List<TaskAssignment>> assignTasks(ClusterState state, int loopCount) {
-    List<List<TaskAssignment>> loops =
-        Stream.<List<TaskAssignment>>generate(ArrayList::new).limit(loopCount).toList();
+    List<List<TaskAssignment>> loops = createLoopLists(loopCount);
     for (LocalTask task : List.copyOf(tasks.values())) {
       JobState job = state.findJob(task.placement.jobId());
       if (job == null) {
@@ -76,7 +88,27 @@ final class SessionTasks {
             .get(current.loop())
             .add(
                 new TaskAssignment(
-                    current.jobId(), current.task(), current.epoch(), current.isFenced()));
+                    current.jobId(),
+                    current.task(),
+                    current.epoch(),
+                    current.isFenced(),
+                    current.isHandingOver()));
+      }
+    }
+    return loops;
+  }
+
+  /** Returns what each event loop is to preload in {@code state}. */
+  List<List<PreloadAssignment>> assignPreloads(ClusterState state, int loopCount) {
+    List<List<PreloadAssignment>> loops = createLoopLists(loopCount);
+    preloadKeys.removeIf(key -> state.findPlacement(key) == null);
+    for (long key : preloadKeys) {
+      TaskPlacement placement = Objects.requireNonNull(state.findPlacement(key));
+      Successor successor = Objects.requireNonNull(placement.successor());
+      if (Objects.requireNonNull(state.findJob(placement.jobId())).isRunning()) {
+        loops
+            .get(successor.loop())
+            .add(new PreloadAssignment(placement.jobId(), placement.task(), successor.isStandby()));
       }
     }
     return loops;
@@ -102,6 +134,10 @@ final class SessionTasks {
         afterSequence,
         lastSequence,
         List.copyOf(reports.tailMap(afterSequence, false).values()));
+  }
+
+  private static <T> List<List<T>> createLoopLists(int loopCount) {
+    return Stream.<List<T>>generate(ArrayList::new).limit(loopCount).toList();
   }
 
   private void withdrawTask(LocalTask task) {

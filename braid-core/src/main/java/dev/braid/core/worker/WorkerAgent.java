@@ -7,6 +7,7 @@ import dev.braid.core.control.ControlMessage.Grant;
 import dev.braid.core.control.ControlMessage.Heartbeat;
 import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
+import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.VersionNotice;
@@ -14,15 +15,18 @@ import dev.braid.core.control.Envelope;
 import dev.braid.core.control.Messenger;
 import dev.braid.core.control.RestoreShare;
 import dev.braid.core.host.HostAssignment;
+import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.MajorityLease;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
 import dev.braid.state.store.StoreResources;
@@ -55,10 +59,12 @@ public final class WorkerAgent {
   private final Set<String> coordinatorAddresses;
   private final Set<String> brokenLinks = new TreeSet<>();
   private final Map<Integer, Integer> partitionCounts = new TreeMap<>();
+  private final Set<Long> preloadedTaskKeys = new TreeSet<>();
   private WorkerRegistration registration;
   private volatile ClusterState state = ClusterState.EMPTY;
   private volatile @Nullable Session session;
   private boolean hasNewAssignments;
+  private boolean isDrained;
   private long sentReportSequence;
   private long nextHeartbeatNanos;
   private long nextStateRequestNanos;
@@ -79,7 +85,7 @@ public final class WorkerAgent {
     this.configuredAddresses = List.copyOf(coordinatorAddresses);
     this.coordinatorAddresses = new LinkedHashSet<>(coordinatorAddresses);
     messenger = new Messenger(environment.transport(), node.address());
-    registration = createRegistration(environment, node, loopCount);
+    registration = createRegistration(environment, node, loopCount, false);
   }
 
   /** Returns the newest state that this worker knows. Safe to call from any thread. */
@@ -121,6 +127,11 @@ public final class WorkerAgent {
    */
   public void handlePartitionCount(int jobId, int partitionCount) {
     partitionCounts.merge(jobId, partitionCount, Math::max);
+  }
+
+  /** Passes on, with the next heartbeat, that a task is preloaded here. */
+  public void handlePreload(int jobId, TaskId task) {
+    preloadedTaskKeys.add(TaskPlacement.packKey(jobId, task));
   }
 
   /** Call at least once a second while packets to {@code peerAddress} cannot be delivered. */
@@ -202,6 +213,8 @@ public final class WorkerAgent {
       startSession(joinedSession.id());
     }
     Session current = session;
+    WorkerSession stored = current == null ? null : state.findSession(current.id());
+    isDrained |= stored != null && stored.isDraining();
     if (current != null && state.isSessionActive(current.id())) {
       current.tasks().applyPlacements(change.tasks());
     } else if (current != null) {
@@ -233,11 +246,13 @@ public final class WorkerAgent {
         registration.node().id());
     revoked.lease().endLease();
     session = null;
-    HostAssignment empty = new HostAssignment(revoked.lease(), state.listRunningJobs(), List.of());
+    HostAssignment empty =
+        new HostAssignment(revoked.lease(), state.listRunningJobs(), List.of(), List.of());
     for (int loop = 0; loop < registration.loopCount(); loop++) {
       listener.applyAssignment(loop, empty);
     }
-    registration = createRegistration(environment, registration.node(), registration.loopCount());
+    registration =
+        createRegistration(environment, registration.node(), registration.loopCount(), isDrained);
     nextHeartbeatNanos = 0;
   }
 
@@ -248,8 +263,11 @@ public final class WorkerAgent {
     hasNewAssignments = false;
     List<JobPlacement> jobs = state.listRunningJobs();
     List<List<TaskAssignment>> loops = current.tasks().assignTasks(state, registration.loopCount());
+    List<List<PreloadAssignment>> preloads =
+        current.tasks().assignPreloads(state, registration.loopCount());
     for (int loop = 0; loop < loops.size(); loop++) {
-      listener.applyAssignment(loop, new HostAssignment(current.lease(), jobs, loops.get(loop)));
+      listener.applyAssignment(
+          loop, new HostAssignment(current.lease(), jobs, loops.get(loop), preloads.get(loop)));
     }
   }
 
@@ -264,6 +282,10 @@ public final class WorkerAgent {
   private void sendObservations(Session current) {
     partitionCounts.forEach((jobId, count) -> broadcastMessage(new PartitionCount(jobId, count)));
     partitionCounts.clear();
+    if (!preloadedTaskKeys.isEmpty()) {
+      broadcastMessage(new PreloadedTasks(current.id(), List.copyOf(preloadedTaskKeys)));
+      preloadedTaskKeys.clear();
+    }
     if (!brokenLinks.isEmpty()) {
       broadcastMessage(new BrokenLinks(current.id(), List.copyOf(brokenLinks)));
       brokenLinks.clear();
@@ -275,8 +297,12 @@ public final class WorkerAgent {
   }
 
   private static WorkerRegistration createRegistration(
-      ControlEnvironment environment, NodeInfo node, int loopCount) {
+      ControlEnvironment environment, NodeInfo node, int loopCount, boolean isDrained) {
     return new WorkerRegistration(
-        node, loopCount, environment.settings().leaseNanos(), environment.random().nextLong());
+        node,
+        loopCount,
+        environment.settings().leaseNanos(),
+        environment.random().nextLong(),
+        isDrained);
   }
 }

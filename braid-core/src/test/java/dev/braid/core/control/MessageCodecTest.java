@@ -17,6 +17,7 @@ import dev.braid.core.placement.CoordinatorRecord;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MessageCodecTest {
   static List<ControlMessage> listMessages() {
     NodeInfo node = new NodeInfo("wörker", "host:1", "rack", "http://host:2");
-    WorkerRegistration registration = new WorkerRegistration(node, 8, 900, -5);
+    WorkerRegistration registration = new WorkerRegistration(node, 8, 900, -5, true);
     TaskId task = new TaskId(TaskKind.AGGREGATE, 1, 19_000);
     JobTopology topology = SampleTopologies.createTopology(Parallelism.ofAggregateCount(8), 4, 2);
     StateChange change =
@@ -38,11 +39,14 @@ class MessageCodecTest {
             5,
             new ClusterHeader(-3, 3, 9, 2, 7),
             List.of(new CoordinatorRecord(node, "token", 2, CoordinatorRecord.Admission.PENDING)),
-            List.of(new WorkerSession(9, registration, true)),
+            List.of(new WorkerSession(9, registration, true, WorkerSession.Mode.DRAINING)),
             List.of(6),
             List.of(JobDefinition.of(topology, JobDefinition.Phase.CANCELLED)),
             List.of(2),
-            List.of(new TaskPlacement(1, task, 3, 8, 7, List.of(5, 9))));
+            List.of(
+                new TaskPlacement(1, task, 3, 8, 7, List.of(5, 9), null),
+                new TaskPlacement(
+                    2, task, 3, 8, 7, List.of(), new Successor(9, 4, Successor.Phase.HANDOVER))));
     ControlMessage.Heartbeat heartbeat =
         new ControlMessage.Heartbeat(9, new SendTime(1, -2), 3, 1L << 40);
     return List.of(
@@ -61,6 +65,7 @@ class MessageCodecTest {
                 new TaskReport(1, task, 3, TaskState.FAILED, 77, "cause"),
                 new TaskReport(1, task, 4, TaskState.RUNNING, 0, null))),
         new ControlMessage.PartitionCount(1, 12),
+        new ControlMessage.PreloadedTasks(9, List.of(1L << 40, 3L)),
         new ControlMessage.BrokenLinks(9, List.of("host:3")),
         new ControlMessage.StoredChange(change, "tag"),
         new ControlMessage.PeerStatus(1, 2, 3, 4, true, List.of(5), List.of(6, 7)));

@@ -34,7 +34,16 @@ class JobOperationsTest {
         .filteredOn(status -> status.epoch() != 1)
         .containsExactly(
             new TaskStatus(
-                task, worker.node, epoch.loop, 2, TaskState.RUNNING, "restart requested", 7));
+                task,
+                worker.node,
+                epoch.loop,
+                2,
+                TaskState.RUNNING,
+                "restart requested",
+                7,
+                null,
+                false,
+                false));
   }
 
   @Test
@@ -72,7 +81,7 @@ class JobOperationsTest {
 
     assertRefused(
         () ->
-            cluster.runOperation(
+            cluster.<JobTopology>runOperation(
                 (coordinator, callback) -> coordinator.resumeJob(topology, callback)),
         Reason.CONFLICT,
         "state has been deleted");
@@ -161,7 +170,7 @@ class JobOperationsTest {
   }
 
   private void restartFailedTask() {
-    cluster.runOperation(
+    cluster.<JobTopology>runOperation(
         (coordinator, callback) ->
             coordinator.restartFailedTask(TestCluster.JOB_NAME, task, callback));
   }

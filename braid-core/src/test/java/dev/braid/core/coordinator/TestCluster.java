@@ -150,17 +150,22 @@ final class TestCluster {
         (coordinator, callback) -> coordinator.cancelJob(JOB_NAME, deletesState, callback));
   }
 
+  int drainWorker(String workerId) {
+    return runOperation((coordinator, callback) -> coordinator.drainWorker(workerId, callback));
+  }
+
   /** Runs an operation at the observer until it completes, and throws its failure. */
-  JobTopology runOperation(BiConsumer<Coordinator, Callback<JobTopology>> operation) {
-    List<Object> outcomes = new ArrayList<>();
+  <T> T runOperation(BiConsumer<Coordinator, Callback<T>> operation) {
+    List<T> results = new ArrayList<>();
+    List<Exception> failures = new ArrayList<>();
     TestCoordinator observer = getObserver();
     observer.submitAction(
-        0, () -> operation.accept(observer.coordinator, Callback.of(outcomes::add, outcomes::add)));
-    runUntil(() -> !outcomes.isEmpty(), 32_000);
-    if (outcomes.get(0) instanceof OperationException failure) {
-      throw failure;
+        0, () -> operation.accept(observer.coordinator, Callback.of(results::add, failures::add)));
+    runUntil(() -> !results.isEmpty() || !failures.isEmpty(), 32_000);
+    if (!failures.isEmpty()) {
+      throw (OperationException) failures.get(0);
     }
-    return (JobTopology) outcomes.get(0);
+    return results.get(0);
   }
 
   void awaitWorkers() {

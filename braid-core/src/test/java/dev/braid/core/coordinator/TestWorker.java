@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.host.HostAssignment;
+import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** A process that runs a {@link WorkerAgent}, whose tasks only report their states. */
 final class TestWorker extends TestProcess {
@@ -30,6 +32,11 @@ final class TestWorker extends TestProcess {
 
   /** The epochs that have started here and have not ended. */
   final List<Epoch> epochs = new ArrayList<>();
+
+  /** What each event loop preloads, and whether those preloads complete. */
+  final Map<Integer, List<PreloadAssignment>> preloads = new TreeMap<>();
+
+  boolean completesPreloads = true;
 
   private final Set<List<Object>> startedEpochs = new HashSet<>();
 
@@ -69,6 +76,11 @@ final class TestWorker extends TestProcess {
 
   @Override
   long step() {
+    if (completesPreloads) {
+      preloads.values().stream()
+          .flatMap(List::stream)
+          .forEach(preload -> agent.handlePreload(preload.jobId(), preload.task()));
+    }
     return agent.step();
   }
 
@@ -80,6 +92,7 @@ final class TestWorker extends TestProcess {
   }
 
   private void applyAssignment(int loop, HostAssignment assignment) {
+    preloads.put(loop, assignment.preloads());
     Map<List<Object>, TaskAssignment> assigned = new LinkedHashMap<>();
     assignment.tasks().forEach(task -> assigned.put(identifyEpoch(task), task));
     for (Epoch epoch : epochs) {
@@ -87,7 +100,7 @@ final class TestWorker extends TestProcess {
         continue;
       }
       TaskAssignment task = assigned.get(identifyEpoch(epoch.assignment));
-      if (task == null) {
+      if (task == null || task.isHandingOver()) {
         epoch.isStopping = true;
         submitAction(STOP_DELAY_NANOS, () -> endEpoch(epoch, TaskState.STOPPED, null));
       } else if (!task.equals(epoch.assignment)) {

@@ -93,7 +93,7 @@ class TaskPlacerTest {
     StateDraft draft = new StateDraft(state);
     for (int index = 0; index < workerCount; index++) {
       NodeInfo node = new NodeInfo("worker", "address", "rack-" + index % rackCount, "url");
-      draft.addSession(new WorkerRegistration(node, loopCount, 1, index));
+      draft.addSession(new WorkerRegistration(node, loopCount, 1, index, false));
     }
     state = draft.getState();
   }

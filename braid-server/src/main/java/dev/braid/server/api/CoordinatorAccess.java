@@ -3,7 +3,6 @@ package dev.braid.server.api;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.OperationException;
-import dev.braid.core.job.JobTopology;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.runtime.EventLoop;
 import java.util.Optional;
@@ -29,12 +28,11 @@ public record CoordinatorAccess(Coordinator coordinator, EventLoop loop, Executo
             executor);
   }
 
-  CompletableFuture<JobTopology> runOperation(
-      BiConsumer<Coordinator, Callback<JobTopology>> operation) {
-    CompletableFuture<JobTopology> result = new CompletableFuture<>();
-    Callback<JobTopology> callback =
+  <T> CompletableFuture<T> runOperation(BiConsumer<Coordinator, Callback<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Callback<T> callback =
         Callback.of(
-            job -> executor.execute(() -> result.complete(job)),
+            value -> executor.execute(() -> result.complete(value)),
             failure -> executor.execute(() -> result.completeExceptionally(mapFailure(failure))));
     loop.execute(() -> operation.accept(coordinator, callback));
     return result;

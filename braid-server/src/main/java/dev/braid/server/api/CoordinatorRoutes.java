@@ -29,6 +29,8 @@ public final class CoordinatorRoutes {
 
   private record Cancellation(String name, String state) {}
 
+  private record Drain(String worker, int taskCount) {}
+
   private final CoordinatorAccess access;
   private final Supplier<ClusterState> clusterState;
   private final NodeClient client;
@@ -60,6 +62,7 @@ public final class CoordinatorRoutes {
     router.addRoute(Routes.LIST_TASKS, this::listTasks);
     router.addRoute(Routes.RESTART_TASK, this::restartTask);
     router.addRoute(Routes.GET_CLUSTER, request -> getCluster());
+    router.addRoute(Routes.DRAIN_WORKER, this::drainWorker);
     router.addRoute(Routes.GET_KNOWN_REJECTIONS, this::getKnownRejections);
   }
 
@@ -89,7 +92,7 @@ public final class CoordinatorRoutes {
     String name = request.getSegment(Routes.JOB);
     boolean deletesState = request.getBooleanParameter("delete_state");
     return access
-        .runOperation(
+        .<JobTopology>runOperation(
             (coordinator, callback) -> coordinator.cancelJob(name, deletesState, callback))
         .thenApply(
             job ->
@@ -118,6 +121,16 @@ public final class CoordinatorRoutes {
     return access
         .submitQuery(Coordinator::getClusterStatus)
         .thenApply(status -> Response.ofJson(ClusterReport.describeCluster(status)));
+  }
+
+  private CompletableFuture<Response> drainWorker(Request request) {
+    String workerId = request.getSegment(Routes.WORKER);
+    return access
+        .<Integer>runOperation(
+            (coordinator, callback) -> coordinator.drainWorker(workerId, callback))
+        .thenApply(
+            taskCount ->
+                Response.ofJson(HttpResponseStatus.ACCEPTED, new Drain(workerId, taskCount)));
   }
 
   private CompletableFuture<Response> getKnownRejections(Request request) {

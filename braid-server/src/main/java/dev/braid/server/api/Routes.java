@@ -12,6 +12,7 @@ final class Routes {
   static final String JOB = "{job}";
   static final String VIEW = "{view}";
   static final String TASK = "{task}";
+  static final String WORKER = "{worker}";
 
   static final Route GET_ROW = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/rows/{key}");
   static final Route BATCH_GET = Route.ofQuery(POST, "/v1/jobs/{job}/views/{view}/batch-get");
@@ -25,6 +26,7 @@ final class Routes {
   static final Route RESTART_TASK = Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart");
   static final Route GET_CLUSTER = Route.ofQuery(GET, "/v1/cluster");
 
+  static final Route DRAIN_WORKER = Route.ofCommand(POST, "/v1/workers/{worker}/drain");
   static final Route GET_METRICS = Route.ofQuery(GET, "/metrics");
   static final Route GET_HEALTH = Route.ofQuery(GET, "/healthz");
   static final Route GET_READINESS = Route.ofQuery(GET, "/readyz");
@@ -44,7 +46,15 @@ final class Routes {
 
   /** What a coordinator answers itself, and a worker forwards. */
   static final List<Route> COORDINATOR_ROUTES =
-      List.of(SUBMIT_JOB, LIST_JOBS, GET_JOB, CANCEL_JOB, LIST_TASKS, RESTART_TASK, GET_CLUSTER);
+      List.of(
+          SUBMIT_JOB,
+          LIST_JOBS,
+          GET_JOB,
+          CANCEL_JOB,
+          LIST_TASKS,
+          RESTART_TASK,
+          GET_CLUSTER,
+          DRAIN_WORKER);
 
   static final List<Route> NODE_ROUTES = List.of(GET_METRICS, GET_HEALTH, GET_READINESS);
 

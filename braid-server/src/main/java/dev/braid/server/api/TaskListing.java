@@ -27,6 +27,9 @@ record TaskListing(List<Entry> tasks) {
       String storagePrefix,
       long restoredBytes,
       boolean isStateLocal,
+      @Nullable String movingTo,
+      @Nullable String standby,
+      boolean isStandbyWarm,
       @Nullable String cause,
       Map<String, Long> metrics) {}
 
@@ -40,6 +43,8 @@ record TaskListing(List<Entry> tasks) {
   private static Entry describeTask(JobTopology job, TaskStatus status, JobStatistics statistics) {
     TaskId task = status.task();
     NodeInfo worker = status.worker();
+    NodeInfo successor = status.successor();
+    String successorId = successor == null ? null : successor.id();
     TaskState state = status.state();
     Map<TaskMetric, Long> values = statistics.getValues(task);
     Map<String, Long> metrics = new TreeMap<>();
@@ -56,6 +61,9 @@ record TaskListing(List<Entry> tasks) {
         // A lazy restore goes on after the task's last state transition.
         Math.max(status.restoredBytes(), values.getOrDefault(TaskMetric.RESTORED_BYTES, 0L)),
         values.getOrDefault(TaskMetric.RESTORE_PENDING_BYTES, -1L) == 0,
+        status.isMoving() ? successorId : null,
+        status.isMoving() ? null : successorId,
+        !status.isMoving() && status.isPreloaded(),
         status.cause(),
         metrics);
   }

@@ -35,7 +35,7 @@ record TaskRestarter(CoordinatorAccess access, NodeClient client) {
         Response.ofJson(HttpResponseStatus.ACCEPTED, new Restart(taskName, status.epoch()));
     if (status.state() == TaskState.FAILED) {
       return access
-          .runOperation(
+          .<JobTopology>runOperation(
               (coordinator, callback) ->
                   coordinator.restartFailedTask(job.name(), status.task(), callback))
           .thenApply(restarted -> accepted);

@@ -10,6 +10,7 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.source.BufferBudget;
 import dev.braid.core.task.TaskSettings;
@@ -165,6 +166,11 @@ public final class WorkerNode {
     @Override
     public void handlePartitionCount(int jobId, int partitionCount) {
       heartbeatLoop.execute(() -> agent.handlePartitionCount(jobId, partitionCount));
+    }
+
+    @Override
+    public void handlePreload(int jobId, TaskId task) {
+      heartbeatLoop.execute(() -> agent.handlePreload(jobId, task));
     }
   }
 

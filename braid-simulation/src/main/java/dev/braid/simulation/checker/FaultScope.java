@@ -12,6 +12,7 @@ import java.util.Set;
 public final class FaultScope {
   private final Set<TaskId> tasks = new HashSet<>();
   private final Set<String> machines = new HashSet<>();
+  private final Set<String> drainedMachines = new HashSet<>();
   private boolean isBounded = true;
 
   public void addTask(TaskId task) {
@@ -20,6 +21,10 @@ public final class FaultScope {
 
   public void addMachine(String machine) {
     machines.add(machine);
+  }
+
+  public void addDrainedMachine(String machine) {
+    drainedMachines.add(machine);
   }
 
   public void removeBound() {
@@ -32,6 +37,11 @@ public final class FaultScope {
 
   boolean includesTask(TaskId task) {
     return !isBounded || tasks.contains(task);
+  }
+
+  /** Returns whether {@code machine} is drained, or a worker may have rejoined for its share. */
+  boolean permitsMoveFrom(String machine) {
+    return !isBounded || drainedMachines.contains(machine) || !machines.isEmpty();
   }
 
   boolean includesMachine(String machine) {

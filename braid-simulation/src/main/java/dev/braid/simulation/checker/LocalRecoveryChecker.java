@@ -1,5 +1,6 @@
 package dev.braid.simulation.checker;
 
+import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -14,11 +15,12 @@ import java.util.Set;
 
 /**
  * P4: a task's store requests stay in its own prefix, and no task outside the {@link FaultScope}
- * gets a new epoch.
+ * gets a new epoch, except one for each planned move.
  */
 public final class LocalRecoveryChecker {
   private final FaultScope scope;
   private final Map<TaskId, Integer> epochs = new HashMap<>();
+  private final Map<TaskId, Integer> handedOverEpochs = new HashMap<>();
   private final Map<WorkerLoop, Set<String>> assignedStores = new HashMap<>();
 
   public LocalRecoveryChecker(FaultScope scope) {
@@ -27,7 +29,16 @@ public final class LocalRecoveryChecker {
 
   public void checkAssignment(JobTopology topology, WorkerLoop loop, TaskAssignment task) {
     int previousEpoch = epochs.getOrDefault(task.task(), task.epoch());
-    if (task.epoch() > previousEpoch && !scope.includesTask(task.task())) {
+    if (task.isHandingOver()) {
+      if (!scope.permitsMoveFrom(loop.getWorker().getMachine())) {
+        throw new Violation(
+            LocalRecoveryChecker.class,
+            topology.getTaskName(task.task()) + " moves without a drain or a join");
+      }
+      handedOverEpochs.put(task.task(), task.epoch());
+    }
+    boolean hasMoved = handedOverEpochs.getOrDefault(task.task(), -1) == task.epoch() - 1;
+    if (task.epoch() > previousEpoch && !hasMoved && !scope.includesTask(task.task())) {
       throw new Violation(
           LocalRecoveryChecker.class,
           topology.getTaskName(task.task()) + " was not hit, but has epoch " + task.epoch());
@@ -36,6 +47,13 @@ public final class LocalRecoveryChecker {
     assignedStores
         .computeIfAbsent(loop, ignored -> new HashSet<>())
         .add(topology.getStoragePrefix(task.task()) + task.epoch());
+  }
+
+  /** A preloader's store has epoch 0. That is never active, so any write is a violation. */
+  public void recordPreload(JobTopology topology, WorkerLoop loop, PreloadAssignment preload) {
+    assignedStores
+        .computeIfAbsent(loop, ignored -> new HashSet<>())
+        .add(topology.getStoragePrefix(preload.task()) + 0);
   }
 
   /** Checks that {@code store} is that of an epoch that {@code loop} was assigned. */

@@ -1,7 +1,6 @@
 package dev.braid.simulation.cluster;
 
 import dev.braid.core.coordinator.Coordinator;
-import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.simulation.runtime.SimulatedProcess;
@@ -22,7 +21,7 @@ public final class CoordinatorProcess {
     coordinator =
         new Coordinator(
             cluster.createControlEnvironment(thread),
-            CoordinatorSettings.DEFAULT,
+            cluster.getLimits().coordinator(),
             cluster.getInfrastructure().bucket().openClient(thread, request -> {}),
             node,
             cluster.getShape().coordinatorCount(),

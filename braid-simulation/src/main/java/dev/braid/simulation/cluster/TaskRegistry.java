@@ -21,12 +21,22 @@ public final class TaskRegistry {
   private record Trigger(Predicate<TaskReport> filter, Runnable action) {}
 
   private final Map<TaskId, Instance> instances = new HashMap<>();
+  private final Map<TaskId, WorkerProcess> successors = new HashMap<>();
   private final List<Trigger> triggers = new ArrayList<>();
 
   public void handleAssignment(WorkerLoop loop, TaskAssignment task) {
     if (task.epoch() > getEpoch(task.task())) {
       instances.put(task.task(), new Instance(loop, task.epoch(), TaskState.RESTORING));
     }
+  }
+
+  public void handlePreload(WorkerLoop loop, TaskId task) {
+    successors.put(task, loop.getWorker());
+  }
+
+  /** Returns the worker that was last told to preload the task, or else the task's own. */
+  public WorkerProcess getSuccessor(TaskId task) {
+    return successors.getOrDefault(task, getInstance(task).loop().getWorker());
   }
 
   public void handleTaskReport(WorkerLoop loop, TaskReport report) {

@@ -9,15 +9,19 @@ import dev.braid.core.host.HostListener;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.Lease;
 import dev.braid.simulation.runtime.InterruptionPoint;
+import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.runtime.SimulatedExecutor;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.state.RestoredCheckpoint;
+import dev.braid.state.StatePreloader;
 import dev.braid.state.StoreSpecification;
 import dev.braid.state.TaskStore;
+import dev.braid.state.TaskStoreOpener;
 import dev.braid.state.object.ObjectStore;
 import dev.braid.state.store.LogStructuredStores;
 import java.util.HashMap;
@@ -71,7 +75,7 @@ public final class WorkerLoop {
                 process.getClock(),
                 random,
                 (destination, packet) -> cluster.sendPacket(thread, destination, packet),
-                this::openStore,
+                new StoreOpener(),
                 background,
                 infrastructure.kafka().openConnectors(thread),
                 new ReportForwarder(),
@@ -116,27 +120,34 @@ public final class WorkerLoop {
           }
           Lease lease = sessionLease;
           cluster.getObserver().handleAssignment(this, assignment);
-          host.applyAssignment(new HostAssignment(lease, assignment.jobs(), assignment.tasks()));
+          host.applyAssignment(
+              new HostAssignment(
+                  lease, assignment.jobs(), assignment.tasks(), assignment.preloads()));
         });
   }
 
   /** Each store gets a client of its own, so that every request is attributed to its task. */
-  private TaskStore openStore(StoreSpecification specification, Runnable requestStep) {
-    ObjectStore client =
-        cluster
-            .getInfrastructure()
-            .bucket()
-            .openClient(thread, cluster.getObserver().handleStoreOpened(this, specification));
-    TaskStore store =
-        new LogStructuredStores(
-                client,
-                worker.getProcess().getClock(),
-                random,
-                background,
-                worker.getStoreResources())
-            .openStore(specification, requestStep);
-    storesByPrefix.put(specification.prefix(), store);
-    return store;
+  private final class StoreOpener implements TaskStoreOpener {
+    @Override
+    public TaskStore openStore(StoreSpecification specification, Runnable requestStep) {
+      TaskStore store =
+          createStores(cluster.getObserver().handleStoreOpened(WorkerLoop.this, specification))
+              .openStore(specification, requestStep);
+      storesByPrefix.put(specification.prefix(), store);
+      return store;
+    }
+
+    @Override
+    public StatePreloader openPreloader(StoreSpecification specification, Runnable requestStep) {
+      return createStores(cluster.getObserver().handleStoreOpened(WorkerLoop.this, specification))
+          .openPreloader(specification, requestStep);
+    }
+
+    private LogStructuredStores createStores(Consumer<RemoteService.Request> onRequest) {
+      ObjectStore client = cluster.getInfrastructure().bucket().openClient(thread, onRequest);
+      return new LogStructuredStores(
+          client, worker.getProcess().getClock(), random, background, worker.getStoreResources());
+    }
   }
 
   private final class ReportForwarder implements HostListener {
@@ -151,6 +162,11 @@ public final class WorkerLoop {
     @Override
     public void handlePartitionCount(int jobId, int partitionCount) {
       worker.callAgent(agent -> agent.handlePartitionCount(jobId, partitionCount));
+    }
+
+    @Override
+    public void handlePreload(int jobId, TaskId task) {
+      worker.callAgent(agent -> agent.handlePreload(jobId, task));
     }
   }
 }

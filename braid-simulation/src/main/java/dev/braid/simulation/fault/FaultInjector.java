@@ -2,11 +2,13 @@ package dev.braid.simulation.fault;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.simulation.checker.FaultScope;
 import dev.braid.simulation.checker.PromiseCheckers;
 import dev.braid.simulation.checker.TaskFailureChecker;
+import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.cluster.Infrastructure;
 import dev.braid.simulation.cluster.SimulatedCluster;
 import dev.braid.simulation.cluster.TaskRegistry;
@@ -58,6 +60,21 @@ public final class FaultInjector {
     if (!isSilent) {
       cluster.closeConnections(machine);
     }
+  }
+
+  /**
+   * Asks for a drain, which may be refused. No task counts as hit, so P3 covers those that move.
+   */
+  public void drainWorker(String machine, CoordinatorProcess coordinator) {
+    recordFault("drain " + machine, 0);
+    checkers.getScope().addDrainedMachine(machine);
+    coordinator.callCoordinator(
+        node ->
+            node.drainWorker(
+                machine,
+                Callback.of(
+                    taskCount -> context.coverage().countPath("drain accepted"),
+                    failure -> context.coverage().countPath("drain refused"))));
   }
 
   public void pauseNode(String machine, long durationNanos) {

@@ -24,6 +24,7 @@ public final class FaultSchedule {
           FaultKind.HOLD_TASK,
           FaultKind.HOLD_TASK,
           FaultKind.CRASH_WORKER,
+          FaultKind.DRAIN_WORKER,
           FaultKind.PAUSE_WORKER,
           FaultKind.PAUSE_EVENT_LOOP,
           FaultKind.PAUSE_HEARTBEAT_THREAD,
@@ -100,6 +101,12 @@ public final class FaultSchedule {
     }
     TaskId mainTarget = random.chooseElement(targets);
     if (random.drawChance(0.3)) {
+      // The burst's other faults fall into the preloads and handovers.
+      injectFault(FaultKind.DRAIN_WORKER, mainTarget, 0);
+      kinds.add(random.nextBoolean() ? FaultKind.CRASH_SUCCESSOR : FaultKind.PAUSE_SUCCESSOR);
+      simulation.runFor(random.nextLong(SECOND));
+    }
+    if (random.drawChance(0.3)) {
       // The worker is revoked without learning of it, so that two epochs run side by side.
       injectFault(FaultKind.BLOCK_HEARTBEATS, mainTarget, 6 * SECOND);
       injectFault(FaultKind.CLOSE_CONNECTIONS, mainTarget, 0);
@@ -122,7 +129,8 @@ public final class FaultSchedule {
   private void injectDuringRecovery(FaultKind kind, TaskId target, long durationNanos) {
     TaskState state =
         random.chooseElement(
-            List.of(TaskState.RESTORING, TaskState.CATCHING_UP, TaskState.RUNNING));
+            List.of(
+                TaskState.STOPPED, TaskState.RESTORING, TaskState.CATCHING_UP, TaskState.RUNNING));
     long delayNanos = random.drawLogUniform(10 * MICROSECOND, 100 * MILLISECOND);
     Scheduler scheduler = simulation.getContext().scheduler();
     simulation

@@ -56,6 +56,11 @@ final class RandomFaults {
       case CANCEL_AND_RESUME_JOB -> resumption.cancelJob();
       case CRASH_WORKER -> crashWorker(worker, durationNanos);
       case CRASH_RACK -> crashRack(cluster.getRack(machine), durationNanos);
+      case DRAIN_WORKER ->
+          faults.drainWorker(machine, random.chooseElement(cluster.listCoordinators()));
+      case CRASH_SUCCESSOR -> crashWorker(simulation.getTasks().getSuccessor(task), durationNanos);
+      case PAUSE_SUCCESSOR ->
+          faults.pauseNode(simulation.getTasks().getSuccessor(task).getMachine(), durationNanos);
       case CRASH_INSIDE_STEP ->
           loop.getThread().interruptAt(drawPoint(), () -> crashWorker(worker, durationNanos));
       case PAUSE_WORKER -> faults.pauseNode(machine, durationNanos);

@@ -49,7 +49,12 @@ final class CheckpointLoader {
   }
 
   static void loadCheckpoint(StoreContext context, Consumer<Result> onLoaded) {
-    context.listObjects(listing -> new CheckpointLoader(context, listing, onLoaded).startLoading());
+    context.listObjects(listing -> loadCheckpoint(context, listing, onLoaded));
+  }
+
+  static void loadCheckpoint(
+      StoreContext context, ObjectListing listing, Consumer<Result> onLoaded) {
+    new CheckpointLoader(context, listing, onLoaded).startLoading();
   }
 
   private void startLoading() {

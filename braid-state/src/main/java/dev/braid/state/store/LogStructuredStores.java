@@ -2,6 +2,7 @@ package dev.braid.state.store;
 
 import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.base.runtime.Clock;
+import dev.braid.state.StatePreloader;
 import dev.braid.state.StoreSpecification;
 import dev.braid.state.TaskStore;
 import dev.braid.state.TaskStoreOpener;
@@ -24,5 +25,10 @@ public final class LogStructuredStores implements TaskStoreOpener {
   @Override
   public TaskStore openStore(StoreSpecification specification, Runnable requestStep) {
     return new LogStructuredStore(new StoreContext(environment, specification, requestStep));
+  }
+
+  @Override
+  public StatePreloader openPreloader(StoreSpecification specification, Runnable requestStep) {
+    return new CachePreloader(environment, specification, requestStep);
   }
 }

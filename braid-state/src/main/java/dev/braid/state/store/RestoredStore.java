@@ -143,8 +143,7 @@ final class RestoredStore {
     context.memory.reportTableBytes(table.rows.getMemoryBytes() + resident.getMemoryBytes());
   }
 
-  private static List<Run> restoreRuns(
-      StoreContext context, CheckpointLoader.Checkpoint checkpoint) {
+  static List<Run> restoreRuns(StoreContext context, CheckpointLoader.Checkpoint checkpoint) {
     List<Run> runs = new ArrayList<>();
     for (List<SegmentDescriptor> descriptors : checkpoint.manifest().runs()) {
       List<Segment> runSegments = new ArrayList<>();

@@ -1,0 +1,45 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.coordinator.OperationException.Reason;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.WorkerSession;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Marks a worker as draining. The result is the number of tasks that it still has. */
+final class DrainOperation implements Operation<Integer> {
+  private final String workerId;
+
+  DrainOperation(String workerId) {
+    this.workerId = workerId;
+  }
+
+  @Override
+  public String getDescription() {
+    return "draining worker " + workerId;
+  }
+
+  @Override
+  public @Nullable Integer evaluateState(ClusterState state, StateDraft draft) {
+    List<WorkerSession> sessions = state.listActiveSessions();
+    WorkerSession session =
+        sessions.stream()
+            .filter(candidate -> candidate.getNode().id().equals(workerId))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new OperationException(
+                        Reason.NOT_FOUND, "worker " + workerId + " is not in the cluster"));
+    if (session.isDraining()) {
+      return state.countTasksBySession().getOrDefault(session.id(), 0);
+    }
+    if (sessions.stream().allMatch(other -> other.isDraining() || other.id() == session.id())) {
+      throw new OperationException(
+          Reason.CONFLICT,
+          "worker " + workerId + " cannot be drained: no other worker takes tasks");
+    }
+    draft.drainSession(session);
+    return null;
+  }
+}

@@ -1,0 +1,164 @@
+package dev.braid.core.host;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.connector.Connectors;
+import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.connector.RecordReader;
+import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.task.TaskSettings;
+import dev.braid.state.StatePreloader;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this worker ready for a task that runs elsewhere: its runs are in the disk cache, and its
+ * Kafka connections are open. It is no epoch and creates no task, so it cannot subscribe, publish,
+ * write or acknowledge (R6).
+ */
+final class TaskPreloader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskPreloader.class);
+
+  /** The second refresh fetches what has changed during the first, which may have been long. */
+  private static final int READY_REFRESH_COUNT = 2;
+
+  /** A single failure is normal, because the running epoch deletes what it has compacted. */
+  private static final int WARNING_FAILURE_COUNT = 5;
+
+  private static final int STANDBY_REFRESHES_PER_CHECKPOINT_INTERVAL = 3;
+
+  private final HostEnvironment environment;
+  private final JobTopology topology;
+  private final @Nullable StatePreloader state;
+  private final @Nullable InputPartition input;
+  private final @Nullable ResultWriter writer;
+  private @Nullable RecordReader reader;
+  private PreloadAssignment assignment;
+  private boolean isRefreshing;
+  private boolean isClosed;
+  private int refreshCount;
+  private int failureCount;
+  private long nextRefreshNanos;
+  private long deadlineNanos;
+
+  TaskPreloader(HostEnvironment environment, JobTopology topology, PreloadAssignment assignment) {
+    this.environment = environment;
+    this.topology = topology;
+    this.assignment = assignment;
+    TaskId task = assignment.task();
+    Connectors connectors = environment.connectors();
+    boolean isSink = task.kind() == TaskKind.SINK;
+    state =
+        isSink
+            ? null
+            : environment
+                .stores()
+                .openPreloader(LoadedTask.specifyStore(topology, task, 0), this::requestStep);
+    input =
+        task.kind() == TaskKind.SOURCE
+            ? connectors.openInputPartition(topology, task.index())
+            : null;
+    writer = isSink ? connectors.openResultWriter(topology, task) : null;
+  }
+
+  void handleAssignment(PreloadAssignment newAssignment) {
+    if (!newAssignment.equals(assignment)) {
+      assignment = newAssignment;
+      nextRefreshNanos = 0;
+      requestStep();
+    }
+  }
+
+  /** Returns the time of the next call. */
+  long step(long nowNanos) {
+    if (nowNanos >= deadlineNanos) {
+      deadlineNanos = Clock.NEVER;
+      if (!isRefreshing && nowNanos >= nextRefreshNanos) {
+        startRefresh();
+      }
+      long stateDeadline = state == null ? Clock.NEVER : state.step(nowNanos);
+      deadlineNanos = Math.min(deadlineNanos, isRefreshing ? stateDeadline : nextRefreshNanos);
+    }
+    return deadlineNanos;
+  }
+
+  void close() {
+    isClosed = true;
+    if (state != null) {
+      state.close();
+    }
+    if (reader != null) {
+      reader.close();
+    }
+    if (input != null) {
+      input.close();
+    }
+    if (writer != null) {
+      writer.close();
+    }
+  }
+
+  private void startRefresh() {
+    isRefreshing = true;
+    if (input != null && reader == null) {
+      input.requestOffsets(Callback.of(offsets -> openReader(input, offsets), this::handleFailure));
+    } else if (state != null) {
+      state.startRefresh(Callback.of(byteCount -> handleRefresh(), this::handleFailure));
+    } else {
+      handleRefresh();
+    }
+  }
+
+  /** The reader is never polled. Its first fetch connects to the partition's leader. */
+  private void openReader(InputPartition partition, PartitionOffsets offsets) {
+    if (!isClosed) {
+      reader = partition.openReader(offsets.stableOffset(), () -> {});
+      scheduleRefresh(0);
+    }
+  }
+
+  private void handleRefresh() {
+    failureCount = 0;
+    if (++refreshCount < READY_REFRESH_COUNT) {
+      scheduleRefresh(0);
+    } else {
+      environment.listener().handlePreload(assignment.jobId(), assignment.task());
+      scheduleRefresh(drawRefreshIntervalNanos());
+    }
+  }
+
+  private void handleFailure(Exception failure) {
+    if (++failureCount == WARNING_FAILURE_COUNT) {
+      LOGGER.warn(
+          "Task {}/{} cannot be preloaded, and will be retried: {}",
+          topology.name(),
+          topology.getTaskName(assignment.task()),
+          failure.toString());
+    }
+    scheduleRefresh(drawRefreshIntervalNanos());
+  }
+
+  private long drawRefreshIntervalNanos() {
+    TaskSettings settings = environment.settings();
+    long meanNanos =
+        assignment.isStandby()
+            ? settings.checkpointIntervalNanos() / STANDBY_REFRESHES_PER_CHECKPOINT_INTERVAL
+            : settings.progressIntervalNanos();
+    return meanNanos / 2 + environment.random().nextLong(meanNanos + 1);
+  }
+
+  private void scheduleRefresh(long delayNanos) {
+    isRefreshing = false;
+    nextRefreshNanos = environment.clock().getNanos() + delayNanos;
+    requestStep();
+  }
+
+  private void requestStep() {
+    deadlineNanos = 0;
+  }
+}

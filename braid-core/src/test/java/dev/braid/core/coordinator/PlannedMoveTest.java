@@ -1,0 +1,179 @@
+package dev.braid.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.core.coordinator.ClusterStatus.WorkerState;
+import dev.braid.core.job.TaskKind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PlannedMoveTest {
+  @Test
+  void drainMovesOnlyThatWorkersTasksAndListsThemAsPlanned() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    List<Integer> expectedEpochs =
+        cluster.listTasks().stream()
+            .map(task -> task.worker().id().equals("worker-1") ? 2 : 1)
+            .toList();
+
+    assertThat(cluster.drainWorker("worker-1")).isEqualTo(8);
+    awaitEmptyWorker(cluster, 1);
+
+    assertThat(cluster.listEpochs()).isEqualTo(expectedEpochs);
+    assertThat(cluster.countTasksPerWorker()).containsExactlyInAnyOrder(0, 10, 11, 11);
+    assertThat(getWorkerState(cluster, "worker-1")).isEqualTo(WorkerState.DRAINED);
+    assertThat(cluster.getCoordinator().listRecoveries(TestCluster.JOB_NAME))
+        .isNotEmpty()
+        .allMatch(recovery -> recovery.cause() == Recovery.Cause.PLANNED_MOVE);
+  }
+
+  @Test
+  void drainedWorkerStaysEmptyThroughFailuresAndANewSessionUntilItRestarts() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    cluster.drainWorker("worker-1");
+    awaitEmptyWorker(cluster, 1);
+
+    cluster.workers.get(1).pauseProcess(4000);
+    cluster.runFor(8000);
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runFor(70_000);
+    assertThat(cluster.countTasksPerWorker().subList(1, 4)).containsExactly(0, 16, 16);
+
+    restartWorker(cluster, 1);
+    cluster.runUntil(() -> cluster.countTasksPerWorker().get(1) == 10, 80_000);
+  }
+
+  @Test
+  void unknownAndLastWorkersCannotBeDrained() {
+    TestCluster cluster = TestCluster.startWithJob(3, 2);
+    cluster.drainWorker("worker-0");
+
+    assertThatThrownBy(() -> cluster.drainWorker("worker-1"))
+        .hasMessageContaining("no other worker");
+    assertThatThrownBy(() -> cluster.drainWorker("worker-7"))
+        .hasMessageContaining("not in the cluster");
+  }
+
+  @Test
+  void taskKeepsItsEpochUntilItIsPreloadedAndWhenTheTargetIsLost() {
+    TestCluster cluster = TestCluster.startWithJob(3, 2);
+    cluster.startWorker(2).completesPreloads = false;
+    cluster.runFor(70_000);
+    assertThat(cluster.listTasks()).anyMatch(TaskStatus::isMoving);
+
+    cluster.killProcess(cluster.workers.get(2));
+    cluster.runFor(5000);
+
+    assertThat(cluster.listTasks()).noneMatch(TaskStatus::isMoving);
+    assertThat(cluster.listEpochs()).containsOnly(1);
+  }
+
+  @Test
+  void anotherCoordinatorFinishesADrain() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    cluster.drainWorker("worker-1");
+    cluster.runUntil(
+        () -> cluster.workers.get(1).epochs.stream().anyMatch(epoch -> epoch.isStopping), 5000);
+
+    cluster.killProcess(cluster.coordinators.get(0));
+
+    awaitEmptyWorker(cluster, 1);
+    assertThat(cluster.listEpochs()).containsOnly(1, 2);
+  }
+
+  @Test
+  void newWorkerGetsItsShareAfterTheDelayAndThenNothingMoves() {
+    TestCluster cluster = TestCluster.startWithJob(3, 3);
+    cluster.startWorker(3);
+
+    cluster.assertHoldsFor(60_000, () -> cluster.workers.get(3).epochs.isEmpty());
+    cluster.runFor(200_000);
+
+    assertThat(cluster.countTasksPerWorker()).containsOnly(8);
+    assertThat(cluster.listEpochs()).containsOnly(1, 2).filteredOn(epoch -> epoch == 2).hasSize(8);
+  }
+
+  @Test
+  void crashingWorkerGetsNothingAndDelaysOthersOnlyForABoundedTime() {
+    TestCluster cluster = TestCluster.startWithJob(3, 2);
+    cluster.checksEpochs = false;
+    cluster.startWorker(2);
+    cluster.startWorker(3);
+
+    for (int crashCount = 0; crashCount < 14; crashCount++) {
+      cluster.assertHoldsFor(50_000, () -> cluster.workers.get(3).epochs.isEmpty());
+      restartWorker(cluster, 3);
+    }
+
+    assertThat(cluster.workers.get(2).epochs).hasSize(8);
+  }
+
+  @Test
+  void nothingMovesWithoutRebalancing() {
+    TestCluster cluster = startCluster(3, 3, CoordinatorSettings.DEFAULT.withRebalancing(false));
+    cluster.startWorker(3);
+
+    cluster.runFor(100_000);
+
+    assertThat(cluster.listEpochs()).containsOnly(1);
+  }
+
+  @Test
+  void standbysAreInOtherRacksAndSucceedALostRack() {
+    TestCluster cluster = startCluster(6, 3, CoordinatorSettings.DEFAULT.withStandbys(true));
+    List<TaskStatus> before = listAggregates(cluster);
+    assertThat(before)
+        .allMatch(
+            task -> task.isPreloaded() && !task.successor().rack().equals(task.worker().rack()));
+
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.killProcess(cluster.workers.get(3));
+    cluster.awaitRunningJob(3000);
+
+    assertThat(listAggregates(cluster))
+        .map(TaskStatus::worker)
+        .isEqualTo(
+            before.stream()
+                .map(
+                    task ->
+                        task.worker().rack().equals("rack-0") ? task.successor() : task.worker())
+                .toList());
+    cluster.runFor(62_000);
+    assertThat(listAggregates(cluster)).allMatch(TaskStatus::isPreloaded);
+  }
+
+  private static TestCluster startCluster(
+      int workerCount, int rackCount, CoordinatorSettings settings) {
+    TestCluster cluster = new TestCluster(1, 3, workerCount, rackCount, settings);
+    cluster.awaitWorkers();
+    cluster.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 4, 8));
+    cluster.awaitRunningJob(2000);
+    cluster.runFor(2000);
+    return cluster;
+  }
+
+  private static void restartWorker(TestCluster cluster, int index) {
+    cluster.killProcess(cluster.workers.get(index));
+    cluster.startWorker(index);
+  }
+
+  private static void awaitEmptyWorker(TestCluster cluster, int index) {
+    cluster.runUntil(
+        () -> cluster.workers.get(index).epochs.isEmpty() && cluster.isJobRunning(), 15_000);
+  }
+
+  private static List<TaskStatus> listAggregates(TestCluster cluster) {
+    return cluster.listTasks().stream()
+        .filter(task -> task.task().kind() == TaskKind.AGGREGATE)
+        .toList();
+  }
+
+  private static WorkerState getWorkerState(TestCluster cluster, String workerId) {
+    return cluster.getCoordinator().getClusterStatus().workers().stream()
+        .filter(worker -> worker.node().id().equals(workerId))
+        .findAny()
+        .orElseThrow()
+        .state();
+  }
+}

@@ -1,0 +1,138 @@
+package dev.braid.state.store;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Clock;
+import dev.braid.state.StatePreloader;
+import dev.braid.state.StoreSpecification;
+import dev.braid.state.format.ObjectName;
+import dev.braid.state.format.SegmentDescriptor;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Downloads each segment of a task's newest checkpoint once, within the restore budget. */
+final class CachePreloader implements StatePreloader {
+  private static final int MAX_RUNNING_DOWNLOADS = 2;
+
+  private final StoreEnvironment environment;
+  private final StoreSpecification specification;
+  private final Runnable requestStep;
+  private final Map<ObjectName, SegmentDescriptor> cachedSegments = new TreeMap<>();
+  private Optional<ObjectName> cachedCheckpoint = Optional.empty();
+  private @Nullable Refresh refresh;
+
+  CachePreloader(
+      StoreEnvironment environment, StoreSpecification specification, Runnable requestStep) {
+    this.environment = environment;
+    this.specification = specification;
+    this.requestStep = requestStep;
+  }
+
+  @Override
+  public void startRefresh(Callback<Long> callback) {
+    if (refresh != null) {
+      throw new IllegalStateException(specification.prefix() + " is already being refreshed");
+    }
+    Refresh started = new Refresh(callback);
+    refresh = started;
+    started.context.listObjects(started::handleListing);
+  }
+
+  @Override
+  public long step(long nowNanos) {
+    Refresh current = refresh;
+    if (current == null) {
+      return Clock.NEVER;
+    }
+    try {
+      current.advanceDownloads(nowNanos);
+    } catch (RuntimeException failure) {
+      close();
+      current.callback.handleFailure(failure);
+      return Clock.NEVER;
+    }
+    if (!current.isFinished()) {
+      return current.context.getNextDeadline();
+    }
+    close();
+    cachedCheckpoint = current.newestCheckpoint;
+    current.callback.handleSuccess(current.context.getRestoredBytes());
+    return Clock.NEVER;
+  }
+
+  @Override
+  public void close() {
+    if (refresh != null) {
+      refresh.context.close();
+      refresh = null;
+    }
+  }
+
+  /** Has a context of its own, because a context stays failed. */
+  private final class Refresh {
+    final StoreContext context = new StoreContext(environment, specification, requestStep);
+    final SegmentCache cache = new SegmentCache(context);
+    final SegmentReader segments = new SegmentReader(context, cache);
+    final ArrayDeque<Segment> queue = new ArrayDeque<>();
+    final Callback<Long> callback;
+    Optional<ObjectName> newestCheckpoint = Optional.empty();
+    boolean isQueueComplete;
+    int runningDownloadCount;
+
+    Refresh(Callback<Long> callback) {
+      this.callback = callback;
+    }
+
+    boolean isFinished() {
+      return isQueueComplete && queue.isEmpty() && runningDownloadCount == 0;
+    }
+
+    void handleListing(ObjectListing listing) {
+      newestCheckpoint = listing.findNewestCheckpoint();
+      if (newestCheckpoint.equals(cachedCheckpoint)) {
+        isQueueComplete = true;
+      } else {
+        CheckpointLoader.loadCheckpoint(context, listing, this::queueSegments);
+      }
+    }
+
+    void advanceDownloads(long nowNanos) {
+      context.runDueActions(nowNanos);
+      while (!queue.isEmpty() && runningDownloadCount < MAX_RUNNING_DOWNLOADS) {
+        Segment segment = queue.remove();
+        runningDownloadCount++;
+        segments.readData(segment, data -> finishDownload(segment.descriptor));
+      }
+      cache.submitReads();
+      segments.startIndexFetches(nowNanos);
+    }
+
+    private void queueSegments(CheckpointLoader.Result loaded) {
+      CheckpointLoader.Checkpoint checkpoint = loaded.checkpoint();
+      List<Run> runs =
+          checkpoint == null ? List.of() : RestoredStore.restoreRuns(context, checkpoint);
+      Map<ObjectName, SegmentDescriptor> obsolete = new TreeMap<>(cachedSegments);
+      for (Run run : runs) {
+        for (Segment segment : run.segments) {
+          if (obsolete.remove(segment.descriptor.getObject()) == null) {
+            segment.isDownloadPending = true;
+            context.addPendingBytes(segment.descriptor.getSizeBytes());
+            queue.add(segment);
+          }
+        }
+      }
+      cachedSegments.keySet().removeAll(obsolete.keySet());
+      obsolete.values().forEach(each -> cache.deleteSegment(new Segment(each, context)));
+      isQueueComplete = true;
+    }
+
+    private void finishDownload(SegmentDescriptor descriptor) {
+      runningDownloadCount--;
+      context.addPendingBytes(-descriptor.getSizeBytes());
+      cachedSegments.put(descriptor.getObject(), descriptor);
+    }
+  }
+}
