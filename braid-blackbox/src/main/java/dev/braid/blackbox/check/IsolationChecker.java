@@ -25,17 +25,17 @@ final class IsolationChecker {
 
   private final History history;
   private final List<FaultWindow> windows;
-  private final long clockErrorMicros;
+  private final ClockTolerance clockTolerance;
   private final Findings findings = new Findings("IsolationChecker (P3)");
   private final Map<Integer, String> sourcesByPartition = new HashMap<>();
   private final FreshnessTable freshness;
   private final List<Delay> longDelays = new ArrayList<>();
   private long maxCompletenessAgeMicros;
 
-  IsolationChecker(History history, List<FaultWindow> windows, long clockErrorMicros) {
+  IsolationChecker(History history, List<FaultWindow> windows, ClockTolerance clockTolerance) {
     this.history = history;
     this.windows = windows;
-    this.clockErrorMicros = clockErrorMicros;
+    this.clockTolerance = clockTolerance;
     freshness = new FreshnessTable(windows);
     history.taskSamples().stream()
         .flatMap(sample -> sample.tasks().stream())
@@ -146,9 +146,10 @@ final class IsolationChecker {
       findings.addViolation("complete_through is null while no task has failed", read);
       return;
     }
-    long ageMicros = read.startMicros() - row.completeThroughMicros();
+    long ageMicros =
+        read.startMicros() - row.completeThroughMicros() - clockTolerance.getMaxBehindMicros(read);
     maxCompletenessAgeMicros = Math.max(maxCompletenessAgeMicros, ageMicros);
-    if (ageMicros > LIMIT_MICROS + clockErrorMicros) {
+    if (ageMicros > LIMIT_MICROS) {
       findings.addViolation(
           "complete_through is over 2 s old while no task has failed",
           read,

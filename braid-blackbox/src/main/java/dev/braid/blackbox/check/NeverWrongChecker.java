@@ -4,7 +4,6 @@ import dev.braid.blackbox.history.Event;
 import dev.braid.blackbox.history.Observation;
 import dev.braid.blackbox.history.Observation.Outcome;
 import dev.braid.blackbox.history.Row;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,20 +22,19 @@ final class NeverWrongChecker {
       long firstMissingAcknowledgementMicros) {}
 
   private final Findings findings = new Findings("NeverWrongChecker (P5)");
-  private final long clockErrorMicros;
+  private final ClockTolerance clockTolerance;
   private long absentCount;
   private long unavailableCount;
   private long splitKeyCount;
   private long unsplitKeyCount;
   private long nonPrefixRowCount;
 
-  private NeverWrongChecker(Duration clockError) {
-    clockErrorMicros = clockError.toNanos() / 1000;
+  private NeverWrongChecker(ClockTolerance clockTolerance) {
+    this.clockTolerance = clockTolerance;
   }
 
-  /** {@code clockError} is how far a worker's wall clock may be ahead of the recorder's. */
-  static Findings checkHistory(Collection<KeyHistory> keys, Duration clockError) {
-    NeverWrongChecker checker = new NeverWrongChecker(clockError);
+  static Findings checkHistory(Collection<KeyHistory> keys, ClockTolerance clockTolerance) {
+    NeverWrongChecker checker = new NeverWrongChecker(clockTolerance);
     keys.forEach(checker::checkKey);
     checker.findings.addFigure(
         "%d unsplit keys, %d split keys with %d rows that are no prefix; %d absent, %d unavailable"
@@ -104,7 +102,8 @@ final class NeverWrongChecker {
       findings.addViolation("the row of an unsplit key is no prefix of a partition", observation);
     }
     nonPrefixRowCount += coverage.isPrefix() ? 0 : 1;
-    long completeMicros = row.completeThroughMicros() - clockErrorMicros;
+    long completeMicros =
+        row.completeThroughMicros() - clockTolerance.getMaxAheadMicros(observation);
     if (completeMicros > coverage.firstMissingAcknowledgementMicros()) {
       findings.addViolation(
           "a row lacks an event that was acknowledged before complete_through",

@@ -18,14 +18,15 @@ public record Report(List<Findings> safetyFindings, List<Findings> timingFinding
   public static Report checkHistory(History history, Duration clockError) {
     Collection<KeyHistory> keys = KeyHistory.groupByKey(history);
     List<FaultWindow> windows = FaultWindow.findWindows(history);
+    ClockTolerance clockTolerance = new ClockTolerance(clockError, history.faults());
     return new Report(
         List.of(
             KafkaAssumptionChecker.checkHistory(history, keys),
             ExactlyOnceChecker.checkHistory(history, keys),
             ForwardOnlyChecker.checkHistory(keys),
-            NeverWrongChecker.checkHistory(keys, clockError)),
+            NeverWrongChecker.checkHistory(keys, clockTolerance)),
         List.of(
-            new IsolationChecker(history, windows, clockError.toNanos() / 1000).checkKeys(keys),
+            new IsolationChecker(history, windows, clockTolerance).checkKeys(keys),
             LocalRecoveryChecker.checkHistory(history, windows)));
   }
 

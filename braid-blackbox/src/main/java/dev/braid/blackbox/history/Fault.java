@@ -8,6 +8,7 @@ import java.util.List;
  * @param workers the workers whose tasks and readers may fail
  * @param tasks further tasks that may fail
  * @param global whether every task may stop, as without Kafka or a majority of the coordinators
+ * @param clockSkewMs how far workers' wall clocks were set ahead, or if negative behind
  */
 public record Fault(
     String name,
@@ -15,7 +16,8 @@ public record Fault(
     long endMs,
     List<String> workers,
     List<String> tasks,
-    boolean global) {
+    boolean global,
+    long clockSkewMs) {
   public Fault {
     if (name == null || startMs <= 0 || endMs < startMs) {
       throw new IllegalArgumentException(
@@ -24,5 +26,16 @@ public record Fault(
     }
     workers = workers == null ? List.of() : List.copyOf(workers);
     tasks = tasks == null ? List.of() : List.copyOf(tasks);
+  }
+
+  /** Creates a fault that changes no clock. */
+  public Fault(
+      String name,
+      long startMs,
+      long endMs,
+      List<String> workers,
+      List<String> tasks,
+      boolean global) {
+    this(name, startMs, endMs, workers, tasks, global, 0);
   }
 }

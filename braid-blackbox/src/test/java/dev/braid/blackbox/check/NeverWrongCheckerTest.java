@@ -3,6 +3,7 @@ package dev.braid.blackbox.check;
 import static dev.braid.blackbox.check.HistoryFixture.toMicros;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.blackbox.history.Fault;
 import dev.braid.blackbox.history.Observation.Kind;
 import dev.braid.blackbox.history.Observation.Outcome;
 import dev.braid.blackbox.history.Row;
@@ -77,6 +78,16 @@ class NeverWrongCheckerTest {
     assertThat(history.findViolatedRules())
         .containsExactly("a row lacks an event that was acknowledged before complete_through");
     history.clockError = Duration.ofMillis(10);
+    assertThat(history.findViolatedRules()).isEmpty();
+  }
+
+  @Test
+  void toleratesAClockSkewOnlyDuringItsFaultAndInItsDirection() {
+    history.addRow(Kind.SINGLE, 50, new Row(4, 4, 28, "0-4", toMicros(79)));
+    history.faults.add(new Fault("over", 41_000, 48_000, List.of(), List.of(), false, 30_000));
+    history.faults.add(new Fault("behind", 49_000, 55_000, List.of(), List.of(), false, -30_000));
+    assertThat(history.findViolatedRules()).containsExactly("complete_through is in the future");
+    history.faults.add(new Fault("ahead", 49_000, 55_000, List.of(), List.of(), false, 30_000));
     assertThat(history.findViolatedRules()).isEmpty();
   }
 
