@@ -3,6 +3,7 @@ package dev.braid.blackbox;
 import dev.braid.blackbox.check.Report;
 import dev.braid.blackbox.fault.FaultKind;
 import dev.braid.blackbox.fault.RandomFaults;
+import dev.braid.blackbox.scenario.Bursts;
 import dev.braid.blackbox.scenario.LocalRun;
 import java.time.Duration;
 import java.util.Arrays;
@@ -61,8 +62,11 @@ final class RunCommand implements Callable<Integer> {
             load.createRunSettings(workerCount, brokerCount),
             load.createOutputDirectory(),
             run ->
-                RandomFaults.injectFaults(
-                    run.getInjector(), kinds, load.seed, sequenceCount, duration));
+                Bursts.runWithBursts(
+                    run,
+                    () ->
+                        RandomFaults.injectFaults(
+                            run.getInjector(), kinds, load.seed, sequenceCount, duration)));
     System.out.print(report.formatText());
     return report.getExitCode();
   }

@@ -3,7 +3,8 @@ package dev.braid.blackbox.check;
 import dev.braid.blackbox.history.History;
 import dev.braid.blackbox.history.Stall;
 import java.time.Instant;
-import java.util.LongSummaryStatistics;
+import java.util.List;
+import java.util.Locale;
 
 /** Evidence for telling an overloaded machine from a violation. It never changes a verdict. */
 final class Overload {
@@ -12,17 +13,16 @@ final class Overload {
   private Overload() {}
 
   static String describeStalls(History history, long fromMicros, long toMicros) {
-    LongSummaryStatistics delayMillis =
+    List<Stall> stalls =
         history.stalls().stream()
             .filter(stall -> stall.endMicros() >= fromMicros - MARGIN_MICROS)
-            .filter(stall -> stall.endMicros() - stall.delayMicros() <= toMicros)
-            .mapToLong(Stall::delayMicros)
-            .map(micros -> micros / 1000)
-            .summaryStatistics();
-    return "around %s the recorder stalled for %d ms in total, and at most %d ms at once"
-        .formatted(
-            Instant.ofEpochMilli(fromMicros / 1000),
-            delayMillis.getSum(),
-            Math.max(0, delayMillis.getMax()));
+            .filter(stall -> stall.endMicros() - stall.delayMicros() <= toMicros + MARGIN_MICROS)
+            .toList();
+    return String.format(
+        Locale.ROOT,
+        "around %s the recorder's timers were up to %d ms late, at a load of %.1f for each core",
+        Instant.ofEpochMilli(fromMicros / 1000),
+        stalls.stream().mapToLong(Stall::delayMicros).max().orElse(0) / 1000,
+        stalls.stream().mapToDouble(Stall::loadPerCore).max().orElse(0));
   }
 }

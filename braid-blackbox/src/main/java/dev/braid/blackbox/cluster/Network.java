@@ -110,11 +110,12 @@ public final class Network implements AutoCloseable {
         closeSockets();
         return;
       }
+      // The lookup takes milliseconds, and must delay neither these bytes nor a later fault.
+      threads.execute(this::findClient);
       threads.execute(() -> copyStream(serverSocket, clientSocket, false));
       copyStream(clientSocket, serverSocket, true);
     }
 
-    /** The lookup takes milliseconds, so it is left until a fault needs it. */
     synchronized Optional<Node> findClient() {
       if (client == null) {
         try {

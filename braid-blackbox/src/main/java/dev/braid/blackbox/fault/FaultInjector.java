@@ -32,6 +32,7 @@ public final class FaultInjector {
   private final MajorityLosses majorityLosses = new MajorityLosses();
   // The topics survive the loss of only one broker.
   private final Object brokerLock = new Object();
+  private final Object cancelLock = new Object();
 
   public FaultInjector(TestCluster cluster, Recorder recorder) {
     this.cluster = cluster;
@@ -51,6 +52,7 @@ public final class FaultInjector {
             recorder
                 .getJobClient()
                 .getTasks()
+                .filter(sample -> !sample.tasks().isEmpty())
                 .map(sample -> tasks.addAll(sample.tasks()))
                 .isPresent())) {
       throw new IOException(
@@ -79,6 +81,21 @@ public final class FaultInjector {
           }
           Thread.sleep(holdMillis);
         });
+  }
+
+  public void cancelJob(Step whileCancelled) throws Exception {
+    synchronized (cancelLock) {
+      recordFault(
+          "cancel and resume the job",
+          List.of(),
+          List.of(),
+          true,
+          () -> {
+            recorder.getJobClient().cancelJob();
+            whileCancelled.run();
+            recorder.getJobClient().submitJob();
+          });
+    }
   }
 
   public void killNodes(List<Node> nodes, boolean deletesData, Step whileDown) throws Exception {

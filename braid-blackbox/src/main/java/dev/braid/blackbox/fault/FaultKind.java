@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum FaultKind {
   RESTART_TASK,
   HOLD_TASK,
+  CANCEL_JOB,
   KILL_WORKER,
   PAUSE_WORKER,
   ERASE_WORKER,

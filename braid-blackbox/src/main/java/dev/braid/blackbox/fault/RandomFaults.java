@@ -92,6 +92,7 @@ public final class RandomFaults {
     switch (kind) {
       case RESTART_TASK -> injector.restartTask(drawTask(), 0);
       case HOLD_TASK -> injector.restartTask(drawTask(), millis);
+      case CANCEL_JOB -> injector.cancelJob(delay);
       case KILL_WORKER -> injector.killNodes(List.of(worker), false, delay);
       case PAUSE_WORKER -> injector.pauseNodes(List.of(worker), delay);
       case ERASE_WORKER -> injector.killNodes(List.of(worker), true, delay);

@@ -17,6 +17,6 @@ public record TaskSample(long startMicros, long endMicros, List<Task> tasks) {
       @Nullable String cause) {}
 
   public boolean areAllRunning() {
-    return tasks.stream().allMatch(task -> task.state().equals("running"));
+    return !tasks.isEmpty() && tasks.stream().allMatch(task -> task.state().equals("running"));
   }
 }

@@ -7,7 +7,6 @@ import dev.braid.blackbox.history.TaskSample;
 import dev.braid.blackbox.record.NodeClient.Reply;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +30,8 @@ public final class JobClient {
     workers = settings.workerUrls().values().stream().map(NodeClient::new).toList();
   }
 
-  void submitJob() throws Exception {
+  /** Starts or resumes the job, and returns when it runs. */
+  public void submitJob() throws Exception {
     TrackedJob job = settings.job();
     Map<String, String> parameters =
         Map.of(
@@ -44,20 +44,32 @@ public final class JobClient {
             "sql", job.formatSql(),
             "parameters", parameters,
             "parallelism", settings.parallelism());
-    List<Reply> finalReplies = new ArrayList<>();
+    // A request may take effect after a 503 or a timeout, so the job's state decides.
     RecorderClock.waitUntil(
         SUBMIT_TIMEOUT,
-        () ->
-            getWorker()
-                .sendPost("/v1/jobs", body, SUBMIT_TIMEOUT)
-                .filter(reply -> reply.status() != 503)
-                .map(finalReplies::add)
-                .isPresent());
-    // After a 503 the job may be stored all the same, and the next attempt then gets 409.
-    boolean isStored =
-        finalReplies.stream().anyMatch(reply -> reply.status() == 201 || reply.status() == 409);
-    if (!isStored || !waitUntilRunning(SUBMIT_TIMEOUT)) {
-      throw new IOException("Job '" + job.name() + "' does not run. Reply: " + finalReplies);
+        () -> {
+          Optional<Reply> reply = getWorker().sendPost("/v1/jobs", body, SUBMIT_TIMEOUT);
+          if (reply.filter(value -> value.status() == 400).isPresent()) {
+            throw new IOException("Job '" + job.name() + "' was refused: " + reply.get().body());
+          }
+          return hasState("starting", "running", "recovering");
+        });
+    if (!waitUntilRunning(SUBMIT_TIMEOUT)) {
+      throw new IOException("Job '" + job.name() + "' does not run: " + getStatus());
+    }
+  }
+
+  /** Stops the job, and keeps its state. */
+  public void cancelJob() throws Exception {
+    boolean isCancelled =
+        RecorderClock.waitUntil(
+            SUBMIT_TIMEOUT,
+            () -> {
+              getWorker().sendDelete(jobPath, SUBMIT_TIMEOUT);
+              return hasState("cancelled");
+            });
+    if (!isCancelled) {
+      throw new IOException("Job '" + settings.job().name() + "' is not cancelled: " + getStatus());
     }
   }
 
@@ -98,6 +110,12 @@ public final class JobClient {
     return getWorker()
         .sendPost(jobPath + "/tasks/" + task + "/restart?hold_ms=" + holdMillis, Map.of(), TIMEOUT)
         .filter(reply -> reply.status() == 202)
+        .isPresent();
+  }
+
+  private boolean hasState(String... states) throws InterruptedException {
+    return getStatus()
+        .filter(status -> List.of(states).contains(status.path("state").asText()))
         .isPresent();
   }
 

@@ -59,6 +59,10 @@ public final class NodeClient {
             .build());
   }
 
+  Optional<Reply> sendDelete(String path, Duration timeout) throws InterruptedException {
+    return sendRequest(HttpRequest.newBuilder(url.resolve(path)).timeout(timeout).DELETE().build());
+  }
+
   static String encodeSegment(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }

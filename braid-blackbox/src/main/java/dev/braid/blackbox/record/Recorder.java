@@ -6,7 +6,6 @@ import dev.braid.blackbox.history.HistoryWriter;
 import dev.braid.blackbox.history.Observation;
 import dev.braid.blackbox.history.Observation.Kind;
 import dev.braid.blackbox.history.RejectedCountSample;
-import dev.braid.blackbox.history.Stall;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +27,6 @@ public final class Recorder {
   private static final int RANDOM_BATCH_SIZE = 20;
   private static final int FINAL_BATCH_SIZE = 1000;
   private static final long STATUS_INTERVAL_MILLIS = 250;
-  private static final long STALL_THRESHOLD_MICROS = 50_000;
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PATH_TIMEOUT = Duration.ofSeconds(30);
   private static final long LATE_DUPLICATE_MILLIS = 2000;
@@ -124,7 +122,7 @@ public final class Recorder {
         STATUS_INTERVAL_MILLIS,
         () -> jobClient.getTasks().ifPresent(history::appendEntry));
     threads.startLoop("status", STATUS_INTERVAL_MILLIS, this::recordRejectedCount);
-    threads.startLoop("stalls", 0, this::recordStall);
+    threads.startLoop("stalls", 0, () -> history.appendEntry(StallMonitor.measureStall()));
   }
 
   private void startWorkerReader(String id, WorkerReader reader, SplittableRandom seeds) {
@@ -178,15 +176,6 @@ public final class Recorder {
         .ifPresent(
             count ->
                 history.appendEntry(new RejectedCountSample(RecorderClock.getMicros(), count)));
-  }
-
-  private void recordStall() throws InterruptedException {
-    long expectedEndMicros = RecorderClock.getMicros() + 10_000;
-    Thread.sleep(10);
-    long endMicros = RecorderClock.getMicros();
-    if (endMicros - expectedEndMicros > STALL_THRESHOLD_MICROS) {
-      history.appendEntry(new Stall(endMicros, endMicros - expectedEndMicros));
-    }
   }
 
   private void recordPaths() throws Exception {

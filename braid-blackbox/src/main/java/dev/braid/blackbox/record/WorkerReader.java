@@ -99,7 +99,8 @@ final class WorkerReader {
     }
 
     Observation classifyError(String key, Reply reply) {
-      return reply.status() == 503 && reply.hasRetryAfter()
+      boolean isCancelled = reply.status() == 409;
+      return isCancelled || (reply.status() == 503 && reply.hasRetryAfter())
           ? createObservation(key, Outcome.UNAVAILABLE, null, "")
           : createObservation(key, Outcome.INVALID, null, reply.toString());
     }

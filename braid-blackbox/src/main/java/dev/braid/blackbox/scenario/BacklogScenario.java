@@ -1,31 +1,26 @@
 package dev.braid.blackbox.scenario;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.blackbox.cluster.Node;
 import dev.braid.blackbox.history.TaskSample.Task;
 import dev.braid.blackbox.record.JobClient;
-import dev.braid.blackbox.record.NodeClient.Reply;
 import dev.braid.blackbox.record.RecorderClock;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** The owner of a hot key fails during a backlog: first alone, then together with a source. */
 final class BacklogScenario {
   private static final int BACKLOG_EVENT_COUNT = 60_000_000;
   private static final Duration READABLE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration BACKLOG_TIMEOUT = Duration.ofMinutes(10);
-  private static final String HOT_KEY = BulkEvents.formatKey(0);
 
   private final LocalRun run;
   private final JobClient job;
+  private final BulkEvents events;
 
   private BacklogScenario(LocalRun run) {
     this.run = run;
     job = run.recorder.getJobClient();
+    events = new BulkEvents(run);
   }
 
   static void failTasksDuringBacklog(LocalRun run) throws Exception {
@@ -35,36 +30,24 @@ final class BacklogScenario {
 
   private void runBacklog() throws Exception {
     List<Task> sources = run.getInjector().getTasks("source");
-    String owner = job.getPath(HOT_KEY).orElseThrow().owner();
-    AtomicReference<BulkEvents> written = new AtomicReference<>();
+    String owner = job.getPath(BulkEvents.HOT_KEY).orElseThrow().owner();
     // Without a majority of the coordinators nothing is processed, so the backlog builds up.
-    List<Node> majority = run.cluster.getCoordinators().subList(0, 2);
     run.getInjector()
         .pauseNodes(
-            majority,
-            () ->
-                written.set(
-                    BulkEvents.writeEvents(
-                        run.recorder.getJob(),
-                        sources.size(),
-                        BACKLOG_EVENT_COUNT / sources.size())));
-    BulkEvents events = Objects.requireNonNull(written.get());
-    long finalVersion = events.eventCounts().get(0);
+            run.cluster.getCoordinators().subList(0, 2),
+            () -> events.writeEvents(sources.size(), BACKLOG_EVENT_COUNT / sources.size()));
+    long finalVersion = events.getHotKeyEventCount();
     long startMillis = RecorderClock.getMillis();
-    run.checkFigure(
-        RecorderClock.waitUntil(BACKLOG_TIMEOUT, () -> readVersion() > finalVersion / 10),
-        "the job must start on the backlog of " + BACKLOG_EVENT_COUNT + " events");
+    RecorderClock.waitUntil(BACKLOG_TIMEOUT, () -> events.readHotKeyVersion() > finalVersion / 10);
     measureRecovery(List.of(owner), finalVersion);
     measureRecovery(List.of(sources.get(0).id(), owner), finalVersion);
-    RecorderClock.waitUntil(BACKLOG_TIMEOUT, () -> readVersion() >= finalVersion);
+    RecorderClock.waitUntil(BACKLOG_TIMEOUT, () -> events.readHotKeyVersion() >= finalVersion);
     run.findings.addFigure("the backlog took " + (RecorderClock.getMillis() - startMillis) + " ms");
-    run.checkFigure(
-        RecorderClock.waitUntil(Duration.ofMinutes(1), () -> areRowsExact(events)),
-        "the counts and checksums of its " + BulkEvents.KEY_COUNT + " keys must be exact");
+    events.checkRows();
   }
 
   private void measureRecovery(List<String> tasks, long finalVersion) throws Exception {
-    long oldVersion = readVersion();
+    long oldVersion = events.readHotKeyVersion();
     long startMillis = RecorderClock.getMillis();
     for (String task : tasks) {
       if (!job.restartTask(task, 0)) {
@@ -75,7 +58,7 @@ final class BacklogScenario {
     RecorderClock.waitUntil(
         BACKLOG_TIMEOUT,
         () -> {
-          version.set(readVersion());
+          version.set(events.readHotKeyVersion());
           return version.get() > 0;
         });
     long recoveryMillis = RecorderClock.getMillis() - startMillis;
@@ -89,26 +72,5 @@ final class BacklogScenario {
                 100 * oldVersion / finalVersion,
                 recoveryMillis,
                 100 * version.get() / finalVersion));
-  }
-
-  private boolean areRowsExact(BulkEvents events) throws InterruptedException {
-    for (int keyIndex = 0; keyIndex < BulkEvents.KEY_COUNT; keyIndex++) {
-      Optional<JsonNode> row = readRow(BulkEvents.formatKey(keyIndex));
-      if (row.isEmpty()
-          || row.get().path("version").asLong() != events.eventCounts().get(keyIndex)
-          || row.get().path("total").asLong() != events.amounts().get(keyIndex)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Returns the hot key's version, or 0 without a row. */
-  private long readVersion() throws InterruptedException {
-    return readRow(HOT_KEY).map(row -> row.path("version").asLong()).orElse(0L);
-  }
-
-  private Optional<JsonNode> readRow(String key) throws InterruptedException {
-    return job.readRow(key).filter(reply -> reply.status() == 200).map(Reply::parseJson);
   }
 }

@@ -2,11 +2,17 @@ package dev.braid.blackbox.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.blackbox.record.JobClient;
 import dev.braid.blackbox.record.KafkaClients;
+import dev.braid.blackbox.record.NodeClient.Reply;
+import dev.braid.blackbox.record.RecorderClock;
 import dev.braid.blackbox.record.TrackedJob;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -14,40 +20,82 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
  * More events than a history can hold. Each has a random amount, so a key's sum is a checksum of
- * the events that it covers.
+ * the events that it covers. Thread-safe.
  */
-record BulkEvents(AtomicLongArray eventCounts, AtomicLongArray amounts) {
-  static final int KEY_COUNT = 500;
+final class BulkEvents {
+  /** The key of a quarter of the events. */
+  static final String HOT_KEY = formatKey(0);
 
-  static String formatKey(int keyIndex) {
-    return TrackedJob.BULK_KEY_PREFIX + keyIndex;
+  private static final int KEY_COUNT = 500;
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
+
+  private final LocalRun run;
+  private final JobClient job;
+  private final SplittableRandom seeds = new SplittableRandom(0);
+  private final long[] eventCounts = new long[KEY_COUNT];
+  private final long[] amounts = new long[KEY_COUNT];
+
+  BulkEvents(LocalRun run) {
+    this.run = run;
+    job = run.recorder.getJobClient();
   }
 
-  /** Returns when Kafka has acknowledged all events. A quarter of them has the first key. */
-  static BulkEvents writeEvents(TrackedJob job, int partitionCount, int eventsPerPartition) {
-    BulkEvents events =
-        new BulkEvents(new AtomicLongArray(KEY_COUNT), new AtomicLongArray(KEY_COUNT));
+  /** Writes to the first {@code partitionCount} partitions, and waits for the acknowledgements. */
+  void writeEvents(int partitionCount, int eventsPerPartition) {
     IntStream.range(0, partitionCount)
         .parallel()
-        .forEach(partition -> events.writePartition(job, partition, eventsPerPartition));
-    return events;
+        .forEach(partition -> writePartition(partition, eventsPerPartition));
+  }
+
+  synchronized long getHotKeyEventCount() {
+    return eventCounts[0];
+  }
+
+  /** Returns the hot key's version, or 0 without a row. */
+  long readHotKeyVersion() throws InterruptedException {
+    return readRow(HOT_KEY).map(row -> row.path("version").asLong()).orElse(0L);
+  }
+
+  /** Fails the run unless every key's count and checksum become exact. No write may be running. */
+  synchronized void checkRows() throws Exception {
+    run.checkFigure(
+        RecorderClock.waitUntil(CONVERGENCE_TIMEOUT, this::areRowsExact),
+        "the counts and checksums of "
+            + Arrays.stream(eventCounts).sum()
+            + " bulk events must be exact");
+  }
+
+  private boolean areRowsExact() throws InterruptedException {
+    for (int keyIndex = 0; keyIndex < KEY_COUNT; keyIndex++) {
+      Optional<JsonNode> row = readRow(formatKey(keyIndex));
+      if (row.isEmpty()
+          || row.get().path("version").asLong() != eventCounts[keyIndex]
+          || row.get().path("total").asLong() != amounts[keyIndex]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Optional<JsonNode> readRow(String key) throws InterruptedException {
+    return job.readRow(key).filter(reply -> reply.status() == 200).map(Reply::parseJson);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback gets the outcome.
-  private void writePartition(TrackedJob job, int partition, int eventCount) {
-    SplittableRandom random = new SplittableRandom(partition);
-    long[] partitionCounts = new long[KEY_COUNT];
-    long[] partitionAmounts = new long[KEY_COUNT];
+  private void writePartition(int partition, int eventCount) {
+    SplittableRandom random = splitRandom();
+    long[] newCounts = new long[KEY_COUNT];
+    long[] newAmounts = new long[KEY_COUNT];
     AtomicReference<Exception> firstFailure = new AtomicReference<>();
-    String topic = job.getInputTopic();
+    String topic = run.recorder.getJob().getInputTopic();
     try (KafkaProducer<byte[], byte[]> producer =
         KafkaClients.createProducer(
-            job, Map.of("batch.size", 256 << 10, "compression.type", "lz4"))) {
+            run.recorder.getJob(), Map.of("batch.size", 256 << 10, "compression.type", "lz4"))) {
       for (int index = 0; index < eventCount; index++) {
         int keyIndex = random.nextInt(4) == 0 ? 0 : random.nextInt(KEY_COUNT);
         int amount = random.nextInt();
-        partitionCounts[keyIndex]++;
-        partitionAmounts[keyIndex] += amount;
+        newCounts[keyIndex]++;
+        newAmounts[keyIndex] += amount;
         byte[] value =
             ("{\"k\":\"" + formatKey(keyIndex) + "\",\"amount\":" + amount + "}").getBytes(UTF_8);
         producer.send(
@@ -63,9 +111,19 @@ record BulkEvents(AtomicLongArray eventCounts, AtomicLongArray amounts) {
       throw new IllegalStateException(
           "Kafka refused an event of partition " + partition, firstFailure.get());
     }
-    for (int keyIndex = 0; keyIndex < KEY_COUNT; keyIndex++) {
-      eventCounts.addAndGet(keyIndex, partitionCounts[keyIndex]);
-      amounts.addAndGet(keyIndex, partitionAmounts[keyIndex]);
-    }
+    addTotals(newCounts, newAmounts);
+  }
+
+  private synchronized SplittableRandom splitRandom() {
+    return seeds.split();
+  }
+
+  private synchronized void addTotals(long[] newCounts, long[] newAmounts) {
+    Arrays.setAll(eventCounts, keyIndex -> eventCounts[keyIndex] + newCounts[keyIndex]);
+    Arrays.setAll(amounts, keyIndex -> amounts[keyIndex] + newAmounts[keyIndex]);
+  }
+
+  private static String formatKey(int keyIndex) {
+    return TrackedJob.BULK_KEY_PREFIX + keyIndex;
   }
 }

@@ -9,6 +9,7 @@ public enum Scenario {
   SOURCE_HELD(TaskScenarios::holdSource),
   PARTIAL_HELD(TaskScenarios::holdPartialAndRestartOwner),
   LOCAL_RECOVERY(TaskScenarios::traceRecoveryReads),
+  CHECKPOINT_CORRUPT(TaskScenarios::corruptNewestCheckpoints),
   SINK_KILLED(NodeScenarios::killSinkInTransaction),
   COORDINATOR_LOST(NodeScenarios::loseEachCoordinator),
   MAJORITY_LOST(NodeScenarios::loseMajority),

@@ -23,6 +23,7 @@ final class TaskScenarios {
   /** Rows that were in transit at a fault have arrived after this time. */
   private static final long TRANSIT_MILLIS = 2000;
 
+  private static final List<String> STATEFUL_KINDS = List.of("source", "partial", "aggregate");
   private static final FileTime UNREAD_TIME = FileTime.fromMillis(0);
 
   private TaskScenarios() {}
@@ -70,7 +71,7 @@ final class TaskScenarios {
     // Every task with progress has a checkpoint after 60 s.
     Thread.sleep(60_000);
     Path storageDirectory = run.cluster.getStorageDirectory();
-    for (String kind : List.of("source", "partial", "aggregate")) {
+    for (String kind : STATEFUL_KINDS) {
       Task task = run.getInjector().getTasks(kind).get(0);
       List<Path> objects = listFiles(storageDirectory.resolve("jobs"));
       for (Path object : objects) {
@@ -89,6 +90,47 @@ final class TaskScenarios {
           "the recovery of %s read %d of %d objects; of other tasks: %s"
               .formatted(task.id(), readObjects.size(), objects.size(), foreignObjects));
     }
+  }
+
+  /** Each task must fall back to its previous checkpoint, and still be exact. */
+  static void corruptNewestCheckpoints(LocalRun run) throws Exception {
+    Bursts.runWithBursts(
+        run,
+        () -> {
+          for (String kind : STATEFUL_KINDS) {
+            Thread.sleep(10_000);
+            Task task = run.getInjector().getTasks(kind).get(0);
+            run.getInjector()
+                .recordFault(
+                    "corrupt " + task.id(),
+                    List.of(),
+                    List.of(task.id()),
+                    false,
+                    () -> corruptNewestCheckpoint(run, task));
+            run.getInjector().waitForRecovery();
+          }
+        });
+  }
+
+  private static void corruptNewestCheckpoint(LocalRun run, Task task) throws Exception {
+    if (!run.recorder.getJobClient().restartTask(task.id(), 2 * TRANSIT_MILLIS)) {
+      throw new IOException("The restart of " + task.id() + " was not confirmed");
+    }
+    Thread.sleep(TRANSIT_MILLIS);
+    List<Path> checkpoints =
+        listFiles(run.cluster.getStorageDirectory().resolve(task.storagePrefix())).stream()
+            .filter(file -> file.toString().endsWith(".checkpoint"))
+            .sorted()
+            .toList();
+    Path newestFile = checkpoints.get(checkpoints.size() - 1);
+    byte[] bytes = Files.readAllBytes(newestFile);
+    for (int index = 0; index < bytes.length; index += 16) {
+      bytes[index] ^= 1;
+    }
+    Files.write(newestFile, bytes);
+    run.findings.addFigure(
+        "corrupted the newest of " + checkpoints.size() + " checkpoints of " + task.id());
+    Thread.sleep(TRANSIT_MILLIS);
   }
 
   private static Interval createHoldInterval(long holdMillis) {

@@ -97,10 +97,10 @@ final class TopicScenarios {
       long endOffset = getEndOffset(admin, new TopicPartition(job.getInputTopic(), 0));
       admin.deleteTopics(List.of(job.getInputTopic())).all().get();
       run.cluster.getKafka().createTopic(job.getInputTopic(), sources.size());
-      BulkEvents.writeEvents(job, sources.size(), Math.toIntExact(2 * endOffset));
+      new BulkEvents(run).writeEvents(sources.size(), Math.toIntExact(2 * endOffset));
     }
     expectFailure(run, sources, "(recreated|deleted)");
-    var reply = run.recorder.getJobClient().readRow(BulkEvents.formatKey(0));
+    var reply = run.recorder.getJobClient().readRow(BulkEvents.HOT_KEY);
     run.checkFigure(
         reply.filter(value -> value.status() != 200).isPresent(),
         "a key of the new topic must have no row: " + reply);
