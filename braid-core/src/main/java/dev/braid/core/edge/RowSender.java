@@ -12,6 +12,7 @@ import dev.braid.core.task.TaskContext;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The sending end of a task's row edges. Each edge has at most one unconfirmed frame, so a slow
@@ -19,6 +20,12 @@ import java.util.List;
  */
 public final class RowSender {
   private static final long[] NO_OFFSETS = new long[0];
+
+  /** A poll visits every queued row, so a long queue is polled less often. */
+  private static final long LOAD_POLL_NANOS_PER_ROW = 500;
+
+  /** The store keeps a loaded row for a caller who polls within 500 ms. */
+  private static final long MAX_LOAD_POLL_NANOS = 250_000_000;
 
   private final TaskContext context;
   private final TaskIndex receivers;
@@ -128,9 +135,17 @@ public final class RowSender {
       }
     }
     if (isWaitingForLoad && isLoadPollDue) {
-      nextLoadPollNanos = nowNanos + context.getSettings().retryIntervalNanos();
+      nextLoadPollNanos =
+          nowNanos
+              + Math.max(
+                  context.getSettings().retryIntervalNanos(),
+                  Math.min(MAX_LOAD_POLL_NANOS, countQueuedRows() * LOAD_POLL_NANOS_PER_ROW));
     }
     return isWaitingForLoad ? Math.min(nextNoticeNanos, nextLoadPollNanos) : nextNoticeNanos;
+  }
+
+  private long countQueuedRows() {
+    return IntStream.range(0, receivers.size()).mapToLong(rows::countQueuedRows).sum();
   }
 
   /** Returns false if there was nothing to send because no queued row is loaded. */

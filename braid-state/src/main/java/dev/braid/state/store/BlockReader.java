@@ -5,7 +5,6 @@ import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.SegmentIndex;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,28 +14,18 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Reads single blocks for lookups. Lookups of one block share a read. A read that misses the disk
- * cache becomes a ranged GET within the worker's request budget, waiting readers first.
+ * cache becomes a ranged GET within the worker's request budget, in order of priority.
  */
 final class BlockReader {
-  private static final int MAX_RUNNING_FETCHES = 64;
-  private static final int MAX_RUNNING_BACKGROUND_FETCHES = 48;
   private static final int MAX_QUEUE_POLLS_PER_STEP = 4096;
   private static final long BUDGET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  /** Readers may run the request budget further into debt, so they go first across all stores. */
-  private static final long READER_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  private static final long BACKGROUND_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final StoreContext context;
   private final SegmentCache cache;
   private final SegmentReader segments;
   private final Map<Segment, Int2ObjectMap<BlockRead>> pendingReads = new HashMap<>();
-  private final ArrayDeque<BlockRead> readerQueue = new ArrayDeque<>(0);
-  private final ArrayDeque<BlockRead> backgroundQueue = new ArrayDeque<>(0);
-
-  /** A block fetched ahead of the download is read twice. This caps such bytes for readers. */
-  private final long maxDuplicateBytes;
+  private final FetchQueue<BlockRead> queue = new FetchQueue<>();
+  private final long restoredRunBytes;
 
   private long duplicateBytes;
   private int runningFetchCount;
@@ -47,7 +36,7 @@ final class BlockReader {
     private final int block;
     private final SegmentRange<byte[]> range;
     private final List<Lookup> lookups = new ArrayList<>(1);
-    private boolean hasReader;
+    private LookupPriority priority = LookupPriority.BACKGROUND;
     private boolean isAwaitingFetch;
 
     private BlockRead(Segment segment, int block, SegmentRange<byte[]> range) {
@@ -68,7 +57,7 @@ final class BlockReader {
     this.context = context;
     this.cache = cache;
     this.segments = segments;
-    this.maxDuplicateBytes = restoredRunBytes / 10;
+    this.restoredRunBytes = restoredRunBytes;
   }
 
   /** Reads a block of a segment whose data is not in memory. */
@@ -80,24 +69,23 @@ final class BlockReader {
       BlockRead created = new BlockRead(segment, block, SegmentRange.ofBlock(index, block));
       reads.put(block, created);
       created.lookups.add(lookup);
-      created.hasReader = lookup.hasReader;
+      created.priority = lookup.priority;
       cache.readRange(
           segment, created.range, bytes -> completeRead(created, bytes), () -> queueFetch(created));
       return created;
     }
     read.lookups.add(lookup);
-    if (lookup.hasReader) {
-      prioritizeRead(read);
-    }
+    raisePriority(read, lookup.priority);
     return read;
   }
 
-  /** Declares that a reader waits for {@code read}. */
-  void prioritizeRead(BlockRead read) {
-    if (!read.hasReader && read.isAwaitingFetch) {
-      readerQueue.add(read);
+  void raisePriority(BlockRead read, LookupPriority priority) {
+    if (priority.isAbove(read.priority)) {
+      read.priority = priority;
+      if (read.isAwaitingFetch) {
+        queueFetch(read);
+      }
     }
-    read.hasReader = true;
   }
 
   /** Completes all reads of a segment from its downloaded data. */
@@ -115,39 +103,34 @@ final class BlockReader {
   /** Starts the GETs that the budgets allow, and returns the time of the next call. */
   long startFetches(long nowNanos) {
     for (int polls = 0; polls < MAX_QUEUE_POLLS_PER_STEP; polls++) {
-      boolean isForReader = !readerQueue.isEmpty();
-      ArrayDeque<BlockRead> queue = isForReader ? readerQueue : backgroundQueue;
-      BlockRead read = queue.peek();
-      if (read == null
-          || runningFetchCount
-              >= (isForReader ? MAX_RUNNING_FETCHES : MAX_RUNNING_BACKGROUND_FETCHES)) {
+      if (!queue.canStartFetch(runningFetchCount)) {
         return Clock.NEVER;
       }
+      BlockRead read = queue.getFirst();
       if (read.isAwaitingFetch && !isLeftToDownload(read)) {
         if (read.lookups.stream().allMatch(lookup -> lookup.isFinished)) {
           removeRead(read);
         } else if (context.resources.lookupRequests.tryAcquireUnit(
-            nowNanos, isForReader ? READER_BURST_NANOS : BACKGROUND_BURST_NANOS)) {
+            nowNanos, read.priority.burstNanos)) {
           startFetch(read);
         } else {
           return nowNanos + BUDGET_POLL_NANOS;
         }
       }
-      queue.remove();
+      queue.removeFirst();
     }
     return nowNanos;
   }
 
-  /** Half of the duplicate bytes are reserved for readers. */
   private boolean isLeftToDownload(BlockRead read) {
-    long limit = read.hasReader ? maxDuplicateBytes : maxDuplicateBytes / 2;
+    long limit = restoredRunBytes * read.priority.maxDuplicatePercent / 100;
     return read.segment.isDownloadPending && duplicateBytes + read.range.length() > limit;
   }
 
   private void queueFetch(BlockRead read) {
     if (!read.lookups.isEmpty()) {
       read.isAwaitingFetch = true;
-      (read.hasReader ? readerQueue : backgroundQueue).add(read);
+      queue.addFetch(read.priority, read);
     }
   }
 

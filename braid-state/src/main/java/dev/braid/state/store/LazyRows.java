@@ -61,7 +61,13 @@ final class LazyRows implements LazyTable {
 
   @Override
   public boolean readRow(int row, long[] target) {
-    return table.readValue(row, target) || loadAndRead(row, target, false);
+    return table.readValue(row, target)
+        || loadAndRead(
+            row,
+            target,
+            table.hasFlag(row, RowFlags.REPEATED)
+                ? LookupPriority.ACTIVE
+                : LookupPriority.BACKGROUND);
   }
 
   @Override
@@ -75,7 +81,7 @@ final class LazyRows implements LazyTable {
       }
       row = table.acquireRow(hash, key, offset, length);
     }
-    return table.readValue(row, target) || loadAndRead(row, target, true);
+    return table.readValue(row, target) || loadAndRead(row, target, LookupPriority.READER);
   }
 
   @Override
@@ -88,8 +94,8 @@ final class LazyRows implements LazyTable {
     return new RunScan(context, runSet, segments, word, sinceNanos);
   }
 
-  private boolean loadAndRead(int row, long[] target, boolean hasReader) {
-    loader.loadRow(row, hasReader);
+  private boolean loadAndRead(int row, long[] target, LookupPriority priority) {
+    loader.loadRow(row, priority);
     return table.readValue(row, target);
   }
 }

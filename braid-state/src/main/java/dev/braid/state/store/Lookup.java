@@ -32,7 +32,7 @@ final class Lookup implements SegmentReader.Waiter<SegmentIndex> {
 
   @Nullable EntryCursor block;
   BlockReader.@Nullable BlockRead awaitedRead;
-  boolean hasReader;
+  LookupPriority priority = LookupPriority.BACKGROUND;
   boolean hasFoundDelta;
   boolean isFinished;
 

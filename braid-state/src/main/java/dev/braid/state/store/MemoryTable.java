@@ -69,6 +69,8 @@ final class MemoryTable {
 
   void mergeDelta(int row, long[] delta) {
     int flags = rows.getFlags(row);
+    int repeatedFlag =
+        (flags & WHOLE) == 0 && (flags & (DIRTY | STORED_DELTA)) != 0 ? RowFlags.REPEATED : 0;
     if ((flags & dirtyFlag) == 0) {
       if ((flags & DIRTY) != 0) {
         captureRow(row);
@@ -76,7 +78,7 @@ final class MemoryTable {
       }
       addDirtyRow(row);
     }
-    rows.setFlags(row, flags | dirtyFlag | REFERENCED);
+    rows.setFlags(row, flags | dirtyFlag | REFERENCED | repeatedFlag);
     merger.merge(rows.getPage(row), rows.getValueOffset(row), delta, 0);
   }
 
@@ -134,7 +136,9 @@ final class MemoryTable {
       addDirtyRow(row);
       flags |= dirtyFlag;
     }
-    rows.setFlags(row, (flags | WHOLE) & ~(LOADING | STORED_DELTA));
+    rows.setFlags(
+        row,
+        (flags | WHOLE) & ~(LOADING | STORED_DELTA | RowFlags.REPEATED | RowFlags.MAY_BE_STORED));
   }
 
   /**

@@ -26,5 +26,11 @@ final class RowFlags {
   /** The row was loaded for a caller who has not polled it since. */
   static final int AWAITED = 1 << 14;
 
+  /** The row is not whole, and has had more than one delta. */
+  static final int REPEATED = 1 << 15;
+
+  /** The row is not whole, and a run's filter has not excluded its key. */
+  static final int MAY_BE_STORED = 1 << 16;
+
   private RowFlags() {}
 }

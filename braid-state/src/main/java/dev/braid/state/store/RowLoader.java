@@ -12,12 +12,15 @@ import java.util.function.Consumer;
 
 /** Completes rows with their stored values, without blocking the event loop. */
 final class RowLoader {
-  private static final int RESUMED_LOOKUPS_PER_STEP = 256;
+  private static final int RESUMED_LOOKUPS_PER_STEP = 1024;
 
-  /** A store may have one lookup for this many bytes of its share, and readers as many again. */
-  private static final int SHARE_BYTES_PER_LOOKUP = 2048;
+  /**
+   * Times {@link LookupPriority#lookupLimitFactor}, a store has one lookup for this many bytes of
+   * its share.
+   */
+  private static final int SHARE_BYTES_PER_LOOKUP = 4096;
 
-  private static final int MIN_LOOKUP_LIMIT = 256;
+  private static final int MIN_LOOKUP_LIMIT = 128;
 
   /** A loaded row is safe from eviction until it is polled, for one to two of these periods. */
   private static final long AWAIT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -51,25 +54,21 @@ final class RowLoader {
   /**
    * Starts to load a row that is not whole. If filters and memory suffice, it is whole on return.
    */
-  void loadRow(int row, boolean hasReader) {
-    Lookup lookup = table.getLookup(row);
-    if (lookup == null) {
-      keyBuffer.clear();
-      table.rows.copyKey(row, keyBuffer);
-      lookup = new Lookup(row, keyBuffer.toByteArray(), entryValue.length, onResumable);
-      lookup.hasReader = hasReader;
-      if (table.getLookupCount() >= getLookupLimit(hasReader)) {
-        completeIfNew(lookup);
-      } else if (!continueSearch(lookup)) {
+  void loadRow(int row, LookupPriority priority) {
+    if (table.hasFlag(row, RowFlags.LOADING)) {
+      if (priority != LookupPriority.BACKGROUND) {
+        raisePriority(Objects.requireNonNull(table.getLookup(row)), priority);
+      }
+    } else if (table.getLookupCount() < getLookupLimit(priority)) {
+      Lookup lookup = createLookup(row);
+      lookup.priority = priority;
+      if (!continueSearch(lookup)) {
         table.addLookup(lookup);
+        prefetchIndexes(lookup);
         context.requestStep();
       }
-    } else if (hasReader && !lookup.hasReader) {
-      lookup.hasReader = true;
-      if (lookup.awaitedRead != null) {
-        blocks.prioritizeRead(lookup.awaitedRead);
-        context.requestStep();
-      }
+    } else if (!table.hasFlag(row, RowFlags.STORED_DELTA | RowFlags.MAY_BE_STORED)) {
+      completeIfNew(createLookup(row));
     }
   }
 
@@ -88,21 +87,47 @@ final class RowLoader {
     return !resumableLookups.isEmpty();
   }
 
+  private Lookup createLookup(int row) {
+    keyBuffer.clear();
+    table.rows.copyKey(row, keyBuffer);
+    return new Lookup(row, keyBuffer.toByteArray(), entryValue.length, onResumable);
+  }
+
+  private void raisePriority(Lookup lookup, LookupPriority priority) {
+    if (priority.isAbove(lookup.priority)) {
+      lookup.priority = priority;
+      if (lookup.awaitedRead != null) {
+        blocks.raisePriority(lookup.awaitedRead, priority);
+      }
+      prefetchIndexes(lookup);
+      context.requestStep();
+    }
+  }
+
+  /** An urgent lookup would otherwise spend one round trip on each run's index. */
+  private void prefetchIndexes(Lookup lookup) {
+    if (lookup.priority != LookupPriority.BACKGROUND && lookup.runs != null) {
+      for (Run run : lookup.runs.subList(lookup.runIndex, lookup.runs.size())) {
+        segments.prefetchIndex(run.findSegment(lookup.hash), lookup.priority);
+      }
+    }
+  }
+
   /** Past the limit a caller's poll starts no lookup, and a later poll will. */
-  private long getLookupLimit(boolean hasReader) {
-    long limit =
-        Math.max(MIN_LOOKUP_LIMIT, context.memory.getShareBytes() / SHARE_BYTES_PER_LOOKUP);
-    return hasReader ? 2 * limit : limit;
+  private long getLookupLimit(LookupPriority priority) {
+    return priority.lookupLimitFactor
+        * Math.max(MIN_LOOKUP_LIMIT, context.memory.getShareBytes() / SHARE_BYTES_PER_LOOKUP);
   }
 
   /** Completes the row if the filters in memory exclude its key, which needs no waiting lookup. */
   private void completeIfNew(Lookup lookup) {
-    if (table.hasFlag(lookup.row, RowFlags.STORED_DELTA)) {
-      return;
-    }
     for (Run run : runSet.getRuns()) {
       SegmentIndex index = run.findSegment(lookup.hash).getIndex();
-      if (index == null || index.findBlock(lookup.hash) != SegmentIndex.NO_BLOCK) {
+      if (index == null) {
+        return;
+      }
+      if (index.findBlock(lookup.hash) != SegmentIndex.NO_BLOCK) {
+        table.rows.setFlags(lookup.row, table.rows.getFlags(lookup.row) | RowFlags.MAY_BE_STORED);
         return;
       }
     }

@@ -6,12 +6,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Downloads the restored runs to the disk cache, newest first, and preloads their entries into the
- * memory table for as long as there is room. If all of them fit, no later key needs a lookup.
+ * Downloads the restored runs to the disk cache, newest first, and preloads the entries of those
+ * that fit the store's share of memory. If all of them fit, no later key needs a lookup.
  */
 final class RunDownloader {
   private static final int MAX_WINDOW_SEGMENTS = 6;
   private static final int PRELOADED_ENTRIES_PER_STEP = 4096;
+
+  /** A row in memory takes about this many times the bytes of its entry. */
+  private static final int MEMORY_BYTES_PER_STORED_BYTE = 4;
 
   private final StoreContext context;
   private final MemoryTable table;
@@ -23,6 +26,8 @@ final class RunDownloader {
   private final ArrayDeque<Download> window = new ArrayDeque<>(0);
 
   private boolean isPreloading = true;
+  private @Nullable Run preloadedRun;
+  private long preloadedBytes;
 
   private static final class Download {
     final Run run;
@@ -62,7 +67,7 @@ final class RunDownloader {
   /** Does a bounded amount of work and returns whether more is ready. */
   boolean advanceDownload() {
     Download first = window.peek();
-    if (first != null && first.entries != null && preloadEntries(first.entries)) {
+    if (first != null && first.entries != null && preloadEntries(first.run, first.entries)) {
       finishDownload(first);
     }
     while (!queue.isEmpty()
@@ -89,7 +94,14 @@ final class RunDownloader {
   }
 
   /** Returns whether the segment needs no further call. */
-  private boolean preloadEntries(EntryCursor entries) {
+  private boolean preloadEntries(Run run, EntryCursor entries) {
+    if (!run.equals(preloadedRun)) {
+      // Cold rows would only be evicted again, and the download would wait for them meanwhile.
+      preloadedRun = run;
+      preloadedBytes += run.sizeBytes;
+      isPreloading &=
+          preloadedBytes * MEMORY_BYTES_PER_STORED_BYTE <= context.memory.getShareBytes();
+    }
     isPreloading &= table.canPreload() && !context.memory.isUnderPressure();
     if (!isPreloading) {
       return true;

@@ -25,6 +25,11 @@ final class Segment {
 
   int cacheWriteCount;
 
+  /** The priority of the index's GET, and whether that is waiting to start. */
+  LookupPriority indexPriority = LookupPriority.BACKGROUND;
+
+  boolean isIndexFetchQueued;
+
   Segment(SegmentDescriptor descriptor, StoreContext context) {
     this.descriptor = descriptor;
     this.cacheEntryName = context.getFullName(descriptor.getObject());

@@ -2,7 +2,6 @@ package dev.braid.state.store;
 
 import dev.braid.state.format.SegmentDescriptor;
 import dev.braid.state.format.SegmentIndex;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,7 +16,9 @@ final class SegmentReader {
   /** Corruption in transit is transient, so only repeated corruption is taken for the object's. */
   static final int MAX_READ_ATTEMPTS = 3;
 
-  private static final int MAX_RUNNING_INDEX_FETCHES = 16;
+  /** An index is much larger than a block, so half as many fetches run. */
+  private static final int INDEX_FETCH_WEIGHT = 2;
+
   private static final long BYTE_BUDGET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
@@ -29,7 +30,7 @@ final class SegmentReader {
   private final StoreContext context;
   private final SegmentCache cache;
   private final Map<Segment, List<Waiter<SegmentIndex>>> indexWaiters = new HashMap<>();
-  private final ArrayDeque<Segment> queuedIndexFetches = new ArrayDeque<>(0);
+  private final FetchQueue<Segment> queuedIndexFetches = new FetchQueue<>();
   private int runningIndexFetchCount;
 
   /** Receives the outcome of a read. */
@@ -62,7 +63,28 @@ final class SegmentReader {
           segment,
           SegmentRange.ofIndex(segment.descriptor),
           loaded -> completeIndexRead(segment, loaded),
-          () -> queuedIndexFetches.add(segment));
+          () -> queueIndexFetch(segment));
+    }
+  }
+
+  /** Loads an index that has never been in memory, ahead of those with a lower priority. */
+  void prefetchIndex(Segment segment, LookupPriority priority) {
+    if (segment.hasLoadedIndex() || segment.isRetired || !priority.isAbove(segment.indexPriority)) {
+      return;
+    }
+    segment.indexPriority = priority;
+    if (segment.isIndexFetchQueued) {
+      queueIndexFetch(segment);
+    } else {
+      readIndex(
+          segment,
+          new Waiter<>() {
+            @Override
+            public void handleRead(SegmentIndex index) {}
+
+            @Override
+            public void handleRetirement() {}
+          });
     }
   }
 
@@ -94,11 +116,12 @@ final class SegmentReader {
    * budget but does not wait for it. Repeated ones do not count, or they could starve the download.
    */
   void startIndexFetches(long nowNanos) {
-    while (!queuedIndexFetches.isEmpty() && runningIndexFetchCount < MAX_RUNNING_INDEX_FETCHES) {
-      Segment segment = queuedIndexFetches.remove();
-      if (segment.isRetired) {
+    while (queuedIndexFetches.canStartFetch(runningIndexFetchCount * INDEX_FETCH_WEIGHT)) {
+      Segment segment = queuedIndexFetches.removeFirst();
+      if (segment.isRetired || !segment.isIndexFetchQueued) {
         continue;
       }
+      segment.isIndexFetchQueued = false;
       SegmentRange<SegmentIndex> range = SegmentRange.ofIndex(segment.descriptor);
       if (segment.isDownloadPending && !segment.hasLoadedIndex()) {
         context.resources.restoreBytes.reserveUnits(nowNanos, range.length());
@@ -189,6 +212,11 @@ final class SegmentReader {
           nowNanos + Math.min(waitNanos, BYTE_BUDGET_POLL_NANOS),
           () -> awaitByteBudget(ticket, action));
     }
+  }
+
+  private void queueIndexFetch(Segment segment) {
+    segment.isIndexFetchQueued = true;
+    queuedIndexFetches.addFetch(segment.indexPriority, segment);
   }
 
   private void completeIndexRead(Segment segment, SegmentIndex index) {

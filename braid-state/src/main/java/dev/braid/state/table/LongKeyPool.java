@@ -2,11 +2,12 @@ package dev.braid.state.table;
 
 import dev.braid.base.bytes.ByteWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
  * Holds keys that do not fit in their row, as chains of 64-byte cells: the next cell's number, then
- * 56 key bytes. Cells of one size can be reused without fragmentation.
+ * 56 key bytes. A new cell takes the lowest free number, and an empty page is released.
  */
 final class LongKeyPool {
   private static final int CELL_WORDS = 8;
@@ -14,13 +15,33 @@ final class LongKeyPool {
   private static final int PAGE_CELLS = 64;
   private static final int NO_CELL = -1;
 
+  private static final long[] NO_PAGE = new long[0];
+
   private final List<long[]> pages = new ArrayList<>();
-  private int cellLimit;
+  private final BitSet usedCells = new BitSet(0);
+  private int pageCount;
   private int usedCellCount;
-  private int firstFreeCell = NO_CELL;
+
+  /** All cells below this one are in use. */
+  private int freeCellFloor;
 
   long getUsedBytes() {
     return (long) usedCellCount * CELL_WORDS * Long.BYTES;
+  }
+
+  /** Returns whether the pages have so many free cells that {@link #compactKey} pays. */
+  boolean isSparse() {
+    return (long) pageCount * PAGE_CELLS > getDenseCellLimit() + PAGE_CELLS;
+  }
+
+  /** Moves the key's cells that are far above the cell count down, and returns its first cell. */
+  int compactKey(int firstCell) {
+    int movedFirstCell = compactCell(firstCell);
+    for (int cell = movedFirstCell; getNextCell(cell) != NO_CELL; cell = getNextCell(cell)) {
+      int next = compactCell(getNextCell(cell));
+      getPage(cell)[getOffset(cell)] = next;
+    }
+    return movedFirstCell;
   }
 
   /** Stores a key of at least one byte and returns its first cell. */
@@ -68,24 +89,51 @@ final class LongKeyPool {
     int cell = firstCell;
     while (cell != NO_CELL) {
       int next = getNextCell(cell);
-      getPage(cell)[getOffset(cell)] = firstFreeCell;
-      firstFreeCell = cell;
-      usedCellCount--;
+      freeCell(cell);
       cell = next;
     }
   }
 
   private int allocateCell() {
+    int cell = usedCells.nextClearBit(freeCellFloor);
+    usedCells.set(cell);
+    freeCellFloor = cell + 1;
     usedCellCount++;
-    if (firstFreeCell != NO_CELL) {
-      int cell = firstFreeCell;
-      firstFreeCell = getNextCell(cell);
+    if (cell / PAGE_CELLS == pages.size()) {
+      pages.add(NO_PAGE);
+    }
+    if (getPage(cell).length == 0) {
+      pages.set(cell / PAGE_CELLS, new long[PAGE_CELLS * CELL_WORDS]);
+      pageCount++;
+    }
+    return cell;
+  }
+
+  private void freeCell(int cell) {
+    usedCells.clear(cell);
+    freeCellFloor = Math.min(freeCellFloor, cell);
+    usedCellCount--;
+    int page = cell / PAGE_CELLS;
+    int nextUsedCell = usedCells.nextSetBit(page * PAGE_CELLS);
+    if (nextUsedCell < 0 || nextUsedCell / PAGE_CELLS != page) {
+      pages.set(page, NO_PAGE);
+      pageCount--;
+    }
+  }
+
+  private int compactCell(int cell) {
+    if (cell < getDenseCellLimit()) {
       return cell;
     }
-    if (cellLimit % PAGE_CELLS == 0) {
-      pages.add(new long[PAGE_CELLS * CELL_WORDS]);
-    }
-    return cellLimit++;
+    int target = allocateCell();
+    System.arraycopy(
+        getPage(cell), getOffset(cell), getPage(target), getOffset(target), CELL_WORDS);
+    freeCell(cell);
+    return target;
+  }
+
+  private long getDenseCellLimit() {
+    return (long) usedCellCount + usedCellCount / 8 + PAGE_CELLS;
   }
 
   private int getNextCell(int cell) {

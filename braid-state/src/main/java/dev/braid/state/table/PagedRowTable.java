@@ -58,7 +58,7 @@ public final class PagedRowTable {
 
   /** Returns whether the allocated pages have so many free rows that {@link #compactRow} pays. */
   public boolean isSparse() {
-    return (long) pageCount * PAGE_ROWS > getDenseRowLimit() + PAGE_ROWS;
+    return (long) pageCount * PAGE_ROWS > getDenseRowLimit() + PAGE_ROWS || longKeys.isSparse();
   }
 
   /** Returns the lowest row in use from {@code row} on, or {@link #NO_ROW}. */
@@ -112,9 +112,13 @@ public final class PagedRowTable {
 
   /**
    * Moves a row whose number is far above the row count to the lowest free number, so that its page
-   * can be freed. Returns the row's number afterwards.
+   * can be freed, and likewise the cells of a long key. Returns the row's number afterwards.
    */
   public int compactRow(int row) {
+    if (getKeyTag(row) == LONG_KEY_TAG) {
+      int cellWord = getRowOffset(row) + 1;
+      getPage(row)[cellWord] = longKeys.compactKey((int) getPage(row)[cellWord]);
+    }
     if (row < getDenseRowLimit()) {
       return row;
     }
