@@ -39,6 +39,17 @@ final class RateLimiter {
     return updateBalance(nowNanos, units).reservedUnits() - units;
   }
 
+  /** Charges {@code units} ahead of all reservations, which wait that much longer. */
+  void chargeUnits(long nowNanos, long units) {
+    double unitsPerNano = getUnitsPerNano();
+    balance.updateAndGet(
+        previous -> {
+          Balance paid = previous.payUntil(nowNanos, unitsPerNano);
+          return new Balance(
+              paid.nanos(), paid.reservedUnits(), paid.unpaidUnits() + (double) units);
+        });
+  }
+
   /** Returns how long it takes to pay the reservations before {@code ticket}, or 0. */
   long computeWaitNanos(long nowNanos, long ticket) {
     Balance current = updateBalance(nowNanos, 0);

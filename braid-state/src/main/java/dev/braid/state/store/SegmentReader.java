@@ -22,8 +22,8 @@ final class SegmentReader {
   private static final long BYTE_BUDGET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
-   * Small runs hold the active keys, so they count against the byte budget without queueing behind
-   * other stores' downloads. A run has at most one segment this small.
+   * Small runs hold the active keys, so they go ahead of all stores' large downloads. A run has at
+   * most one segment this small.
    */
   private static final int SMALL_SEGMENT_DIVISOR = 8;
 
@@ -124,7 +124,7 @@ final class SegmentReader {
       segment.isIndexFetchQueued = false;
       SegmentRange<SegmentIndex> range = SegmentRange.ofIndex(segment.descriptor);
       if (segment.isDownloadPending && !segment.hasLoadedIndex()) {
-        context.resources.restoreBytes.reserveUnits(nowNanos, range.length());
+        context.resources.restoreBytes.chargeUnits(nowNanos, range.length());
       }
       runningIndexFetchCount++;
       fetchRange(
@@ -192,25 +192,26 @@ final class SegmentReader {
     Consumer<byte[]> onFetched =
         data ->
             cache.writeSegment(segment, () -> joinContent(data, index), () -> onRead.accept(data));
-    long ticket = context.resources.restoreBytes.reserveUnits(context.getNanos(), range.length());
+
     Runnable fetch = () -> fetchRange(segment, range, onFetched, () -> {});
+    RateLimiter budget = context.resources.restoreBytes;
     if (range.length() <= context.settings.segmentBytes() / SMALL_SEGMENT_DIVISOR) {
-      fetch.run();
-    } else {
-      awaitByteBudget(ticket, fetch);
+      budget.chargeUnits(context.getNanos(), range.length());
+      budget = context.resources.smallSegmentBytes;
     }
+    awaitByteBudget(budget, budget.reserveUnits(context.getNanos(), range.length()), fetch);
   }
 
   /** Polls, since the budget may be raised meanwhile. */
-  private void awaitByteBudget(long ticket, Runnable action) {
+  private void awaitByteBudget(RateLimiter budget, long ticket, Runnable action) {
     long nowNanos = context.getNanos();
-    long waitNanos = context.resources.restoreBytes.computeWaitNanos(nowNanos, ticket);
+    long waitNanos = budget.computeWaitNanos(nowNanos, ticket);
     if (waitNanos == 0) {
       action.run();
     } else {
       context.scheduleAction(
           nowNanos + Math.min(waitNanos, BYTE_BUDGET_POLL_NANOS),
-          () -> awaitByteBudget(ticket, action));
+          () -> awaitByteBudget(budget, ticket, action));
     }
   }
 

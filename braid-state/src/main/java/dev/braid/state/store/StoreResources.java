@@ -17,6 +17,10 @@ public final class StoreResources {
   final StoreSettings settings;
   final DiskCache diskCache;
   final RateLimiter restoreBytes = new RateLimiter(MAX_RESTORE_BYTES_PER_SECOND);
+
+  /** Paces the small segments, which go ahead in {@link #restoreBytes}. */
+  final RateLimiter smallSegmentBytes = new RateLimiter(MAX_RESTORE_BYTES_PER_SECOND);
+
   final RateLimiter lookupRequests = new RateLimiter(MAX_RESTORE_REQUESTS_PER_SECOND);
 
   /** Segment downloads beyond the one that every restoring store may have. */
@@ -50,6 +54,7 @@ public final class StoreResources {
     StoreSettings.checkMinimum("bytesPerSecond", bytesPerSecond, 1);
     StoreSettings.checkMinimum("requestsPerSecond", requestsPerSecond, 1);
     restoreBytes.setRate(Math.min(bytesPerSecond, MAX_RESTORE_BYTES_PER_SECOND));
+    smallSegmentBytes.setRate(Math.min(bytesPerSecond, MAX_RESTORE_BYTES_PER_SECOND));
     lookupRequests.setRate(Math.min(requestsPerSecond, MAX_RESTORE_REQUESTS_PER_SECOND));
   }
 

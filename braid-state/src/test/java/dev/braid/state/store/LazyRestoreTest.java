@@ -50,7 +50,7 @@ class LazyRestoreTest {
     first.repeatCheckpoints(1, 0, 1);
     first.close();
     worker.replaceMachine(SETTINGS);
-    worker.resources.setRestoreBudget(1, 1);
+    worker.resources.setRestoreBudget(SLOW_BYTES_PER_SECOND, 1);
     worker.resources.restoreBytes.reserveUnits(loop.getNanos(), stateBytes);
 
     TestTask task = worker.restoreTask();
@@ -73,6 +73,55 @@ class LazyRestoreTest {
 
     assertThat(loop.getNanos() - startNanos).isLessThan(100 * TestLoop.MILLISECOND);
     assertThat(task.store.getRestoredBytes()).isLessThan(stateBytes / 5);
+  }
+
+  @Test
+  void aKeyThatChangesAgainGoesBeforeTheKeysThatChangedOnce() {
+    worker.resources.setRestoreBudget(1, 20);
+    TestTask task = worker.restoreTask();
+    IntStream.range(1000, 3000).forEach(key -> task.pollRow(key, task.mergeKey(key)));
+    loop.runFor(TestLoop.SECOND);
+
+    int row = task.mergeKey(2999);
+    task.pollRow(2999, row);
+    loop.runFor(100 * TestLoop.MILLISECOND);
+
+    assertThat(task.pollRow(2999, row)).isTrue();
+  }
+
+  @Test
+  void aReaderFetchesTheIndexesOfAllRunsInOneRoundTrip() {
+    TestTask first = worker.restoreTask();
+    for (int keyCount = 9000; keyCount > 0; keyCount /= 5) {
+      first.repeatCheckpoints(1, 0, keyCount);
+    }
+    first.close();
+    worker.replaceMachine(SETTINGS);
+    worker.resources.setRestoreBudget(1, 100);
+    TestTask task = worker.restoreTask();
+    objects.holdCondition = request -> true;
+    loop.runFor(TestLoop.SECOND);
+    objects.requests.clear();
+
+    // The download has asked for the newest indexes, and they are held.
+    task.pollKey(KEY_COUNT - 1);
+    loop.runFor(10 * TestLoop.MILLISECOND);
+
+    assertThat(objects.listRequests("GET"))
+        .anyMatch(
+            request -> request.name().startsWith(TestWorker.PREFIX + "0000000001-000000000001"));
+  }
+
+  @Test
+  void runsBeyondTheMemoryShareAreDownloadedButNotPreloaded() {
+    worker.replaceMachine(new StoreSettings(2 * stateBytes, 32 << 10, 256, TestLoop.SECOND));
+    TestTask task = worker.restoreTask();
+
+    loop.runFor(5 * TestLoop.SECOND);
+
+    assertThat(task.store.getPendingBytes()).isZero();
+    assertThat(worker.resources.getUsedMemoryBytes()).isLessThan(stateBytes / 4);
+    assertThat(IntStream.range(0, ACTIVE_KEY_COUNT)).allMatch(task::pollKey);
   }
 
   @Test

@@ -71,6 +71,19 @@ class PagedRowTableTest {
     assertThat(copyKey(findRow("k49900"))).isEqualTo("k49900");
   }
 
+  @Test
+  void compactingTheRemainingRowsReleasesThePagesOfTheirLongKeys() {
+    String padding = "x".repeat(5_000);
+    IntStream.range(0, 1_000).forEach(number -> insertRow(number + padding));
+    IntStream.range(0, 1_000).filter(row -> row % 10 != 0).forEach(table::removeRow);
+    assertThat(table.isSparse()).isTrue();
+
+    IntStream.range(0, 100).forEach(index -> table.compactRow(10 * index));
+
+    assertThat(table.isSparse()).isFalse();
+    assertThat(copyKey(findRow(990 + padding))).isEqualTo(990 + padding);
+  }
+
   private int findRow(String key) {
     byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
     return table.findRow(KeyHash.hashKey(bytes, 0, bytes.length), bytes, 0, bytes.length);
