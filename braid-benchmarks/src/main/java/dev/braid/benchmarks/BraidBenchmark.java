@@ -5,6 +5,7 @@ import dev.braid.benchmarks.cluster.BenchmarkResult;
 import dev.braid.benchmarks.cluster.ClusterOptions;
 import dev.braid.benchmarks.freshness.FreshnessBenchmark;
 import dev.braid.benchmarks.freshness.FreshnessOptions;
+import dev.braid.benchmarks.rocksdb.StoreComparisonCommand;
 import dev.braid.benchmarks.state.LargeStateCommand;
 import dev.braid.benchmarks.state.RackLossCommand;
 import dev.braid.benchmarks.state.RecoveryCommand;
@@ -41,7 +42,8 @@ import picocli.CommandLine.Spec;
       RecoveryCommand.class,
       RackLossCommand.class,
       LargeStateCommand.class,
-      StoreRequestsCommand.class
+      StoreRequestsCommand.class,
+      StoreComparisonCommand.class
     })
 public final class BraidBenchmark implements Callable<Integer> {
   private static final String FRESHNESS = "freshness";

@@ -92,6 +92,11 @@ public final class LocalMinio implements Closeable {
     return endpoint;
   }
 
+  /** Returns the directory that {@link #close} deletes. */
+  public Path getDirectory() {
+    return directory;
+  }
+
   public long getPid() {
     return process.pid();
   }

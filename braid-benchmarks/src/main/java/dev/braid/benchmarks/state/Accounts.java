@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * each older run those of a three times longer period. The oldest run holds all accounts. An
  * account's totals differ from run to run, and only the newest are right.
  */
-final class Accounts {
+public final class Accounts {
   /** The approximate stored size of one entry, with its share of the index. */
   static final int ENTRY_BYTES = 44;
 
@@ -34,7 +34,7 @@ final class Accounts {
   /** For each run but the oldest, an account's expected events times its offset rank. */
   private final double[] runIntensities;
 
-  Accounts(long seed, int count, int eventsPerSecond) {
+  public Accounts(long seed, int count, int eventsPerSecond) {
     this.seed = HashCommon.murmurHash3(seed);
     this.count = count;
     this.logRange = Math.log1p((double) count / RANK_OFFSET);
@@ -72,12 +72,12 @@ final class Accounts {
   }
 
   /** Maps a uniform number in [0, 1) to the account of an event. */
-  int selectRank(double uniform) {
+  public int selectRank(double uniform) {
     return Math.min(count - 1, (int) (RANK_OFFSET * Math.expm1(uniform * logRange)));
   }
 
   /** Returns 24 pseudo-random bytes in Base64. */
-  byte[] encodeKey(int rank) {
+  public byte[] encodeKey(int rank) {
     long first = HashCommon.mix(seed + rank);
     long second = HashCommon.murmurHash3(first);
     ByteBuffer bytes = ByteBuffer.allocate(RANDOM_KEY_BYTES);
