@@ -101,8 +101,9 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
     if (frame.isSnapshotComplete()) {
       edgesAwaitingSnapshot.clear(edge);
     }
-    partialCompleteThroughMillis[edge] =
-        Math.max(partialCompleteThroughMillis[edge], frame.completeThroughMillis());
+    if (frame.completeThroughMillis() > 0) {
+      partialCompleteThroughMillis[edge] = frame.completeThroughMillis();
+    }
     if (!frame.isNotice()) {
       partials.confirmFrame(edge, frame);
     }
@@ -195,7 +196,7 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
 
   /**
    * The minimum over all inputs is cached, and an earlier minimum stays true when a partition is
-   * added.
+   * added. The result decreases when a source's wall clock is set back.
    */
   private long getCompleteThroughMillis() {
     long nowNanos = context.getNanos();
@@ -204,7 +205,7 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
       long minimum =
           Arrays.stream(partialCompleteThroughMillis)
               .reduce(deltas.computeCompleteThroughMillis(), Math::min);
-      completeThroughMillis = Math.max(completeThroughMillis, minimum);
+      completeThroughMillis = minimum > 0 ? minimum : completeThroughMillis;
     }
     return completeThroughMillis;
   }

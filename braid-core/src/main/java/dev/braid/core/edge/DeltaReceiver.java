@@ -194,9 +194,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     if (barrier != null) {
       barrier.recordProgress(partition, progress.head(), cursor);
     }
-    if (cursor >= progress.completeThroughOffset()) {
-      completeThroughMillis[partition] =
-          Math.max(completeThroughMillis[partition], progress.completeThroughMillis());
+    // The latest time counts, not the highest, which may come from a clock that was since set back.
+    if (cursor >= progress.completeThroughOffset() && progress.completeThroughMillis() > 0) {
+      completeThroughMillis[partition] = progress.completeThroughMillis();
     }
   }
 

@@ -1,0 +1,60 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.job.TaskId;
+import dev.braid.simulation.runtime.SimulationContext;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A wrong wall clock affects {@code complete_through} only until it is corrected. */
+class WallClockTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private final ScriptedJob job = new ScriptedJob();
+
+  @Test
+  void completeThroughIsTrueAgainOnceTheClocksAreCorrected() {
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE);
+    shiftSourceClocks(HOUR_MILLIS, 0, 1);
+    assertThat(readCompleteThroughAgeMillis()).isNegative();
+
+    shiftSourceClocks(-HOUR_MILLIS, 0, 1);
+
+    assertThat(readCompleteThroughAgeMillis()).isBetween(0L, 2000L);
+    job.assertConverges();
+  }
+
+  @Test
+  void sourceWhoseClockWasAheadStillLimitsCompleteThrough() {
+    job.produceKeyEvents(1);
+    shiftSourceClocks(HOUR_MILLIS, 0);
+    shiftSourceClocks(-HOUR_MILLIS, 0);
+
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(readCompleteThroughAgeMillis()).isGreaterThanOrEqualTo(5000);
+    fetches.releaseItems();
+    job.assertConverges();
+  }
+
+  private void shiftSourceClocks(long millis, Integer... partitions) {
+    Stream.of(partitions)
+        .map(partition -> job.getMachine(TaskId.ofSource(partition)))
+        .distinct()
+        .map(job.simulation.getCluster()::getProcess)
+        .forEach(process -> process.getClock().shiftWallClock(millis));
+    job.simulation.runFor(2 * SECOND);
+  }
+
+  private long readCompleteThroughAgeMillis() {
+    long completeThroughMillis =
+        job.readKey(job.getLoop(job.owner)).result().completeThroughMillis();
+    long nowMillis = SimulationContext.START_WALL_MILLIS + job.getNanos() / MILLISECOND;
+    return nowMillis - completeThroughMillis;
+  }
+}
