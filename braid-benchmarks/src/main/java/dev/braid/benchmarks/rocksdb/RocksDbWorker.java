@@ -100,11 +100,12 @@ final class RocksDbWorker implements TaskState.Opener {
       long firstWordSum = 0;
       try {
         for (byte[] key : keys) {
-          ByteBuffer row = getRow(key);
+          byte[] value = getValue(key);
+          ByteBuffer row = ByteBuffer.wrap(value);
           for (int word = 0; word < ROW_WIDTH; word++) {
             row.putInt(word * Integer.BYTES, row.getInt(word * Integer.BYTES) + (int) delta[word]);
           }
-          database.put(writeOptions, key, row.array());
+          database.put(writeOptions, key, value);
           firstWordSum += row.getInt(0);
         }
       } catch (RocksDBException e) {
@@ -116,7 +117,7 @@ final class RocksDbWorker implements TaskState.Opener {
     @Override
     public long readRow(byte[] key) throws IOException {
       try {
-        return getRow(key).getInt(0);
+        return ByteBuffer.wrap(getValue(key)).getInt(0);
       } catch (RocksDBException e) {
         throw new IOException(e);
       }
@@ -158,9 +159,9 @@ final class RocksDbWorker implements TaskState.Opener {
     }
 
     /** Words take four bytes, which is closer to the size of Braid's varints than eight. */
-    private ByteBuffer getRow(byte[] key) throws RocksDBException {
+    private byte[] getValue(byte[] key) throws RocksDBException {
       byte[] value = database.get(key);
-      return ByteBuffer.wrap(value == null ? new byte[ROW_WIDTH * Integer.BYTES] : value);
+      return value == null ? new byte[ROW_WIDTH * Integer.BYTES] : value;
     }
   }
 }
