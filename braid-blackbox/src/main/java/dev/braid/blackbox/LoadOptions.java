@@ -4,6 +4,7 @@ import dev.braid.blackbox.scenario.RunSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,9 +27,15 @@ final class LoadOptions {
       description = "For the output. The default is a new temporary directory.")
   private @Nullable Path outputDirectory;
 
-  RunSettings createRunSettings(int workerCount, int brokerCount) {
+  RunSettings createRunSettings(int workerCount, int brokerCount, List<String> coordinatorOptions) {
     return new RunSettings(
-        workerCount, brokerCount, partitionCount, parallelism, eventsPerSecond, seed);
+        workerCount,
+        brokerCount,
+        partitionCount,
+        parallelism,
+        eventsPerSecond,
+        seed,
+        coordinatorOptions);
   }
 
   Path createOutputDirectory() throws IOException {

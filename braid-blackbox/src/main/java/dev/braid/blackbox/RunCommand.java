@@ -40,6 +40,12 @@ final class RunCommand implements Callable<Integer> {
   @Option(names = "--brokers", description = "Kafka brokers, 1 or 3.")
   private int brokerCount = 3;
 
+  @Option(
+      names = "--coordinator-option",
+      paramLabel = "OPTION",
+      description = "Repeatable. The default lets planned moves meet the faults.")
+  private List<String> coordinatorOptions = List.of("--rebalance-delay=5s");
+
   @Override
   public Integer call() throws Exception {
     List<FaultKind> possibleKinds =
@@ -59,7 +65,7 @@ final class RunCommand implements Callable<Integer> {
     Report report =
         LocalRun.executeRun(
             "random faults with seed " + load.seed,
-            load.createRunSettings(workerCount, brokerCount),
+            load.createRunSettings(workerCount, brokerCount, coordinatorOptions),
             load.createOutputDirectory(),
             run ->
                 Bursts.runWithBursts(

@@ -29,7 +29,7 @@ final class ScenarioCommand implements Callable<Integer> {
       Report report =
           LocalRun.executeRun(
               "scenario " + scenario,
-              load.createRunSettings(WORKER_COUNT, 1),
+              load.createRunSettings(WORKER_COUNT, 1, List.of()),
               directory.resolve(scenario.toString()),
               scenario::runScript);
       System.out.print(report.formatText());

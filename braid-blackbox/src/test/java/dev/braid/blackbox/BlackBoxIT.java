@@ -32,7 +32,7 @@ class BlackBoxIT {
     Report report =
         LocalRun.executeRun(
             "short run",
-            new RunSettings(3, 1, 2, 4, 1500, SEED),
+            new RunSettings(3, 1, 2, 4, 1500, SEED, List.of()),
             directory,
             run -> RandomFaults.injectEachFault(run.getInjector(), FAULTS, SEED));
     System.out.print(report.formatText());

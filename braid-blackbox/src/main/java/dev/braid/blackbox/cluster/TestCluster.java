@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Kafka, coordinators and workers as local processes. Closing it or ending this JVM kills them. */
 public final class TestCluster implements AutoCloseable {
@@ -47,7 +48,7 @@ public final class TestCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
-  public void startCluster(int workerCount) throws Exception {
+  public void startCluster(int workerCount, List<String> coordinatorOptions) throws Exception {
     Files.createDirectories(getStorageDirectory());
     List<Ports> coordinatorPorts = new ArrayList<>();
     for (int index = 0; index < COORDINATOR_COUNT; index++) {
@@ -62,7 +63,8 @@ public final class TestCluster implements AutoCloseable {
           "coordinator",
           index,
           coordinatorPorts.get(index),
-          List.of("--coordinators=" + coordinators));
+          Stream.concat(Stream.of("--coordinators=" + coordinators), coordinatorOptions.stream())
+              .toList());
     }
     for (int index = 0; index < workerCount; index++) {
       addNode(

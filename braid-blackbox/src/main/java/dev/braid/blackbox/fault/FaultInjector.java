@@ -111,6 +111,21 @@ public final class FaultInjector {
         });
   }
 
+  /** Kills {@code worker} after {@code drainMillis}, even if its tasks have not all moved. */
+  public void drainAndKillWorker(Node worker, long drainMillis) throws Exception {
+    recordNodeFault(
+        "drain and kill " + worker,
+        List.of(worker),
+        () -> {
+          if (!recorder.getJobClient().drainWorker(worker.getId())) {
+            LOGGER.warn("The drain of {} was not confirmed", worker);
+          }
+          Thread.sleep(drainMillis);
+          worker.killProcess(false);
+          cluster.startNodes(List.of(worker));
+        });
+  }
+
   public void pauseNodes(List<Node> nodes, Step whilePaused) throws Exception {
     recordNodeFault(
         "pause " + nodes,

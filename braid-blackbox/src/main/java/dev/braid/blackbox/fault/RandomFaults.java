@@ -96,6 +96,7 @@ public final class RandomFaults {
       case KILL_WORKER -> injector.killNodes(List.of(worker), false, delay);
       case PAUSE_WORKER -> injector.pauseNodes(List.of(worker), delay);
       case ERASE_WORKER -> injector.killNodes(List.of(worker), true, delay);
+      case DRAIN_WORKER -> injector.drainAndKillWorker(worker, variant ? millis : millis / 20);
       case KILL_COORDINATOR -> injector.killNodes(List.of(coordinator), false, delay);
       case PAUSE_COORDINATOR -> injector.pauseNodes(List.of(coordinator), delay);
       case ERASE_COORDINATOR -> injector.killNodes(List.of(coordinator), true, delay);

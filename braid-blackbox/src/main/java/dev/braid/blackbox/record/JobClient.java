@@ -107,8 +107,17 @@ public final class JobClient {
 
   /** Returns whether the restart was confirmed. An unconfirmed one may still happen. */
   public boolean restartTask(String task, long holdMillis) throws InterruptedException {
+    return sendCommand(jobPath + "/tasks/" + task + "/restart?hold_ms=" + holdMillis);
+  }
+
+  /** Returns whether the request was confirmed. An unconfirmed one may still take effect. */
+  public boolean drainWorker(String workerId) throws InterruptedException {
+    return sendCommand("/v1/workers/" + workerId + "/drain");
+  }
+
+  private boolean sendCommand(String path) throws InterruptedException {
     return getWorker()
-        .sendPost(jobPath + "/tasks/" + task + "/restart?hold_ms=" + holdMillis, Map.of(), TIMEOUT)
+        .sendPost(path, Map.of(), TIMEOUT)
         .filter(reply -> reply.status() == 202)
         .isPresent();
   }

@@ -5,7 +5,6 @@ import dev.braid.blackbox.history.Fault;
 import dev.braid.blackbox.history.HistoryWriter;
 import dev.braid.blackbox.history.Observation;
 import dev.braid.blackbox.history.Observation.Kind;
-import dev.braid.blackbox.history.RejectedCountSample;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,7 +120,8 @@ public final class Recorder {
         "tasks",
         STATUS_INTERVAL_MILLIS,
         () -> jobClient.getTasks().ifPresent(history::appendEntry));
-    threads.startLoop("status", STATUS_INTERVAL_MILLIS, this::recordRejectedCount);
+    threads.startLoop(
+        "status", STATUS_INTERVAL_MILLIS, new StatusPoller(jobClient, history)::recordStatus);
     threads.startLoop("stalls", 0, () -> history.appendEntry(StallMonitor.measureStall()));
   }
 
@@ -167,15 +167,6 @@ public final class Recorder {
   private void recordObservation(Observation observation) {
     history.appendEntry(observation);
     highestVersions.merge(observation.key(), observation.getVersion(), Math::max);
-  }
-
-  private void recordRejectedCount() throws InterruptedException {
-    jobClient
-        .getStatus()
-        .map(status -> status.path("rejected_count").asLong())
-        .ifPresent(
-            count ->
-                history.appendEntry(new RejectedCountSample(RecorderClock.getMicros(), count)));
   }
 
   private void recordPaths() throws Exception {

@@ -56,7 +56,7 @@ public final class LocalRun {
     LOGGER.info("Starting {} in {}", name, directory);
     LocalRun run;
     try (TestCluster cluster = new TestCluster(directory, settings.brokerCount())) {
-      cluster.startCluster(settings.workerCount());
+      cluster.startCluster(settings.workerCount(), settings.coordinatorOptions());
       RecorderSettings recorderSettings =
           new RecorderSettings(
               new TrackedJob("blackbox", cluster.getKafka().getBootstrapServers()),

@@ -1,5 +1,7 @@
 package dev.braid.blackbox.scenario;
 
+import java.util.List;
+
 /** The size of a local cluster, its job and its load. */
 public record RunSettings(
     int workerCount,
@@ -7,4 +9,5 @@ public record RunSettings(
     int partitionCount,
     int parallelism,
     int eventsPerSecond,
-    long seed) {}
+    long seed,
+    List<String> coordinatorOptions) {}
