@@ -16,6 +16,9 @@ public interface LazyTable {
   /** Returns the key's row number without changing its value. */
   int acquireRow(byte[] key, int offset, int length);
 
+  /** Declares that the row's key changes often, so that its load goes before other rows'. */
+  void prioritizeRow(int row);
+
   /** Keeps the row number valid until a matching {@link #unpinRow}. A row has at most 255 pins. */
   void pinRow(int row);
 

@@ -82,4 +82,9 @@ final class EventSchedule {
   boolean isActive(int rank) {
     return activeAccounts.get(rank);
   }
+
+  /** Returns whether the event follows an earlier one of an active account. */
+  boolean isActiveEvent(int index) {
+    return ordinals[index] > 1 && isActive(ranks[index]);
+  }
 }

@@ -17,6 +17,7 @@ record Scenario(
     long taskStateBytes,
     int eventsPerSecond,
     long storeBytesPerSecond,
+    boolean hasStandbys,
     Failure failure,
     Duration warmUp,
     Duration window) {

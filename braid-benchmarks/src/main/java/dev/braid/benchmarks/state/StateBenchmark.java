@@ -99,6 +99,13 @@ final class StateBenchmark {
         seededTasks,
         new StateSeeder(job, store, settings.segmentBytes(), settings.blockBytes()),
         () -> reportProgress("downloading the seeded state"));
+    if (scenario.hasStandbys()) {
+      StatePreparation.waitForTasks(
+          cluster.openClient(),
+          seededTasks.stream().map(TaskInfo::id).toList(),
+          "a warm standby",
+          TaskInfo::isStandbyWarm);
+    }
     proxy.setLatency(storeLatency);
     proxy.setBandwidth(scenario.storeBytesPerSecond());
     List<String> lines = new ArrayList<>();
@@ -174,7 +181,7 @@ final class StateBenchmark {
         (long) scenario.eventsPerSecond() * seededTasks.size() / scenario.aggregateCount();
     int rank = schedule.getRank(index);
     if (index % Math.max(1, seededRate / ACTIVE_READS_PER_SECOND) == 0
-        && schedule.isActive(rank)
+        && schedule.isActiveEvent(index)
         && job.isSeeded(rank)) {
       http.startRead(rank, schedule.getOrdinal(index));
     }

@@ -172,6 +172,7 @@ abstract class StateCommand implements Callable<Integer> {
             (long) taskMegabytes * BYTES_PER_MEGABYTE,
             rate,
             (long) storeMegabytesPerSecond * BYTES_PER_MEGABYTE,
+            hasStandbys,
             getFailure(),
             warmUp,
             window);

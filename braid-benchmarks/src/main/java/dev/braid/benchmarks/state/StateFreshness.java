@@ -31,11 +31,11 @@ record StateFreshness(
         "active http=%s topic=%s"
             .formatted(
                 formatWaits(selectSamples(startNanos, false)),
-                formatEvents(startNanos, schedule::isActive)),
+                formatEvents(startNanos, schedule::isActiveEvent)),
         "cold read=%s topic=%s"
             .formatted(
                 formatWaits(selectSamples(startNanos, true)),
-                formatEvents(startNanos, rank -> !schedule.isActive(rank))));
+                formatEvents(startNanos, index -> !schedule.isActiveEvent(index))));
   }
 
   List<String> listOutageLines(Outage outage) {
@@ -43,12 +43,12 @@ record StateFreshness(
     BitSet owners = AccountJob.collectIndexes(outage.lostTasks(), "aggregate");
     BitSet sources = AccountJob.collectIndexes(outage.lostTasks(), "source");
     BitSet sinks = AccountJob.collectIndexes(outage.lostTasks(), "sink");
-    IntPredicate hasLostOwner = rank -> owners.get(job.getOwner(rank));
+    IntPredicate hasLostOwner = index -> owners.get(job.getOwner(schedule.getRank(index)));
     IntPredicate isOnPath =
         hasLostOwner.or(
-            rank ->
-                sources.get(load.getPartition(rank))
-                    || sinks.get(job.hashKey(rank) % topic.getPartitionCount()));
+            index ->
+                sources.get(load.getPartition(schedule.getRank(index)))
+                    || sinks.get(job.hashKey(schedule.getRank(index)) % topic.getPartitionCount()));
     long[] firstAnswerNanos = findFirstAnswers(outage.killedNanos());
     Percentiles coldReads =
         Percentiles.ofNanos(
@@ -65,12 +65,13 @@ record StateFreshness(
         "active http=%s topic=%s"
             .formatted(
                 formatWaits(selectSamples(startNanos, false)),
-                formatEvents(startNanos, hasLostOwner.and(schedule::isActive))),
+                formatEvents(startNanos, hasLostOwner.and(schedule::isActiveEvent))),
         "cold read=%s read_with_outage=%s topic=%s"
             .formatted(
                 formatPercentiles(coldReads),
                 formatWaits(selectSamples(startNanos, true)),
-                formatEvents(startNanos, hasLostOwner.and(rank -> !schedule.isActive(rank)))),
+                formatEvents(
+                    startNanos, hasLostOwner.and(index -> !schedule.isActiveEvent(index)))),
         "off_path topic=" + formatEvents(startNanos, isOnPath.negate()));
   }
 
@@ -102,16 +103,15 @@ record StateFreshness(
                 sample.endNanos() > startNanos && (sample.read().eventCount() == 0) == isCold);
   }
 
-  /** Covers every event of the selected accounts that was not published at {@code startNanos}. */
-  private String formatEvents(long startNanos, IntPredicate selectsRank) {
+  /** Covers every selected event that was not published at {@code startNanos}. */
+  private String formatEvents(long startNanos, IntPredicate selectsEvent) {
     return formatPercentiles(
         Percentiles.ofNanos(
             IntStream.range(0, load.getSentCount())
                 .parallel()
                 .filter(
                     index ->
-                        topic.getPublishedNanos(index) > startNanos
-                            && selectsRank.test(schedule.getRank(index)))
+                        topic.getPublishedNanos(index) > startNanos && selectsEvent.test(index))
                 .mapToLong(
                     index -> topic.getPublishedNanos(index) - load.getAcknowledgedNanos(index))));
   }

@@ -29,7 +29,11 @@ final class OwnedRows {
   /** Merges a delta of the view's width, and returns the key's row number. */
   int mergeDelta(byte[] key, int offset, int length, long[] delta) {
     System.arraycopy(delta, 0, deltaBuffer, 0, viewWidth);
-    return table.mergeRow(key, offset, length, deltaBuffer);
+    int row = table.mergeRow(key, offset, length, deltaBuffer);
+    if (delta[RowLayout.VERSION] > 1) {
+      table.prioritizeRow(row);
+    }
+    return row;
   }
 
   /**

@@ -43,6 +43,13 @@ final class LazyRows implements LazyTable {
   }
 
   @Override
+  public void prioritizeRow(int row) {
+    if (!table.hasFlag(row, RowFlags.WHOLE)) {
+      table.rows.setFlags(row, table.rows.getFlags(row) | RowFlags.REPEATED);
+    }
+  }
+
+  @Override
   public void pinRow(int row) {
     int flags = table.rows.getFlags(row);
     if ((flags & RowFlags.PINS) == RowFlags.PINS) {

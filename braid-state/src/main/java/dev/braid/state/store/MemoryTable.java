@@ -158,7 +158,7 @@ final class MemoryTable {
       return;
     }
     if (entry.isDelta()) {
-      rows.setFlags(row, flags | STORED_DELTA);
+      rows.setFlags(row, flags | STORED_DELTA | ((flags & DIRTY) != 0 ? RowFlags.REPEATED : 0));
     } else {
       entry.readValue(scratch, 0, width);
       completeRow(row, scratch, false);

@@ -26,7 +26,7 @@ final class RowFlags {
   /** The row was loaded for a caller who has not polled it since. */
   static final int AWAITED = 1 << 14;
 
-  /** The row is not whole, and has had more than one delta. */
+  /** The row is not whole, and its key has changed more than once. */
   static final int REPEATED = 1 << 15;
 
   /** The row is not whole, and a run's filter has not excluded its key. */
