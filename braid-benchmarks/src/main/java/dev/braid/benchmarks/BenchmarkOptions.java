@@ -4,6 +4,8 @@ import dev.braid.benchmarks.cluster.ClusterOptions;
 import dev.braid.benchmarks.cluster.CpuAllocation;
 import dev.braid.benchmarks.fault.Fault;
 import dev.braid.benchmarks.freshness.FreshnessOptions;
+import dev.braid.benchmarks.storage.BenchmarkStore;
+import dev.braid.benchmarks.storage.StoreProxy;
 import dev.braid.benchmarks.throughput.ThroughputOptions;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.cluster.ClusterSettings;
@@ -50,7 +52,7 @@ final class BenchmarkOptions {
       split = ",",
       completionCandidates = FaultNames.class,
       description =
-          "Freshness: the faults in order, or all, or none. Default: all but the holds and slow-worker. Names:"
+          "Freshness: the faults in order, or all, or none. Default: all but the holds, slow-worker and drain-worker. Names:"
               + " ${COMPLETION-CANDIDATES}.")
   private @Nullable List<String> faultNames;
 
@@ -128,6 +130,19 @@ final class BenchmarkOptions {
       paramLabel = "PATH",
       description = "Holds the clusters' temporary data. Default: ${DEFAULT-VALUE}.")
   private Path directory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--store-latency",
+      paramLabel = "TIME",
+      description = "Uses MinIO behind a proxy with this latency. Default: a directory.")
+  private @Nullable Duration storeLatency;
+
+  /** Starts the store that {@code --store-latency} asks for, or returns null. */
+  @Nullable BenchmarkStore startStore() throws IOException, InterruptedException {
+    return storeLatency == null
+        ? null
+        : BenchmarkStore.startStore(directory, storeLatency, StoreProxy.UNLIMITED);
+  }
 
   ClusterOptions createClusterOptions() throws IOException {
     return new ClusterOptions(

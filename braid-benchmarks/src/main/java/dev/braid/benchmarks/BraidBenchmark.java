@@ -10,6 +10,7 @@ import dev.braid.benchmarks.state.LargeStateCommand;
 import dev.braid.benchmarks.state.RackLossCommand;
 import dev.braid.benchmarks.state.RecoveryCommand;
 import dev.braid.benchmarks.state.StoreRequestsCommand;
+import dev.braid.benchmarks.storage.BenchmarkStore;
 import dev.braid.benchmarks.throughput.ThroughputBenchmark;
 import dev.braid.benchmarks.throughput.ThroughputOptions;
 import dev.braid.cli.Braid;
@@ -117,11 +118,15 @@ public final class BraidBenchmark implements Callable<Integer> {
     return runs;
   }
 
-  private static BenchmarkResult executeRun(Run run, ClusterOptions options, PrintWriter output)
+  private BenchmarkResult executeRun(Run run, ClusterOptions clusterOptions, PrintWriter output)
       throws IOException, InterruptedException {
     output.println("== " + run.name() + ": starting a cluster");
-    try (BenchmarkCluster cluster =
-        BenchmarkCluster.startCluster(options, run.eventCount(), output)) {
+    try (BenchmarkStore store = options.startStore();
+        BenchmarkCluster cluster =
+            BenchmarkCluster.startCluster(
+                store == null ? clusterOptions : clusterOptions.withStore(store),
+                run.eventCount(),
+                output)) {
       BenchmarkResult result = run.benchmark().runBenchmark(cluster);
       result.verification().examples().forEach(output::println);
       if (result.verification().isExact()) {

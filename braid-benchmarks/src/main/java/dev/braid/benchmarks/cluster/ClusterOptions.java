@@ -1,5 +1,6 @@
 package dev.braid.benchmarks.cluster;
 
+import dev.braid.benchmarks.storage.BenchmarkStore;
 import dev.braid.cli.cluster.ClusterSettings;
 import java.nio.file.Path;
 
@@ -8,4 +9,8 @@ import java.nio.file.Path;
  *
  * @param parentDirectory holds the cluster's temporary directory
  */
-public record ClusterOptions(Path parentDirectory, ClusterSettings settings, CpuAllocation cores) {}
+public record ClusterOptions(Path parentDirectory, ClusterSettings settings, CpuAllocation cores) {
+  public ClusterOptions withStore(BenchmarkStore store) {
+    return new ClusterOptions(parentDirectory, store.applyTo(settings), cores);
+  }
+}

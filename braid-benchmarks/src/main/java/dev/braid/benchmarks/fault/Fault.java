@@ -2,10 +2,13 @@ package dev.braid.benchmarks.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.CommandException;
+import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.NodeRole;
 import dev.braid.cli.pollenfeed.PollenfeedJob;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +29,8 @@ public enum Fault {
   SLOW_WORKER,
   KILL_COORDINATOR,
   KILL_WORKER,
-  PAUSE_WORKER;
+  PAUSE_WORKER,
+  DRAIN_WORKER;
 
   /** The part of a hold's window in which the task catches up. */
   private static final Duration MIN_CATCH_UP_WINDOW = Duration.ofSeconds(10);
@@ -70,6 +74,7 @@ public enum Fault {
           killNode(context, context.cluster().listNodes(NodeRole.COORDINATOR).get(0).id());
       case KILL_WORKER -> killNode(context, context.tasks().getWorker(owner));
       case PAUSE_WORKER -> pauseNode(context, context.tasks().getWorker(owner));
+      case DRAIN_WORKER -> drainWorker(context, context.tasks().getWorker(owner));
     };
   }
 
@@ -97,6 +102,30 @@ public enum Fault {
       context.cluster().resumeNode(node);
     }
     return describeNodeLoss(context, node);
+  }
+
+  /** Adds each handover's pause, then restarts the worker so that it may get tasks again. */
+  private static FaultOutcome drainWorker(FaultContext context, String worker)
+      throws IOException, InterruptedException {
+    Instant start = Instant.now();
+    BraidClient client = context.cluster().openClient();
+    client.drainWorker(worker);
+    context.waitUntilWindowEnds();
+    List<String> pauses = new ArrayList<>();
+    for (JsonNode recovery : client.getJob(PollenfeedJob.NAME).path("recoveries")) {
+      if (Instant.parse(recovery.path("started_at").asText()).isAfter(start)) {
+        String kind = recovery.path("tasks").path(0).asText().replaceFirst("-.*", "");
+        pauses.add(0, kind + ":" + recovery.path("running_after_ms").asText());
+      }
+    }
+    int taskCount = client.drainWorker(worker).path("task_count").asInt();
+    if (taskCount > 0) {
+      throw new CommandException(worker + " still has " + taskCount + " tasks: raise --window");
+    }
+    context.cluster().killNode(worker);
+    context.cluster().startNode(worker);
+    return FaultOutcome.ofFailure(
+        context.tasks().listTasksOn(worker), "pauses=" + String.join(",", pauses));
   }
 
   /** Adds the phases of a worker's recovery, in milliseconds since its last heartbeat. */
