@@ -137,6 +137,28 @@ class PlannedMoveScheduleTest {
   }
 
   @Test
+  void workerThatOnlyThePlanningCoordinatorHearsIsHandedNoTask() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options ->
+                options.coordinator = CoordinatorSettings.DEFAULT.withRebalanceDelayMillis(0));
+    String machine = job.getMachine(job.owner);
+    job.faults.disturbNetwork(
+        "let only coordinator-0 hear " + machine,
+        SimulatedNetwork.LinkFault.ofPartition(
+            message ->
+                message.isFrom(machine)
+                    && (message.isTo("coordinator-1") || message.isTo("coordinator-2"))),
+        20 * SECOND);
+
+    job.runWithLoad(15 * SECOND);
+
+    assertThat(job.simulation.getTopology().listTasks())
+        .allMatch(task -> job.getEpoch(task) == (task.equals(job.owner) ? 2 : 1));
+    job.assertConverges();
+  }
+
+  @Test
   void standbySucceedsALostWorkerWithoutDownloadingItsRunsAgain() {
     ScriptedJob job =
         new ScriptedJob(

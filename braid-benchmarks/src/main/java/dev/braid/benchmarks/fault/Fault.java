@@ -104,7 +104,7 @@ public enum Fault {
     return describeNodeLoss(context, node);
   }
 
-  /** Adds each handover's pause, then restarts the worker so that it may get tasks again. */
+  /** Adds when each handover had restored and ran, then restarts the worker to end its drain. */
   private static FaultOutcome drainWorker(FaultContext context, String worker)
       throws IOException, InterruptedException {
     Instant start = Instant.now();
@@ -115,7 +115,13 @@ public enum Fault {
     for (JsonNode recovery : client.getJob(PollenfeedJob.NAME).path("recoveries")) {
       if (Instant.parse(recovery.path("started_at").asText()).isAfter(start)) {
         String kind = recovery.path("tasks").path(0).asText().replaceFirst("-.*", "");
-        pauses.add(0, kind + ":" + recovery.path("running_after_ms").asText());
+        pauses.add(
+            0,
+            kind
+                + ":"
+                + recovery.path("restored_after_ms").asText()
+                + "/"
+                + recovery.path("running_after_ms").asText());
       }
     }
     int taskCount = client.drainWorker(worker).path("task_count").asInt();

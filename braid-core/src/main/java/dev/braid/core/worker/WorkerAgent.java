@@ -282,10 +282,11 @@ public final class WorkerAgent {
   private void sendObservations(Session current) {
     partitionCounts.forEach((jobId, count) -> broadcastMessage(new PartitionCount(jobId, count)));
     partitionCounts.clear();
-    if (!preloadedTaskKeys.isEmpty()) {
+    // A worker that only a minority hears could not run the tasks, and is about to be revoked.
+    if (!preloadedTaskKeys.isEmpty() && current.lease().isValid()) {
       broadcastMessage(new PreloadedTasks(current.id(), List.copyOf(preloadedTaskKeys)));
-      preloadedTaskKeys.clear();
     }
+    preloadedTaskKeys.clear();
     if (!brokenLinks.isEmpty()) {
       broadcastMessage(new BrokenLinks(current.id(), List.copyOf(brokenLinks)));
       brokenLinks.clear();
