@@ -87,7 +87,13 @@ class PlannedMoveTest {
     TestCluster cluster = TestCluster.startWithJob(3, 3);
     cluster.startWorker(3);
 
-    cluster.assertHoldsFor(60_000, () -> cluster.workers.get(3).epochs.isEmpty());
+    // The delay counts on the planning coordinator's clock, which drifts by up to 2%.
+    TestCoordinator planner = cluster.coordinators.get(0);
+    long joinNanos = planner.getNanos();
+
+    cluster.runUntil(() -> cluster.listTasks().stream().anyMatch(TaskStatus::isMoving), 65_000);
+    assertThat(planner.getNanos() - joinNanos)
+        .isGreaterThanOrEqualTo(TestScheduler.toNanos(60_000));
     cluster.runFor(200_000);
 
     assertThat(cluster.countTasksPerWorker()).containsOnly(8);
