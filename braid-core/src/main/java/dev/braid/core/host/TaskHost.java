@@ -120,9 +120,14 @@ public final class TaskHost {
             ? Clock.NEVER
             : clock.getNanos() + environment.settings().retryIntervalNanos();
     long nowNanos = clock.getNanos();
-    for (TaskRunner runner : runners.values()) {
-      deadline = Math.min(deadline, runner.step(nowNanos, hasLease));
-    }
+    long taskDeadline =
+        TimeSlice.stepTasks(
+            runners,
+            clock,
+            nowNanos,
+            runner -> runner.isDue(nowNanos),
+            runner -> runner.step(nowNanos, hasLease));
+    deadline = Math.min(deadline, taskDeadline);
     for (TaskPreloader preloader : preloaders.values()) {
       deadline = Math.min(deadline, preloader.step(nowNanos));
     }

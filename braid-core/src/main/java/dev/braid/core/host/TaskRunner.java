@@ -94,11 +94,15 @@ final class TaskRunner {
     if (hasEnded() || !hasLease) {
       return Clock.NEVER;
     }
-    if (nowNanos >= deadlineNanos) {
+    if (isDue(nowNanos)) {
       deadlineNanos = Clock.NEVER;
       runGuarded(() -> stepTask(nowNanos));
     }
     return state == TaskState.HELD ? holdEndNanos : deadlineNanos;
+  }
+
+  boolean isDue(long nowNanos) {
+    return nowNanos >= deadlineNanos;
   }
 
   /**
