@@ -112,7 +112,7 @@ public final class ClientThread implements Executor, AutoCloseable {
 
   private void pollNetwork() {
     try {
-      network.poll(computePollMillis(), Time.SYSTEM.milliseconds());
+      network.poll(computePollMillis(), MonotonicTime.INSTANCE.milliseconds());
     } catch (RuntimeException failure) {
       LOG.warn("Resetting the Kafka connections after an invalid response", failure);
       connections.resetConnections(failure);
@@ -147,7 +147,7 @@ public final class ClientThread implements Executor, AutoCloseable {
             MAX_RESPONSE_BYTES,
             MAX_CONNECTION_IDLE_MILLIS,
             new Metrics(),
-            Time.SYSTEM,
+            MonotonicTime.INSTANCE,
             "braid",
             /* metricTags= */ Map.of(),
             /* metricsPerConnection= */ false,
@@ -165,7 +165,7 @@ public final class ClientThread implements Executor, AutoCloseable {
         /* defaultRequestTimeoutMs= */ REQUEST_TIMEOUT_MILLIS,
         /* connectionSetupTimeoutMs= */ REQUEST_TIMEOUT_MILLIS,
         /* connectionSetupTimeoutMaxMs= */ REQUEST_TIMEOUT_MILLIS,
-        Time.SYSTEM,
+        MonotonicTime.INSTANCE,
         /* discoverBrokerVersions= */ true,
         new ApiVersions(),
         logContext,

@@ -16,7 +16,6 @@ import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.utils.Time;
 
 /**
  * Gives each request in flight a connection of its own. A broker serves a connection's requests one
@@ -75,7 +74,7 @@ final class ConnectionPool {
     }
     Request request =
         new Request(broker, connection, builder, timeoutMillis, new CompletableFuture<>());
-    if (network.ready(connection, Time.SYSTEM.milliseconds())) {
+    if (network.ready(connection, MonotonicTime.INSTANCE.milliseconds())) {
       transmitRequest(request);
     } else {
       connectingRequests.add(request);
@@ -91,7 +90,7 @@ final class ConnectionPool {
     List<Request> requests = connectingRequests;
     connectingRequests = new ArrayList<>();
     for (Request request : requests) {
-      if (network.isReady(request.connection(), Time.SYSTEM.milliseconds())) {
+      if (network.isReady(request.connection(), MonotonicTime.INSTANCE.milliseconds())) {
         transmitRequest(request);
       } else if (network.connectionFailed(request.connection())) {
         Exception refusal = network.authenticationException(request.connection());
@@ -116,7 +115,7 @@ final class ConnectionPool {
   }
 
   private void transmitRequest(Request request) {
-    long nowMillis = Time.SYSTEM.milliseconds();
+    long nowMillis = MonotonicTime.INSTANCE.milliseconds();
     try {
       network.send(
           network.newClientRequest(
