@@ -40,6 +40,11 @@ final class RecordCommand implements Callable<Integer> {
   @Option(names = "--job", description = "A new name for the job, and the prefix of its topics.")
   private String jobName = "blackbox-" + RecorderClock.getMillis();
 
+  @Option(
+      names = "--batch-timeout",
+      description = "The timeout_ms of batch reads. It must exceed the round trip between workers.")
+  private Duration batchTimeout = RecorderSettings.DEFAULT_BATCH_TIMEOUT;
+
   @Override
   public Integer call() throws Exception {
     Path directory = load.createOutputDirectory();
@@ -51,7 +56,8 @@ final class RecordCommand implements Callable<Integer> {
                 load.partitionCount,
                 load.parallelism,
                 load.eventsPerSecond,
-                load.seed),
+                load.seed,
+                batchTimeout),
             directory);
     System.out.println("Recording job " + jobName + " since " + RecorderClock.getMillis());
     Thread.sleep(duration.toMillis());

@@ -112,8 +112,7 @@ public final class Recorder {
     SplittableRandom seeds = new SplittableRandom(settings.seed());
     settings
         .workerUrls()
-        .forEach(
-            (id, url) -> startWorkerReader(id, new WorkerReader(id, url, settings.job()), seeds));
+        .forEach((id, url) -> startWorkerReader(id, new WorkerReader(id, url, settings), seeds));
     threads.startLoop(
         "results", 0, () -> resultConsumer.pollRows().forEach(this::recordObservation));
     threads.startLoop(

@@ -1,6 +1,7 @@
 package dev.braid.blackbox.record;
 
 import java.net.URI;
+import java.time.Duration;
 import java.util.Map;
 
 /**
@@ -8,6 +9,7 @@ import java.util.Map;
  *
  * @param workerUrls the HTTP address of each worker, by its id
  * @param parallelism the number of aggregate tasks
+ * @param batchTimeout how long a worker may wait for the owners of a batch's keys
  */
 public record RecorderSettings(
     TrackedJob job,
@@ -15,4 +17,7 @@ public record RecorderSettings(
     int partitionCount,
     int parallelism,
     int eventsPerSecond,
-    long seed) {}
+    long seed,
+    Duration batchTimeout) {
+  public static final Duration DEFAULT_BATCH_TIMEOUT = Duration.ofMillis(100);
+}

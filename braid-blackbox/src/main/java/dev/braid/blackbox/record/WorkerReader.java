@@ -19,23 +19,26 @@ final class WorkerReader {
   // A short timeout keeps recent requests in the socket of a paused worker for when it resumes.
   private static final Duration SINGLE_TIMEOUT = Duration.ofMillis(700);
   private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(5);
-  private static final int SERVER_TIMEOUT_MILLIS = 100;
+  private static final long SINGLE_SERVER_TIMEOUT_MILLIS = 300;
+  private static final long FINAL_SERVER_TIMEOUT_MILLIS = 3000;
 
   private final String workerId;
   private final NodeClient client;
   private final String viewPath;
+  private final long batchServerTimeoutMillis;
 
-  WorkerReader(String workerId, URI url, TrackedJob job) {
+  WorkerReader(String workerId, URI url, RecorderSettings settings) {
     this.workerId = workerId;
     client = new NodeClient(url);
-    viewPath = "/v1/jobs/" + job.name() + "/views/" + TrackedJob.VIEW;
+    viewPath = "/v1/jobs/" + settings.job().name() + "/views/" + TrackedJob.VIEW;
+    batchServerTimeoutMillis = settings.batchTimeout().toMillis();
   }
 
   Observation readRow(String key, long minVersion) throws InterruptedException {
     String path =
         "%s/rows/%s?timeout_ms=%d&min_version=%d"
             .formatted(
-                viewPath, NodeClient.encodeSegment(key), 3 * SERVER_TIMEOUT_MILLIS, minVersion);
+                viewPath, NodeClient.encodeSegment(key), SINGLE_SERVER_TIMEOUT_MILLIS, minVersion);
     long startMicros = RecorderClock.getMicros();
     Optional<Reply> optionalReply = client.sendGet(path, SINGLE_TIMEOUT);
     Request request = new Request(Kind.SINGLE, workerId, startMicros, minVersion);
@@ -52,7 +55,8 @@ final class WorkerReader {
   }
 
   List<Observation> readBatch(Kind kind, List<String> keys) throws InterruptedException {
-    int timeoutMillis = kind == Kind.FINAL ? 30 * SERVER_TIMEOUT_MILLIS : SERVER_TIMEOUT_MILLIS;
+    long timeoutMillis =
+        kind == Kind.FINAL ? FINAL_SERVER_TIMEOUT_MILLIS : batchServerTimeoutMillis;
     long startMicros = RecorderClock.getMicros();
     Optional<Reply> reply =
         client.sendPost(

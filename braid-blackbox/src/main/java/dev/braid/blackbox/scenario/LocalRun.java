@@ -64,7 +64,8 @@ public final class LocalRun {
               settings.partitionCount(),
               settings.parallelism(),
               settings.eventsPerSecond(),
-              settings.seed());
+              settings.seed(),
+              RecorderSettings.DEFAULT_BATCH_TIMEOUT);
       run =
           new LocalRun(name, cluster, Recorder.startRecording(recorderSettings, historyDirectory));
       run.runScript(script);
