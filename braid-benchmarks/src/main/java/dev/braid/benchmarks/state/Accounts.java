@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class Accounts {
   /** The approximate stored size of one entry, with its share of the index. */
-  static final int ENTRY_BYTES = 44;
+  static final int ENTRY_BYTES = 41;
 
   private static final int RANK_OFFSET = 1_000;
   private static final int NEWEST_RUN_SECONDS = 60;

@@ -19,9 +19,10 @@ record RequestReport(List<StoreRequest> requests, List<TaskInfo> tasks) {
 
   private static final double DOLLARS_PER_GET = 0.0004 / 1_000;
 
-  /** Rates are scaled from this job's tasks to 40,000. */
+  /** The tasks' rates are scaled to 40,000 tasks. The coordinators' requests are counted apart. */
   List<String> listSteadyLines(long startNanos, long endNanos, long eventCount) {
-    List<StoreRequest> window = selectWindow(startNanos, endNanos);
+    List<StoreRequest> all = selectWindow(startNanos, endNanos);
+    List<StoreRequest> window = selectRequests(all, request -> !isMetadata(request));
     double scale =
         NANOS_PER_SECOND / (double) (endNanos - startNanos) * PRODUCTION_TASK_COUNT / tasks.size();
     double putRate = countRequests(window, "PUT") * scale;
@@ -36,13 +37,14 @@ record RequestReport(List<StoreRequest> requests, List<TaskInfo> tasks) {
                 (double) writtenBytes / 1e6,
                 (double) writtenBytes / 1e3 / checkpoints.size(),
                 (double) writtenBytes / (double) eventCount),
-        "requests tasks=%d put=%d get=%d list=%d delete=%d"
+        "requests tasks=%d put=%d get=%d list=%d delete=%d metadata=%d"
             .formatted(
                 tasks.size(),
                 countRequests(window, "PUT"),
                 countRequests(window, "GET"),
                 countRequests(window, "LIST"),
-                countRequests(window, "DELETE")),
+                countRequests(window, "DELETE"),
+                all.size() - window.size()),
         "at_40000_tasks put_per_s=%.0f get_per_s=%.0f list_per_s=%.0f delete_per_s=%.0f dollars_per_day=%.0f"
             .formatted(
                 putRate,
@@ -64,8 +66,7 @@ record RequestReport(List<StoreRequest> requests, List<TaskInfo> tasks) {
     List<StoreRequest> healthy =
         selectRequests(others, request -> allPrefixes.contains(getPrefix(request)));
     List<StoreRequest> checkpoints = selectRequests(healthy, RequestReport::isCheckpoint);
-    int metadataCount =
-        selectRequests(others, request -> request.name().startsWith("cluster/")).size();
+    int metadataCount = selectRequests(others, RequestReport::isMetadata).size();
     double readBytes = (double) lost.stream().mapToLong(StoreRequest::responseBytes).sum();
     double seconds = (double) (outage.restoredNanos() - outage.startNanos()) / NANOS_PER_SECOND;
     double idealSeconds = (double) outage.stateBytes() / (double) storeBytesPerSecond;
@@ -107,6 +108,10 @@ record RequestReport(List<StoreRequest> requests, List<TaskInfo> tasks) {
 
   private static boolean isCheckpoint(StoreRequest request) {
     return request.method().equals("PUT") && request.name().endsWith(".checkpoint");
+  }
+
+  private static boolean isMetadata(StoreRequest request) {
+    return request.name().startsWith("cluster/");
   }
 
   private static String getPrefix(StoreRequest request) {
