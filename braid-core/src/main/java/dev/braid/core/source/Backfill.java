@@ -50,7 +50,8 @@ final class Backfill {
     this.sender = sender;
     this.buffer = buffer;
     this.hotSets = new BackfillHotSets(context.getTopology(), history);
-    this.reader = new BackfillReader(context, input);
+    this.reader =
+        new BackfillReader(input, context.getSettings().backfillRecords(), context::requestStep);
     this.liveStartOffset = sender.getEndOffset();
     this.refillNanos = context.getNanos() + context.getSettings().refillDelayNanos();
   }
@@ -141,23 +142,15 @@ final class Backfill {
         Math.min(
             hotSets.findPieceLimit(fromOffset),
             buffer.findNextBatchStart(fromOffset, sender.getEndOffset()));
-    List<RecordBatch> records = new ArrayList<>();
-    long toOffset = readOffset;
+    List<RecordBatch> records;
     try {
-      while (toOffset < gapEnd && toOffset - readOffset < context.getSettings().backfillRecords()) {
-        RecordBatch batch = reader.pollBatch(toOffset);
-        if (batch == null) {
-          break;
-        }
-        records.add(batch);
-        toOffset = Math.min(batch.toOffset(), gapEnd);
-      }
+      records = reader.pollPiece(readOffset, gapEnd);
     } catch (PermanentFailureException failure) {
-      if (records.isEmpty()) {
-        refuseReceivers(fromOffset, failure);
-      }
+      refuseReceivers(fromOffset, failure);
+      return;
     }
     if (!records.isEmpty()) {
+      long toOffset = Math.min(records.get(records.size() - 1).toOffset(), gapEnd);
       derivePiece(records, readOffset, fromOffset, toOffset, isWaitedFor);
     }
   }

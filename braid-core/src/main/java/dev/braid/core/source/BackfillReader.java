@@ -4,20 +4,56 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
-import dev.braid.core.task.TaskContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads ranges of a partition that mostly ascend, and keeps one Kafka reader open across them. */
 final class BackfillReader {
-  private final TaskContext context;
+  /** One fetch of compressed records can expand to gigabytes. */
+  private static final int MAX_PIECE_BYTES = 16 << 20;
+
   private final InputPartition input;
+  private final int maxPieceOffsets;
+  private final Runnable onAvailable;
   private @Nullable RecordReader reader;
   private @Nullable RecordBatch lastBatch;
   private long nextOffset;
 
-  BackfillReader(TaskContext context, InputPartition input) {
-    this.context = context;
+  BackfillReader(InputPartition input, int maxPieceOffsets, Runnable onAvailable) {
     this.input = input;
+    this.maxPieceOffsets = maxPieceOffsets;
+    this.onAvailable = onAvailable;
+  }
+
+  /**
+   * Returns the consecutive batches that are available from {@code fromOffset} on, until they reach
+   * {@code endOffset} or the limits of a piece.
+   *
+   * @throws PermanentFailureException if the record at {@code fromOffset} cannot be read any more
+   */
+  List<RecordBatch> pollPiece(long fromOffset, long endOffset) {
+    List<RecordBatch> batches = new ArrayList<>();
+    long stopOffset = Math.min(endOffset, fromOffset + maxPieceOffsets);
+    long sizeBytes = 0;
+    try {
+      for (long offset = fromOffset; offset < stopOffset && sizeBytes < MAX_PIECE_BYTES; ) {
+        RecordBatch batch = pollBatch(offset);
+        if (batch == null) {
+          break;
+        }
+        batches.add(batch);
+        offset = batch.toOffset();
+        sizeBytes +=
+            Arrays.stream(batch.valueLengths(), 0, batch.recordCount()).asLongStream().sum();
+      }
+    } catch (PermanentFailureException failure) {
+      if (batches.isEmpty()) {
+        throw failure;
+      }
+    }
+    return batches;
   }
 
   /**
@@ -25,16 +61,15 @@ final class BackfillReader {
    *
    * @throws PermanentFailureException if the record at {@code offset} cannot be read any more
    */
-  @Nullable RecordBatch pollBatch(long offset) {
+  private @Nullable RecordBatch pollBatch(long offset) {
     if (lastBatch != null && offset >= lastBatch.fromOffset() && offset < lastBatch.toOffset()) {
       return lastBatch;
     }
-    boolean isNear =
-        offset >= nextOffset && offset - nextOffset <= context.getSettings().backfillRecords();
+    boolean isNear = offset >= nextOffset && offset - nextOffset <= maxPieceOffsets;
     if (reader == null || !isNear) {
       close();
       nextOffset = offset;
-      reader = input.openReader(offset, context::requestStep);
+      reader = input.openReader(offset, onAvailable);
     }
     try {
       for (RecordBatch batch = reader.pollBatch(); batch != null; batch = reader.pollBatch()) {
