@@ -71,6 +71,44 @@ class EmitLimitScheduleTest {
     assertStopsAtLimitAndRecovers(job);
   }
 
+  @Test
+  void limitOfARestartedSourceCoversItsHeadAndNotOnlyItsPosition() {
+    ScriptedJob job = createLaggingJob();
+    for (int round = 0; round < 4; round++) {
+      job.produceKeyEvents(50);
+      job.readUntilKeyIsCurrent();
+    }
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    job.restartTasks(SOURCE);
+    job.simulation.runFor(SECOND);
+    job.produceColdEvents(0, 200);
+    job.runUntilCheckpoint(SOURCE);
+
+    job.restartTasks(SOURCE, job.owner, job.partials.get(0), job.partials.get(1));
+    fetches.releaseItems();
+
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+  }
+
+  @Test
+  void limitInAFallbackCheckpointIsNotTrusted() {
+    ScriptedJob job = createLaggingJob();
+    job.produceKeyEvents(700);
+    job.runUntilCheckpoint(SOURCE);
+    job.runUntilCheckpoint(SOURCE);
+    var puts = job.holdStoreRequests(SOURCE, "put", "");
+    job.simulation.runFor(2 * SECOND);
+
+    assertThat(job.faults.corruptNewestCheckpoint(SOURCE)).isTrue();
+    job.restartTasks(SOURCE, job.owner, job.partials.get(0), job.partials.get(1));
+    puts.dropItems();
+
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+    assertThat(job.countPath("fallback to an older checkpoint")).isPositive();
+  }
+
   private static ScriptedJob createLaggingJob() {
     return new ScriptedJob(
         options -> {

@@ -5,7 +5,6 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.control.ControlMessage;
-import dev.braid.core.control.MessageCodec;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
@@ -48,16 +47,17 @@ class LeaseScheduleTest {
   void delayedOldPlacementDoesNotRestartAStoppedEpoch() {
     ScriptedJob job = new ScriptedJob();
     String machine = job.getMachine(job.owner);
-    var oldPlacements =
-        job.simulation
-            .getNetwork()
-            .getInterceptor()
-            .holdItems(message -> message.isFrom("coordinator-2") && message.isTo(machine));
-    for (int restart = 0; restart < 3; restart++) {
-      job.restartTasks(job.owner);
+    var oldPlacements = job.holdControlMessages(ControlMessage.StateUpdate.class, machine);
+    job.faults.restartTask(job.owner, 0);
+    job.runUntilHeld(oldPlacements);
+    oldPlacements.stopMatching();
+    job.runUntilEpoch(job.owner, 2);
+    for (int restart = 0; restart < 2; restart++) {
       job.runWithLoad(SECOND);
+      job.restartTasks(job.owner);
     }
-    assertThat(oldPlacements.getHeldCount()).isPositive();
+    job.runWithLoad(SECOND);
+
     oldPlacements.releaseItems();
     job.runWithLoad(SECOND);
     job.assertConverges();
@@ -153,16 +153,7 @@ class LeaseScheduleTest {
     String oldMachine = job.getMachine(SOURCE);
     String ownerMachine = job.getMachine(job.owner);
     // The owner gets its grants but no placement, so it stays subscribed to the old source.
-    var placements =
-        job.simulation
-            .getNetwork()
-            .getInterceptor()
-            .holdItems(
-                message ->
-                    message.isTo(ownerMachine)
-                        && message.traffic() == SimulatedNetwork.Traffic.CONTROL
-                        && MessageCodec.decodeEnvelope(message.content()).message()
-                            instanceof ControlMessage.StateUpdate);
+    var placements = job.holdControlMessages(ControlMessage.StateUpdate.class, ownerMachine);
     var successorFetches =
         job.simulation
             .getKafka()
@@ -192,6 +183,25 @@ class LeaseScheduleTest {
     assertThat(job.readKey(job.getLoop(job.owner)).result().status())
         .isEqualTo(ReadResult.Status.ABSENT);
     successorFetches.releaseItems();
+    job.assertConverges();
+  }
+
+  @Test
+  void unconfirmedCheckpointCausesNoDeletion() {
+    ScriptedJob job = new ScriptedJob(options -> options.leaseNanos = 5 * SECOND);
+    job.runWithLoad(5 * SECOND);
+    var put = job.holdStoreRequests(SOURCE, "put", ".checkpoint");
+    job.runWithLoad(2 * SECOND);
+    assertThat(put.getHeldCount()).isOne();
+    List<String> deletedNames = job.listStoreRequests(SOURCE, "delete");
+
+    job.faults.pauseThread(job.getLoop(SOURCE).getWorker().getHeartbeatThread(), 2 * SECOND);
+    put.releaseItems();
+    job.simulation.runFor(1900 * MILLISECOND);
+
+    assertThat(job.listStoreRequests(SOURCE, "delete")).isEqualTo(deletedNames);
+    job.simulation.runFor(SECOND);
+    assertThat(job.listStoreRequests(SOURCE, "delete")).hasSizeGreaterThan(deletedNames.size());
     job.assertConverges();
   }
 

@@ -73,6 +73,23 @@ class OutageTest {
   }
 
   @Test
+  void laggardThatKeepsAnsweringDoesNotPaceTheSources() {
+    ScriptedJob job = new ScriptedJob(options -> options.creditBytes = 1);
+    IsolationChecker isolation = job.startCheckingIsolation();
+    job.faults.pauseThread(job.getLoop(job.owner).getThread(), 5 * SECOND);
+    job.runWithLoad(5 * SECOND);
+
+    for (int round = 0; round < 15; round++) {
+      job.simulation.runFor(MILLISECOND);
+      job.faults.pauseThread(job.getLoop(job.owner).getThread(), 400 * MILLISECOND);
+      job.runWithLoad(400 * MILLISECOND);
+    }
+
+    assertIsolated(isolation);
+    job.assertConverges();
+  }
+
+  @Test
   void pausedWorkerServesWritesAndDeletesNothingStaleWhenItWakes() {
     ScriptedJob job = new ScriptedJob();
     job.runWithLoad(3 * SECOND);

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.PacketFormat;
+import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.control.MessageCodec;
 import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.HotKeyPolicy;
@@ -50,6 +52,7 @@ final class ScriptedJob {
     int creditBytes = TaskSettings.DEFAULT.creditBytes();
     long bufferBudgetBytes = 64 << 20;
     int maxFetchOffsetCount = 30;
+    int sinkTaskCount = 2;
     int spillRowCount = TaskSettings.DEFAULT.spillRowCount();
     int maxHotSetCount = TaskSettings.DEFAULT.maxHotSetCount();
     double maxClockDrift;
@@ -199,6 +202,19 @@ final class ScriptedJob {
             });
   }
 
+  /** Holds the control messages of {@code type} that are sent to {@code machine}. */
+  Interceptor<SimulatedNetwork.Message>.Hold holdControlMessages(
+      Class<? extends ControlMessage> type, String machine) {
+    return simulation
+        .getNetwork()
+        .getInterceptor()
+        .holdItems(
+            message ->
+                message.isTo(machine)
+                    && message.traffic() == SimulatedNetwork.Traffic.CONTROL
+                    && type.isInstance(MessageCodec.decodeEnvelope(message.content()).message()));
+  }
+
   Interceptor<RemoteService.Request>.Hold holdStoreRequests(
       TaskId task, String operation, String nameSuffix) {
     String prefix = simulation.getTopology().getStoragePrefix(task);
@@ -312,7 +328,15 @@ final class ScriptedJob {
             options.bufferBudgetBytes);
     JobShape job =
         new JobShape(
-            1, 1, 24, 2, 0, new Parallelism(2, 2, 2), new HotKeyPolicy(BLOCK_SIZE, 1, 30, 3), 2, 2);
+            1,
+            1,
+            24,
+            2,
+            0,
+            new Parallelism(2, 2, 2),
+            new HotKeyPolicy(BLOCK_SIZE, 1, 30, 3),
+            2,
+            options.sinkTaskCount);
     return new Scenario(
         new ClusterShape(8, 1, 2, 3, options.maxClockDrift),
         job,

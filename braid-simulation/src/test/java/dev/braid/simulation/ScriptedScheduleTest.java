@@ -120,6 +120,18 @@ class ScriptedScheduleTest {
   }
 
   @Test
+  void checkpointThatIsNeverStoredIsNotAcknowledged() {
+    ScriptedJob job = new ScriptedJob();
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    job.runWithLoad(5 * SECOND);
+
+    job.restartTasks(job.owner);
+    puts.dropItems();
+
+    job.assertConverges();
+  }
+
+  @Test
   void putThatHangsAcrossARestartOverwritesNothing() {
     ScriptedJob job = new ScriptedJob();
     var hangingPut = job.holdStoreRequests(job.owner, "put", "");
