@@ -59,7 +59,8 @@ Three more failures were the simulation's own:
 ## Can it fail?
 
 12,000 seeds in a row passed as soon as those were fixed, which says little until the checkers are
-known to fail. So 37 mutants each removed a part of one rule (`mutants.csv`).
+known to fail. So 37 mutants each removed a part of one rule (the first version of the catalogue in
+[mutations](mutations.md)).
 
 | First attempt, 500 seeds and the scripts for edges, leases and hot keys | Mutants |
 | --- | --- |
