@@ -36,9 +36,11 @@ checker had passed its first runs. [docs/black-box.md](../docs/black-box.md) is 
 | Broker restarts and leader changes only delay a job | kafka.md | `*-kafka-leader`, with all checkers |
 | A task that fails in a backlog is readable before the backlog ends | R7 | `backlog` |
 | Deleted offsets, a recreated or compacted input, and added result partitions stop the tasks concerned with the cause | promises.md | One scenario each |
-| A truncated partition, a recreated result topic, a corrupt checkpoint, a store without conditional writes | promises.md | Not covered |
+| A task falls back from a corrupt checkpoint | promises.md | `checkpoint-corrupt` |
+| A truncated partition, a recreated result topic, a store without conditional writes | promises.md | Not covered |
 | Clock drift and jumps | promises.md | Only with `record` on machines whose clocks are changed |
-| Cancel and resume, the limits, the SQL dialect, the `Origin` check | cli.md, http.md, sql.md | Not covered |
+| A cancelled job resumes with exact counts | cli.md | `cancel-job`, with all checkers |
+| The limits, the SQL dialect, the `Origin` check | cli.md, http.md, sql.md | Not covered |
 
 ## How a row names its events
 
@@ -64,7 +66,93 @@ dropping them, because TCP would retransmit. Its effect is that old messages arr
 
 ## Overload or violation
 
-The machine had 32 cores and a load average of 45 to 110 from other work. A starved worker can miss its lease, and a
-starved reader sees events late, so P3 and P4 have their own exit code. Each of their examples carries the lateness of a
-10 ms timer in the recorder. That evidence never turns a failure into a pass.
+The machine had 32 cores and a load average of 35 to 325, mostly from other work. A starved worker can miss its lease,
+and a starved reader sees events late, so P3 and P4 have their own exit code. Each of their examples carries evidence of
+overload, which never turns a failure into a pass.
 
+I first took the lateness of a 10 ms timer as that evidence. That was a wrong guess: at a load of 200 it showed no delay
+of 50 ms, presumably because the scheduler favours a thread that mostly sleeps. The load average is now recorded too.
+
+## Can it fail?
+
+Unit tests alter a correct history in one way each. Two faults were also put into the product, by a class in front of
+the class path, and each was found by a run of 30 s with seed 6:
+
+| Change | Faults | Found |
+| --- | --- | --- |
+| `TaskHost` ignores the lease's expiry (R5) | `pause-worker`, `isolate-worker` | 863 stale reads, 96 rows that were no superset, 7 keys absent after a row |
+| `Barrier` does not wait for the heads (R7) | `kill-worker`, `restart-task` | 13 stale reads, 115 rows that were no superset, 2 versions in the topic that did not rise |
+
+## Random runs
+
+These are all runs, in order. No run of the unchanged product violated P1, P2, P4 or P5. The list of faults grew
+meanwhile, so a seed gives another sequence today. Bursts came with seed 4, cancellation with seed 7, and planned moves
+with seed 8.
+
+| Seed | Faults for | Sequences, brokers | Tracked events | Load | P3 |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 20 s | 1, 1 | 126,104 | 55 | Pass |
+| 2 | 230 s | 1, 3 | 914,448 | 50 | Pass |
+| 3 | 150 s | 3, 1 | 612,967 | 60 | **Fail**: an error of the check (1) |
+| 4 | 200 s | 3, 3 | 823,044 | 90 to 190 | **Fail**: overload of Kafka (2) |
+| 5 | 200 s | 2, 1 | 832,906 | 90 to 190 | Pass |
+| 6, with the changed `Barrier` | 30 s | 1, 1 | not noted | 200 | **Fail**: a cold worker (3) |
+| 7, with cancellations | 100 s | 2, 1 | 426,138 | 150 to 325 | Pass |
+| `record` on `braid cluster up` | one kill | 1, 1 | 109,797 | 110 to 180 | Pass. Without the fault file, P3 and P4 fail, as they must. |
+| `BlackBoxIT` | 4 faults | 1, 1 | not noted | about 100 | Not asserted. The test passed in 57 s. |
+| The same on two shared cores | 4 faults | 1, 1 | 71,674 | 75 | **Fail**: overload of the recorder (4). It took 97 s. |
+| 8 | 200 s | 1, 1 | 828,171 | 35 to 80 | Pass |
+| 9, with standbys | 150 s | 2, 1 | 620,014 | 50 to 80 | Pass, but too leniently (5) |
+| 6, twice | 30 s | 1, 1 | 144,260 in the second | 70 | Pass, the first narrowly (3) |
+| 10 | 240 s | 1, 3 | 969,470 | 35 to 75 | **Fail**: `complete_through` was 2.25 s old (6) |
+| 11, with standbys | 200 s | 3, 3 | 929,003 | 35 to 75 | Pass |
+| 12, with 5 workers and 6 partitions | 220 s | 2, 1 | 1,320,840 | 75 | Pass |
+
+1. One sequence killed a coordinator while another had cut off a second one. Each fault was recorded as harmless, but
+   together they took the majority, and Braid rightly stopped. Such overlaps are now recorded as a lost majority.
+2. 760 events took 2.0 to 2.7 s to the topic, and under 1.5 s over HTTP. In the ten seconds that I examined, the
+   slowest plain write of each second took 260 to 470 ms, and all four result partitions kept committing.
+3. A worker had been restarted and had never run a task. It then got half of all tasks. Readers that asked *it* for
+   healthy keys saw them up to 4.5 s late at a load of 200. With the unchanged product at a load of 70 it was 1.9 s and
+   0.7 s. Thread dumps of the last run showed its event loops loading classes and replaying records for about 0.3 s of
+   CPU time each, and those loops also serve HTTP. This is the product's narrowest margin for P3, and it is not fixed.
+   A worker could run a small job on itself before it joins.
+4. Rows of all four result partitions arrived together, 1 to 3.5 s apart, from before the first fault on. That points
+   to the recorder's single consumer, whose code was not compiled yet.
+5. Each coordinator reports a planned move with its own time, so the recorder entered it up to three times and excused
+   the task for too long. Reports within a second of each other now count as one.
+6. All nodes had been killed. For 0.4 s after the last task was `running` again, `complete_through` was 2.0 to 2.25 s
+   old, and 0.6 s later it was normal. It was true throughout. A task publishes when it has reached the heads that it
+   asked for, and still has the later events to read. The check is unchanged, so it can fail like this again: `running`
+   does not yet mean current.
+
+## Scenarios
+
+Delays are the worst event's, over HTTP and in the topic, and include the readers' polling. Without a fault they were
+about 220 to 480 ms, except in `sink-killed`, with 0.7 s and 1.5 s. The load was 45 to 325.
+
+| Scenario | Result | Figure |
+| --- | --- | --- |
+| `paused-worker` | Pass | On the path 2.3 s and 2.4 s, off it 391 ms and 334 ms. The worker answered for 165 keys that were requested during the pause, none with a stale row. |
+| `source-held` | Pass | 664 keys advanced. Off the path 222 ms and 220 ms. |
+| `partial-held` | Pass | The hot key advanced 38 times in 8 s. Off the path 421 ms and 208 ms. |
+| `local-recovery` | Pass | Each recovery read one of about 20 objects, its own. |
+| `checkpoint-corrupt` | Pass | Exact after three fallbacks. |
+| `sink-killed`, first version | **Fail** | For 60 s, pausing the worker never caught a transaction open, so the scenario did not test its case. It now pauses the broker first. |
+| `sink-killed` | Pass | 14,122 rows reached the topic while the transaction was open. Off the path 649 ms and 1.1 s. |
+| `coordinator-lost` | Pass | 314 ms and 436 ms, against 268 ms and 316 ms without a fault. No restart. |
+| `majority-lost` | Pass | No row in 15 s. All tasks ran 146 ms after the coordinators served HTTP again. |
+| `storage-outage` | Pass | 320 ms and 351 ms during the two minutes. |
+| `backlog` | Pass | Readable after 285 ms, and after 2.2 s together with a source. The backlog took 30 s. |
+| `partitions-added` | Pass | New sources after 212 ms. `complete_through` was at most 765 ms old. |
+| `offsets-deleted`, `input-recreated` | Pass | The sources stopped with the cause once the held one had restarted. |
+| `input-compacted`, `result-partitions-added` | Pass | Stopped with the cause after 3.6 s and 0.7 s. |
+
+After planned moves had been added to the product, six scenarios ran again and passed: `paused-worker` (2.3 s and 2.5 s
+on the path), `sink-killed`, `majority-lost` (669 ms), `backlog` (265 ms and 2.1 s), `partitions-added` (635 ms) and
+`checkpoint-corrupt`, whose three fallbacks the workers' logs confirmed.
+
+When a Kafka leader was killed or paused (seeds 2 and 10), the worst event took 9 to 14 s to the topic.
+
+One reply misled without breaking a promise. While a coordinator was cut off, the task list showed the running tasks of
+healthy workers as `pending`, which the manual defines as having no worker.
