@@ -41,8 +41,16 @@ backfill that starts in the gap reads up to two more blocks once, and then carri
 Routing is unchanged (R1). The cost is up to two blocks of retention margin, which the metric
 includes. Half of the seeds run with a limit of 3.
 
+## On real processes
+
+After these fixes, two jobs ran side by side on two workers, over 20,000 zstd-compressed records with
+item ids of 16,000 bytes. One job had a single owner for each view. The other was cancelled halfway
+and resumed. Both ended without lag, and the three keys that I read from each had exact counts.
+
 ## Not changed
 
+- `LoadedTask` keeps up to 100,000 messages while a task restores, and each references its whole
+  packet. Only the last message of each sender is needed.
 - The Kafka reader decompresses when it is polled, so a backfill's decompression runs on the event
   loop, up to one piece in a step.
 - `UnconfirmedRows.takeRows` copies the rest of its queue for each frame.
