@@ -5,11 +5,11 @@ import dev.braid.base.runtime.Clock;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
-import dev.braid.core.connector.RecordReader;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.source.SourceWarmUp;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.StatePreloader;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ final class TaskPreloader {
   private final @Nullable StatePreloader state;
   private final @Nullable InputPartition input;
   private final @Nullable ResultWriter writer;
-  private @Nullable RecordReader reader;
+  private @Nullable SourceWarmUp warmUp;
   private PreloadAssignment assignment;
   private boolean isRefreshing;
   private boolean isClosed;
@@ -76,8 +76,15 @@ final class TaskPreloader {
 
   /** Returns the time of the next call. */
   long step(long nowNanos) {
-    if (nowNanos >= deadlineNanos) {
-      deadlineNanos = Clock.NEVER;
+    if (nowNanos < deadlineNanos) {
+      return deadlineNanos;
+    }
+    deadlineNanos = Clock.NEVER;
+    if (warmUp != null && !warmUp.isFinished()) {
+      if (warmUp.processRecords()) {
+        requestStep();
+      }
+    } else {
       if (!isRefreshing && nowNanos >= nextRefreshNanos) {
         startRefresh();
       }
@@ -92,8 +99,8 @@ final class TaskPreloader {
     if (state != null) {
       state.close();
     }
-    if (reader != null) {
-      reader.close();
+    if (warmUp != null) {
+      warmUp.close();
     }
     if (input != null) {
       input.close();
@@ -105,8 +112,9 @@ final class TaskPreloader {
 
   private void startRefresh() {
     isRefreshing = true;
-    if (input != null && reader == null) {
-      input.requestOffsets(Callback.of(offsets -> openReader(input, offsets), this::handleFailure));
+    if (input != null && warmUp == null) {
+      input.requestOffsets(
+          Callback.of(offsets -> startWarmUp(input, offsets), this::handleFailure));
     } else if (state != null) {
       state.startRefresh(Callback.of(byteCount -> handleRefresh(), this::handleFailure));
     } else {
@@ -114,10 +122,16 @@ final class TaskPreloader {
     }
   }
 
-  /** The reader is never polled. Its first fetch connects to the partition's leader. */
-  private void openReader(InputPartition partition, PartitionOffsets offsets) {
+  private void startWarmUp(InputPartition partition, PartitionOffsets offsets) {
     if (!isClosed) {
-      reader = partition.openReader(offsets.stableOffset(), () -> {});
+      warmUp =
+          new SourceWarmUp(
+              topology,
+              assignment.task().index(),
+              partition,
+              offsets,
+              environment.settings().replayBudget(),
+              this::requestStep);
       scheduleRefresh(0);
     }
   }

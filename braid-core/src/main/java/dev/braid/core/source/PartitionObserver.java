@@ -34,10 +34,11 @@ final class PartitionObserver implements BatchBuilder.Observer {
   private Long2ObjectLinkedOpenHashMap<HotKey> previousHotKeys =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  PartitionObserver(JobTopology topology, int partition, Optional<ByteReader> metadata) {
+  PartitionObserver(
+      JobTopology topology, int partition, long startOffset, Optional<ByteReader> metadata) {
     this.partition = partition;
     int viewCount = topology.plan().views().size();
-    long startOffset = topology.input().startOffsets().get(partition);
+
     if (metadata.isEmpty()) {
       this.detector = new HotKeyDetector(topology.hotKeyPolicy(), viewCount, startOffset);
       return;

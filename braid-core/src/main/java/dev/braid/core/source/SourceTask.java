@@ -79,7 +79,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
                 checkpoint ->
                     EmitLimit.selectTrustedLimit(storedLimit, checkpoint, context.getEpoch()))
             .orElse(EmitLimit.NONE);
-    this.observer = new PartitionObserver(topology, partition, metadata);
+    this.observer = new PartitionObserver(topology, partition, startOffset, metadata);
     this.builder = new BatchBuilder(topology, partition, observer, observer.getHistory(), position);
     this.capturedPosition = position;
     this.confirmedPosition = position;

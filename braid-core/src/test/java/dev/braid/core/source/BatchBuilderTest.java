@@ -42,7 +42,9 @@ class BatchBuilderTest {
   }
 
   private static Map<String, Long> countEventsByReceiverAndKey(LongSupplier batchSizes) {
-    PartitionObserver observer = new PartitionObserver(TOPOLOGY, 0, Optional.empty());
+    PartitionObserver observer =
+        new PartitionObserver(
+            TOPOLOGY, 0, TOPOLOGY.input().startOffsets().get(0), Optional.empty());
     BatchBuilder builder = new BatchBuilder(TOPOLOGY, 0, observer, observer.getHistory(), 0);
     Map<String, Long> counts = new TreeMap<>();
     while (builder.getPosition() < RECORD_COUNT) {
