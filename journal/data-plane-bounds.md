@@ -11,6 +11,7 @@ anything that grows with the size of records or the length of an outage.
 | A backfill's piece was limited to 32,768 records. The Kafka reader limits its queue in compressed bytes, so a piece could hold gigabytes. | Read from the code. `BackfillReaderTest` checks the new limit. | A piece also ends at 16 MiB. |
 | A result transaction was limited to 16 MiB of frames, but its JSON is larger: up to about 130 times, for a one-byte count under a column name of 128 characters. | In `ResultEncoderTest`, at most 4 of 16 frames give as much JSON as all 16 have bytes. | The limit counts the JSON. |
 | A restarted source measured its retention margin from the job's start offset until its next checkpoint. On a job older than the topic's retention, every restart would raise an alert. | -20 in `SourceLimitTest`, with nothing lost. | The checkpoint stores its predecessor's position. |
+| A restoring task kept up to 100,000 messages, and each referenced its whole packet. | Read from the code. | It keeps a copy of the last message of each sender. |
 | The hot sets grew for as long as any receiver was down. | Below. | Below. |
 
 ## Hot sets during an outage
@@ -49,8 +50,6 @@ and resumed. Both ended without lag, and the three keys that I read from each ha
 
 ## Not changed
 
-- `LoadedTask` keeps up to 100,000 messages while a task restores, and each references its whole
-  packet. Only the last message of each sender is needed.
 - The Kafka reader decompresses when it is polled, so a backfill's decompression runs on the event
   loop, up to one piece in a step.
 - `UnconfirmedRows.takeRows` copies the rest of its queue for each frame.

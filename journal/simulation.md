@@ -101,5 +101,9 @@ The script for a held sink expected the spill to end within 1 s of convergence, 
 scripts got a second of warm-up. With a `spillRowCount` of 2 the scan checks one key for each frame,
 so under load it ends after 2.2 s, or 4.1 s if the owner restarts. The script now allows 10 s.
 
+Both changed bounds, this one and the 600 s above, were reviewed apart from their author. Each bounds
+only how long a deliberately starved configuration takes, and neither is a promise. The checks of
+every row are unchanged.
+
 A seed simulates about 9 s. In a profile the event queue is the largest single cost, so there was
 little to gain in the checkers.

@@ -15,22 +15,21 @@ import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.StoreSpecification;
 import dev.braid.state.TaskStore;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One load of a task's checkpoint: the store while it restores, then also the task. Messages that
- * arrive in between are kept, since they are mostly subscriptions that the task needs first.
+ * One load of a task's checkpoint: the store while it restores, then also the task. The last
+ * message of each sender in between is kept, since it is a subscription that the task needs first.
  */
 final class LoadedTask {
-  private static final int MAX_EARLY_MESSAGES = 100_000;
 
   private final HostEnvironment environment;
   private final TaskContext context;
   private final @Nullable TaskStore store;
-  private final List<Message> earlyMessages = new ArrayList<>();
+  private final Map<TaskId, Message> earlyMessages = new LinkedHashMap<>();
   private @Nullable Task task;
 
   LoadedTask(HostEnvironment environment, TaskContext context) {
@@ -64,7 +63,7 @@ final class LoadedTask {
     long deadline = store == null ? Clock.NEVER : store.step(nowNanos);
     if (task == null && (store == null || store.isRestored())) {
       task = store == null ? new SinkTask(context) : createStatefulTask(store);
-      earlyMessages.forEach(task::handleMessage);
+      earlyMessages.values().forEach(task::handleMessage);
       earlyMessages.clear();
     }
     return deadline;
@@ -83,8 +82,8 @@ final class LoadedTask {
   void handleMessage(Message message) {
     if (task != null) {
       task.handleMessage(message);
-    } else if (earlyMessages.size() < MAX_EARLY_MESSAGES) {
-      earlyMessages.add(message);
+    } else {
+      earlyMessages.put(message.header().sender(), message.copyPayload());
     }
   }
 

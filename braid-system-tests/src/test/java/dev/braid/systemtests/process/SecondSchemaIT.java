@@ -124,6 +124,25 @@ class SecondSchemaIT {
   }
 
   @Test
+  void secondJobSharesTheClusterWithoutRestartingTheFirst() throws IOException {
+    BraidScript braid = CLUSTER.getScript();
+    BraidClient worker = CLUSTER.openWorkerClients().get(0);
+    List<Integer> epochs = worker.listTasks("traffic").stream().map(task -> task.epoch()).toList();
+    Files.writeString(
+        braid.directory().resolve("copy.sql"), JOB_TEXT.replace("'paths'", "'copied-paths'"));
+
+    braid.runCommand("submit", "copy.sql", "--set", "topic=requests").expectSuccess();
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(worker.getRows("copy", "by_path", PATHS, Polling.TIMEOUT.dividedBy(10)))
+                .extracting(result -> Totals.parseRow(String.valueOf(result.row())))
+                .isEqualTo(PATHS.stream().map(EXPECTED_BY_PATH::get).toList()));
+    braid.runCommand("cancel", "copy", "--delete-state").expectSuccess();
+
+    assertThat(worker.listTasks("traffic")).extracting(task -> task.epoch()).isEqualTo(epochs);
+  }
+
+  @Test
   void tasksListsTheRequestedParallelism() throws IOException {
     JsonNode tasks =
         CLUSTER.getScript().runCommand("tasks", "traffic", "--json").expectJson().get("tasks");
