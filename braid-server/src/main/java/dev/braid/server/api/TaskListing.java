@@ -56,7 +56,7 @@ record TaskListing(List<Entry> tasks) {
         findViewName(job.plan(), task),
         worker == null ? null : worker.id(),
         status.epoch(),
-        state == null ? "pending" : Labels.formatEnum(state),
+        state != null ? Labels.formatEnum(state) : worker == null ? "pending" : "unknown",
         job.getStoragePrefix(task),
         // A lazy restore goes on after the task's last state transition.
         Math.max(status.restoredBytes(), values.getOrDefault(TaskMetric.RESTORED_BYTES, 0L)),
