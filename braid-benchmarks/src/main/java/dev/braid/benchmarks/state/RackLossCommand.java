@@ -15,10 +15,10 @@ public final class RackLossCommand extends StateCommand {
     aggregateCount = 1_200;
     rate = 75 * aggregateCount;
     partitionCount = 32;
-    workerCount = 12;
+    workerCount = 8;
     heapMebibytes = 2048;
     storeMegabytesPerSecond = 200;
-    engineCoreCount = 12;
+    engineCoreCount = 22;
     window = Duration.ofSeconds(90);
   }
 

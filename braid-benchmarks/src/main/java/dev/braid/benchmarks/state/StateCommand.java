@@ -55,6 +55,12 @@ abstract class StateCommand implements Callable<Integer> {
       description = "The object store's bandwidth.")
   int storeMegabytesPerSecond = 400;
 
+  @Option(
+      names = "--store-requests",
+      paramLabel = "N",
+      description = "The requests a second that the restore budget assumes of the store.")
+  int storeRequestsPerSecond = 1_000;
+
   @Option(names = "--workers", paramLabel = "N", description = "The workers, in four racks.")
   int workerCount = 4;
 
@@ -157,10 +163,13 @@ abstract class StateCommand implements Callable<Integer> {
         heapMebibytes,
         null,
         jvmOptions,
-        CoordinatorSettings.DEFAULT
-            .withStoreBytesPerSecond(storeMebibytesPerSecond << 20)
-            .withRestoreBudget(!isUnbudgeted)
-            .withStandbys(hasStandbys));
+        new CoordinatorSettings(
+            !isUnbudgeted,
+            storeMebibytesPerSecond << 20,
+            storeRequestsPerSecond,
+            CoordinatorSettings.DEFAULT.hasRebalancing(),
+            CoordinatorSettings.DEFAULT.rebalanceDelayMillis(),
+            hasStandbys));
   }
 
   private List<String> runScenario(BenchmarkStore store, Violations violations, PrintWriter output)
