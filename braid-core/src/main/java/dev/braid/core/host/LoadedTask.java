@@ -61,7 +61,7 @@ final class LoadedTask {
   /** Steps the store, and creates the task once it can. Returns the time of the next call. */
   long stepStore(long nowNanos) {
     long deadline = store == null ? Clock.NEVER : store.step(nowNanos);
-    if (task == null && (store == null || (store.isRestored() && store.getPendingBytes() == 0))) {
+    if (task == null && (store == null || store.isRestored())) {
       task = store == null ? new SinkTask(context) : createStatefulTask(store);
       earlyMessages.values().forEach(task::handleMessage);
       earlyMessages.clear();
