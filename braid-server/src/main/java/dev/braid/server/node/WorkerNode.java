@@ -30,6 +30,8 @@ import dev.braid.state.store.LogStructuredStores;
 import dev.braid.state.store.StoreResources;
 import dev.braid.state.store.StoreSettings;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +46,7 @@ public final class WorkerNode {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long OUTPUT_BUFFER_BYTES = HEAP_BYTES / 4;
   private static final long STATE_MEMORY_BYTES = HEAP_BYTES * 2 / 5;
-  private static final long DISK_CACHE_BYTES = 8L << 30;
+
   private static final int MIN_BACKGROUND_THREAD_COUNT = 4;
 
   private final NodeRuntime runtime;
@@ -63,11 +65,12 @@ public final class WorkerNode {
     kafka = resources.addResource(new KafkaConnectors(Map.of()));
     background =
         runtime.startPool("background", Math.max(MIN_BACKGROUND_THREAD_COUNT, options.loopCount()));
+    Path dataDirectory = options.node().dataDirectory();
+    long diskCacheBytes = Files.getFileStore(dataDirectory).getTotalSpace() / 2;
     storeResources =
         new StoreResources(
             StoreSettings.forMemoryBudget(STATE_MEMORY_BYTES),
-            new DirectoryDiskCache(
-                options.node().dataDirectory().resolve("cache"), DISK_CACHE_BYTES));
+            new DirectoryDiskCache(dataDirectory.resolve("cache"), diskCacheBytes));
     taskTransport = runtime.createTransport("data", runtime.networkLoop, new TaskConnections());
     List<HostLoop> hostLoops = new ArrayList<>();
     for (int loopIndex = 0; loopIndex < options.loopCount(); loopIndex++) {
