@@ -3,7 +3,7 @@
 ## The problem
 
 R12 admits a replacement coordinator only once a majority of the old members knows of it. That
-excludes schedule 14, where a replaced process wakes and grants a lease together with an uninformed
+excludes the schedule in which a replaced process wakes and grants a lease together with an uninformed
 one. But a cluster must also come back when every node is killed and started on an empty disk or a
 new machine. Then no old member is left to know anything, and R12 as worded blocks for ever.
 

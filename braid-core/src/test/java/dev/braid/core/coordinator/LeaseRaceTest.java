@@ -22,7 +22,6 @@ class LeaseRaceTest {
   private final TestCoordinator second = cluster.coordinators.get(1);
   private final TestCoordinator third = cluster.coordinators.get(2);
 
-  /** Schedule 3. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void thirdEpochWaitsForTheRevokedSessionOfTheFirst(boolean movesAgain) {
@@ -58,7 +57,7 @@ class LeaseRaceTest {
     cluster.awaitRunningJob(2000);
   }
 
-  /** Schedule 14, where the replaced coordinator does not even pause, so that it keeps granting. */
+  /** The replaced coordinator does not even pause, so it keeps granting. */
   @Test
   void replacementConfirmsNothingWhileItsPredecessorAndAnUninformedPeerGrant() {
     cluster.store.isUnreachable = process -> process == first || process == third;
@@ -75,9 +74,7 @@ class LeaseRaceTest {
     assertThat(first.fatalError).contains("was replaced");
   }
 
-  /**
-   * The uninformed coordinator of schedule 14 knows of the replacement, but not of the revocation.
-   */
+  /** The uninformed coordinator knows of the replacement, but not of the revocation. */
   @Test
   void workerStopsCountingAReplacedCoordinatorOnceAnotherKnowsOfIt() {
     cluster.store.isUnreachable = process -> process == first;
@@ -127,7 +124,7 @@ class LeaseRaceTest {
     cluster.awaitRunningJob(8000);
   }
 
-  /** Schedule 4: the worker gets every earlier update again, in reverse order. */
+  /** The worker gets every earlier update again, in reverse order. */
   @Test
   void delayedPlacementsAndGrantsRestartNothingOnTheFirstWorker() {
     List<byte[]> recorded = new ArrayList<>();
