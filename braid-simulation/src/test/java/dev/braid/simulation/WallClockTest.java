@@ -9,7 +9,7 @@ import dev.braid.simulation.runtime.SimulationContext;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A wrong wall clock affects {@code complete_through} only until it is corrected. */
+/** A step of a wall clock has no lasting effect. */
 class WallClockTest {
   private static final long HOUR_MILLIS = 3_600_000;
 
@@ -39,6 +39,25 @@ class WallClockTest {
 
     assertThat(readCompleteThroughAgeMillis()).isGreaterThanOrEqualTo(5000);
     fetches.releaseItems();
+    job.assertConverges();
+  }
+
+  /** The step ends the lease for a moment, so the owner's confirmations are discarded. */
+  @Test
+  void forwardStepOfTheOwnersClockDelaysAHotKeyOnlyBriefly() {
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE);
+    for (int round = 0; round < 10; round++) {
+      job.runWithLoad((100 + 30 * round) * MILLISECOND, 10 * MILLISECOND);
+      job.simulation
+          .getCluster()
+          .getProcess(job.getMachine(job.owner))
+          .getClock()
+          .shiftWallClock(30_000);
+      job.runWithLoad(200 * MILLISECOND, 10 * MILLISECOND);
+      long startNanos = job.getNanos();
+      job.readUntilKeyIsCurrent();
+      assertThat(job.getNanos() - startNanos).isLessThan(600 * MILLISECOND);
+    }
     job.assertConverges();
   }
 

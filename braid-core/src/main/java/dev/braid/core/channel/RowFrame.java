@@ -39,6 +39,11 @@ public record RowFrame(
         reader);
   }
 
+  /** Returns whether this is a notice that only a missing confirmation can have caused. */
+  public boolean isSenderWaiting() {
+    return isNotice && completeThroughMillis == 0;
+  }
+
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(subscription);

@@ -70,6 +70,10 @@ public final class RowReceiver implements Subscriptions.Receiver {
       subscriptions.subscribe(edge);
     } else if (frame.sequence() == expectedSequence) {
       receivedSequences[edge] = frame.sequence();
+      if (frame.isSenderWaiting() && confirmedSequences[edge] == frame.sequence()) {
+        // The confirmation was probably lost, and the periodic status may be seconds away.
+        subscriptions.sendStatus(edge);
+      }
       listener.handleFrame(edge, frame);
     }
   }
