@@ -49,6 +49,7 @@ final class BrokerSettings {
     settings.setProperty("add.partitions.to.txn.retry.backoff.ms", "2");
     settings.setProperty("socket.send.buffer.bytes", "-1");
     settings.setProperty("socket.receive.buffer.bytes", "-1");
+    settings.setProperty("replica.socket.receive.buffer.bytes", "-1");
     settings.setProperty("log.segment.delete.delay.ms", "1000");
     return settings;
   }
