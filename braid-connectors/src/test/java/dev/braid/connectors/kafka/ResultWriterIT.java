@@ -139,7 +139,8 @@ class ResultWriterIT {
     waitForResult(current::initialize);
     closed.close();
 
-    assertThatThrownBy(() -> waitForResult(closed::initialize)).hasMessageContaining("is closed");
+    assertThatThrownBy(() -> waitForResult(closed::initialize))
+        .hasStackTraceContaining("is closed");
     assertThat(commitValues(current, 0, List.of("a"))).containsExactly(1);
   }
 
