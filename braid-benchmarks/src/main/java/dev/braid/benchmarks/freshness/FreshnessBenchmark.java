@@ -95,6 +95,8 @@ public final class FreshnessBenchmark {
       // The lags of the warm-up do not count.
       load.takeMaxLagNanos();
       verifier.takeMaxReaderLagRows();
+      httpTracker.takeMaxUndecodedNanos();
+      topicTracker.takeMaxUndecodedNanos();
       windows =
           new FaultSequence(
                   cluster,
@@ -147,7 +149,7 @@ public final class FreshnessBenchmark {
                 timeline.maxReaderLagRows(),
                 TimeUnit.NANOSECONDS.toMillis(
                     Math.max(
-                        httpTracker.getMaxUndecodedNanos(), topicTracker.getMaxUndecodedNanos())),
+                        httpTracker.takeMaxUndecodedNanos(), topicTracker.takeMaxUndecodedNanos())),
                 failedRequestCount));
     lines.add(
         "freshness rate=%s other_restarts=%s"

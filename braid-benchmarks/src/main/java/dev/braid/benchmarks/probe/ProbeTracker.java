@@ -49,9 +49,14 @@ public final class ProbeTracker implements RowListener {
         .sum();
   }
 
-  /** Returns the longest run of undecodable rows, which bounds the overstatement of any probe. */
-  public synchronized long getMaxUndecodedNanos() {
-    return maxUndecodedNanos;
+  /**
+   * Returns the longest run of undecodable rows since the previous call, which bounds the
+   * overstatement of any probe.
+   */
+  public synchronized long takeMaxUndecodedNanos() {
+    long nanos = maxUndecodedNanos;
+    maxUndecodedNanos = 0;
+    return nanos;
   }
 
   synchronized void addProbe(Probe probe) {
