@@ -30,6 +30,12 @@ import org.jspecify.annotations.Nullable;
  * (R7).
  */
 public final class SourceTask implements Task, Checkpointer.Subject {
+  /**
+   * Between two steps the loop may apply a replay for 10 ms or more. A source that has caught up
+   * must be able to read all that arrives meanwhile, or its lag would delay every key (P3).
+   */
+  private static final int MAX_LIVE_BLOCKS_PER_STEP = 8;
+
   private final TaskContext context;
   private final IntConsumer onPartitionsAdded;
   private final PartitionObserver observer;
@@ -214,8 +220,19 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     emitLimit.confirmLimit(builder.getPosition());
   }
 
-  /** Adds at most one block of records to the open batch, and returns whether there may be more. */
+  /** Adds records to the open batch, and returns whether there may be more. */
   private boolean readRecords(long nowNanos) {
+    int blockLimit = isPublishing() ? MAX_LIVE_BLOCKS_PER_STEP : 1;
+    for (int blockCount = 0; blockCount < blockLimit; blockCount++) {
+      if (!readBlock(nowNanos)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds at most one block of records to the open batch, and returns whether there may be more. */
+  private boolean readBlock(long nowNanos) {
     long position = builder.getPosition();
     if (position >= emitLimit.getLimit()
         || (sender.isStarted() && receivers.isMajorityBehind(nowNanos))) {
