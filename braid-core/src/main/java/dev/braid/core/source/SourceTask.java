@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class SourceTask implements Task, Checkpointer.Subject {
   /**
    * Between two steps the loop may apply a replay for 10 ms or more. A source that has caught up
-   * must be able to read all that arrives meanwhile, or its lag would delay every key (P3).
+   * must be able to read all that arrives meanwhile, or its lag would delay every key (P3). See
+   * journal/recovery-time.md.
    */
   private static final int MAX_LIVE_BLOCKS_PER_STEP = 8;
 

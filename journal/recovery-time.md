@@ -1,0 +1,136 @@
+# Recovery time
+
+Times are in milliseconds. A figure is a window's worst event unless it says otherwise. "Idle" is the machine of
+[v0.1.0.md](v0.1.0.md). "Busy" is one of the same size that also ran builds and other clusters, so its figures only
+compare runs that were made at the same time. Every run on this page was exact.
+
+## The first misses came from the machine
+
+On the busy machine, at 500,000 events/s, a paused worker took 5.2 s against a goal of 3 s, a source's restart 0.7 s
+against 0.5 s, and the steady p99 in the topic was 300 against 250. The plan was to find a cause for each. On the idle
+machine `v0.1.0` gave 2.4 to 2.6 s, 0.11 to 0.14 s and 135 to 149, so there was none to find. (The 5.2 s also had an
+unbalanced cluster, where a third of the tasks moved to a cold JVM. That case was not repeated on the idle machine.)
+
+A kill takes 1.0 s there, of which the lease is 0.9 s. A pause cannot take less than the 1.8 s until suspicion. No
+timeout was shortened.
+
+## Peak load
+
+The real misses are at 1.6 million events/s, 70% of the 2.35 million that the throughput benchmark reached. That
+benchmark commits every second and this one at the default interval, so the share is approximate. The engine used 5.2 to
+6.0 of its 8 cores. Commit `307d25d`, idle machine, with the commands in [the manual](../docs/performance.md):
+
+| Fault | Figure | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- |
+| `hold-aggregate`, 20 s | catch-up | 8,780 † | 892 | 1,181 |
+| | off path, HTTP / topic | 824 / 3,409 † | 442 / 922 | 658 / 861 |
+| `hold-partial` | catch-up | 450 † | 113 | 111 |
+| | off path | 1,844 / 2,196 † | 108 / 987 | 165 / 310 |
+| `hold-sink` | catch-up | 151 | 250 | 292 |
+| | off path | 112 / 313 | 122 / 228 | 163 / 275 |
+| `slow-worker` | catch-up | 1,339 | 1,320 | 2,140 |
+| | on path | 8,739 / 9,044 | 9,650 / 9,938 | 12,849 / 13,138 |
+| | off path | 190 / 362 | 185 / 551 | 186 / 286 |
+| `kill-worker` | on path | 6,490 / 7,769 | 2,461 / 3,103 | 2,563 / 3,219 |
+| | off path | 2,780 / 2,877 | 1,228 / 1,337 | 1,160 / 1,267 |
+| | placed, fenced, running | 1,895, 2,786, 6,597 | 324, 926, 2,419 | 430, 922, 2,608 |
+
+† The load generator fell 6.7 s behind, and the steady HTTP p99 was already 338. It was the first run on a new VM, and
+the first run of the next series was as bad. The guess is that the host maps the VM's memory at first use. Start with a
+run that does not count.
+
+### Where a kill's time goes
+
+| Phase | Ends at | Evidence |
+| --- | --- | --- |
+| Detection and placement | 220 to 430 | The coordinators' record. It counts from the last heartbeat, up to 150 before the kill. |
+| Lease expiry | 906 to 926 | The lease is 900. |
+| Manifest, and the check that it is the newest | 18 to 55 later | The load overlaps with the lease. |
+| Replay and barrier | 350 to 1,630 later | The sources' positions, sampled during the recovery. |
+| First row in the topic | 310 to 660 after HTTP | The difference of the two maxima. |
+
+Only the last two phases are far from their floor. After the kill, 8 sources share 6 event loops. Two loops each have a
+healthy source and a recovering one, which must decode everything since its checkpoint, up to 1.25 s before the kill, in
+what is left of that loop. Every recovering owner waits for those two.
+
+### Guess 1: the store's writes wait for the broker's. Likely, for the outliers
+
+One run was placed only after 1,895. A busy run with the same symptom restored sources whose checkpoints were about 4 s
+old, although they write one a second. The broker writes about 400 MB/s to the file system on which the store calls
+`fsync`. With `--directory /dev/shm`, none of 15 kills, idle or busy, was placed later than 413. The latency of `fsync`
+itself was not measured. The usual case stayed above the goal: see the first column of the next table.
+
+### Guess 2: deoptimization. Real, but the flags cost too much
+
+During a recovery the compiler threads went from about 0.3 to 1.6 cores. The flight recorder counted 281 deoptimizations
+of C2 code in the 5 s around a kill, at 93 sites. 227 were branches that had never been taken, such as
+`MemoryTable.isWhole` and `DeltaReceiver.hasPassedBarrier`. Healthy tasks run the same methods, so they slow down too.
+With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, C2 compiles all branches, and 30 were left.
+
+One busy pair of runs gave 5,205 without the flags and 2,048 with them, at equal CPU use, which looked decisive. The
+next pair gave 4,055 and 3,361, with a worse off-path figure under the flags. The idle machine, alternately, on commit
+`c07d81c` with `--rate 1600000 --steady 5s --window 5s --faults kill-worker --directory /dev/shm`:
+
+| | Default | With the flags |
+| --- | --- | --- |
+| On path, HTTP | 8,407 †, 2,070, 1,574 | 1,256, 1,975, 1,887 |
+| On path, topic | 8,527 †, 2,691, 2,046 | 1,638, 2,285, 2,298 |
+| Off path, HTTP | 8,033 †, 952, 322 | 221, 254, 396 |
+| Steady cores | 6.85 †, 5.18, 5.16 | 6.01, 5.66, 5.70 |
+
+† The generator fell 5.9 s behind.
+
+The ranges overlap, and the flags cost a tenth more CPU all the time. They are not the default. `--jvm-option` repeats
+the experiment.
+
+### Guess 3: a replay starves the healthy source on its loop. Kept
+
+A loop runs its inbox for up to 10 ms, then steps each task, and a source read one block of 2,048 offsets in a step.
+While a replay keeps the inbox full, that is under 200,000 offsets a second, which is what a partition delivers at peak
+load. The source falls behind, and with it every key. Now a source that has caught up reads up to 8 blocks in a step. A
+recovering one still reads one.
+
+This was compared only on the busy machine (load average 40 to 53), old and new at the same time on separate cores,
+which were swapped for the second pair. The options were
+`--rate 1000000 --steady 4s --window 5s --faults hold-aggregate,kill-worker --directory /dev/shm`. In all six runs the
+generator fell 15 to 33 s behind, so the real rate was lower, and unequal within a pair.
+
+| | One block | Eight blocks |
+| --- | --- | --- |
+| Hold, off path, HTTP | 1,182, 652, 651 | 477, 327, 478 |
+| Hold, off path, topic | 1,712, 1,261, 1,548 | 1,481, 1,012, 1,505 |
+| Hold, catch-up | 1,620, 1,215, 1,183 | 2,399, 1,511, 1,992 |
+| Kill, off path, HTTP | 2,568, 4,712, 1,983 | 675, 1,023, 929 |
+| Kill, off path, topic | 2,827, 4,882, 2,225 | 1,363, 1,590, 1,592 |
+| Kill, on path, HTTP | 2,999, 5,689, 2,816 | 2,628, 4,940, 2,857 |
+
+Off the path the ranges are apart, except in the topic during a hold. The price is a catch-up that takes about half as
+long again. Isolation is a promise (P3) and the catch-up a goal, so the change stays. It still needs a comparison on the
+idle machine.
+
+### Not tried
+
+- Decoding a recovering source's backlog off the loop, as a backfill does. This addresses the largest phase.
+- More frequent checkpoints of busy sources, which would move that work to the backfill.
+- Exercising the recovery branches at start-up, in place of the flags.
+
+## A hold of 10 minutes
+
+At peak load the topics would need 250 GB, so the rate was lowered. The heap was lowered too, to 1,500 MiB, so that the
+buffers overflow: their budget is then 375 MiB, and eviction starts at 328. One run each, on the busy machine:
+
+```
+bin/braid-benchmark freshness --rate 150000 --faults hold-aggregate --hold 600s --jvm-option=-Xmx1500m
+```
+
+| Rate | Commit | Fullest buffers | Read from Kafka again | Source slowdown | Catch-up | Off path, HTTP / topic |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | `307d25d` | 328 MiB | 0 | 0.0% | 1,979 | 269 / 616 |
+| 150,000 | `c07d81c` | 328 MiB | 27.3 million of 90 million | 0.0% | 12,979 | 221 / 334 |
+
+The first run was meant to overflow and only just filled the buffers, hence the second.
+
+## A held partial task
+
+The hottest key's worst event waits for the whole hold, because R1 fixes its route. The key keeps advancing on the other
+events: in one busy run at 500,000 events/s its median over HTTP was 33 during a 20 s hold, and 34 before it.
