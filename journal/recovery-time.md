@@ -41,9 +41,11 @@ run that does not count.
 
 ### Where a kill's time goes
 
+The ranges cover runs 2 and 3 above, and the five valid idle runs of guess 2.
+
 | Phase | Ends at | Evidence |
 | --- | --- | --- |
-| Detection and placement | 220 to 430 | The coordinators' record. It counts from the last heartbeat, up to 150 before the kill. |
+| Detection and placement | 218 to 430 | The coordinators' record. It counts from the last heartbeat, up to 150 before the kill. |
 | Lease expiry | 906 to 926 | The lease is 900. |
 | Manifest, and the check that it is the newest | 18 to 55 later | The load overlaps with the lease. |
 | Replay and barrier | 350 to 1,630 later | The sources' positions, sampled during the recovery. |
@@ -57,7 +59,7 @@ what is left of that loop. Every recovering owner waits for those two.
 
 One run was placed only after 1,895. A busy run with the same symptom restored sources whose checkpoints were about 4 s
 old, although they write one a second. The broker writes about 400 MB/s to the file system on which the store calls
-`fsync`. With `--directory /dev/shm`, none of 15 kills, idle or busy, was placed later than 413. The latency of `fsync`
+`fsync`. With `--directory /dev/shm`, none of 16 kills, idle or busy, was placed later than 413. The latency of `fsync`
 itself was not measured. The usual case stayed above the goal: see the first column of the next table.
 
 ### Guess 2: deoptimization. Real, but the flags cost too much
@@ -68,7 +70,8 @@ of C2 code in the 5 s around a kill, at 93 sites. 227 were branches that had nev
 With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, C2 compiles all branches, and 30 were left.
 
 One busy pair of runs gave 5,205 without the flags and 2,048 with them, at equal CPU use, which looked decisive. The
-next pair gave 4,055 and 3,361, with a worse off-path figure under the flags. The idle machine, alternately, on commit
+next pair gave 4,055 and 3,361, with a worse off-path figure under the flags. (Both pairs had the change of guess 3.)
+The idle machine, alternately, on commit
 `c07d81c` with `--rate 1600000 --steady 5s --window 5s --faults kill-worker --directory /dev/shm`:
 
 | | Default | With the flags |
