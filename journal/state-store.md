@@ -6,8 +6,7 @@ There are 40,000 stores, most nearly idle. A busy one changes 100,000 keys betwe
 may exceed memory, and a restored task must consume before it has its state. All of it has to run on an event loop,
 deterministically, under the simulation.
 
-RocksDB was not built or measured for this entry. It owns its threads and files, so the simulation could not step it.
-The comparison on update rate, idle cost and time to the first read is still open.
+RocksDB owns its threads and files, so the simulation could not step it. [The comparison](#against-rocksdb) came later.
 
 All timings below are thread CPU time from a throw-away driver, on a machine with 32 cores and a load average of 44 to
 120. They only rank options. Rows have 6 words and keys 10 bytes, and updates are uniform, the worst case for caches.
@@ -74,3 +73,30 @@ block search and the scan of the block.
 
 The random test passed on its first run, so I removed 14 safeguards one at a time. The tests caught 13. The other was a
 redundant condition, and is gone.
+
+## Against RocksDB
+
+`BRAID_JAVA_OPTIONS=-XX:+AlwaysPreTouch bin/braid-benchmark store-comparison --keys N [--rocksdb]`, with rocksdbjni
+11.8.1. Both have 512 MiB and one updating thread. Keys have 32 bytes and a long tail. Each update also reads the row, and
+every 500,000 updates a checkpoint goes to MinIO. RocksDB has Bloom filters, no log and no compression, and uses `get` and
+`put`. A merge operator would not return the row, and `multiGet` was not tried. CPU time is the whole process's, with the
+driver and the proxy. These are single runs on 32 cores with a load average of 36 to 90.
+
+| | Keys | This store | RocksDB |
+| --- | --- | --- | --- |
+| Updates a CPU-second | 1 million | 454,000 | 76,000 |
+| | 18 million | 102,000 | 51,000 |
+| Updates a second | 1 million | 614,000 | 48,000 |
+| | 18 million | 173,000 | 55,000 |
+| First read after a restore, at 30 ms and 400 MB/s | 1 million | 378 ms | 975 ms |
+| | 18 million | 298 ms | 3,223 ms |
+| Resident memory of an idle task, two runs | | 77 and 91 KB | 219 and 237 KB |
+| Open files of an idle task | | 0 | 7 |
+
+The idle figures are differences over 200 tasks, and include the growth of the JVM and the proxy's log. They are upper
+bounds: the heap of an idle store alone is the 2 KB above. A smoke run with 500,000 keys gave 548,000 against 89,000
+updates a CPU-second, and first reads of 647 and 787 ms.
+
+The lead in updates shrinks from six times to two once the rows exceed memory. The first read is the difference that
+grows with the state, since RocksDB needs all of its files. [rack-loss.md](rack-loss.md) has what large state changed in
+this store.
