@@ -18,7 +18,8 @@ The alternatives below were rejected by reasoning or by reading Netty's source. 
 
 - **Separate HTTP threads** add two hand-overs to each read, each with a possible wake-up. On the
   task loop, all requests of one `select` share one step, and so one packet for each owner's loop.
-  The price is that a long step delays that loop's reads.
+  The price is that a long step delays that loop's reads, so a step now
+  [ends after 10 ms](real-machines.md#a-newly-started-worker-stalled-its-readers-p3-runs-1-and-2).
 - **Peer connections on the task loops** save little, since a packet is usually for another loop
   than the one that owns the socket. A long step would delay all loops' packets to that peer.
 - **Steps as tasks of a stock Netty loop.** Netty logs a task's exception and carries on, which
