@@ -47,6 +47,13 @@ class SeedRunTest {
         .containsAll(REQUIRED_PATHS);
   }
 
+  /** A spill that drained too slowly, and a retention margin that a successor could not keep. */
+  @Test
+  void seedsThatOnceFailedKeepEveryPromise() {
+    assertThat(LongStream.of(15_031, 34_004).mapToObj(SeedRun::runSeed))
+        .allMatch(run -> run.violation() == null);
+  }
+
   @Test
   void printingTheTraceDoesNotAlterIt() {
     List<String> lines = new ArrayList<>();

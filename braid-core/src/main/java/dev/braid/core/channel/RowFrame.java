@@ -10,7 +10,7 @@ import dev.braid.base.bytes.ByteWriter;
  * @param sequence the frame's number, from 1; for a notice, the number of the last frame
  * @param isNotice the frame has no rows, needs no confirmation, and reveals a lost frame
  * @param isSnapshotComplete the snapshot ends with this frame or has ended before
- * @param isTruncated more rows were ready than a frame holds
+ * @param isTruncated more rows wait than the frame holds, so it should be confirmed at once
  * @param completeThroughMillis the rows sent so far include every event before this time; zero if
  *     unknown
  * @param scanOffsets in the first frame for a sink: the result offsets before which no row of the

@@ -167,7 +167,8 @@ public final class RowSender {
     snapshotRowCounts[edge] -= taken.leadingTakenCount();
     sentSequences[edge]++;
     edgesAwaitingConfirmation.set(edge);
-    send(edge, false, taken.isTruncated(), completeThroughMillis, scanOffsets, entries);
+    boolean hasMoreRows = taken.isTruncated() || rows.getSpilledEdges().get(edge);
+    send(edge, false, hasMoreRows, completeThroughMillis, scanOffsets, entries);
     return true;
   }
 

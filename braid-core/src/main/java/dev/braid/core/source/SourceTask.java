@@ -66,6 +66,12 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   private long confirmedPosition;
   private long retainedPosition;
 
+  /** The block of the trim offset in the same three checkpoints. */
+  private long capturedTrimBlock;
+
+  private long confirmedTrimBlock;
+  private long retainedTrimBlock;
+
   /** {@code onPartitionsAdded} gets the topic's partition count while the job lists fewer. */
   public SourceTask(
       TaskContext context, TaskStore store, BufferBudget budget, IntConsumer onPartitionsAdded) {
@@ -101,6 +107,8 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     this.sender =
         new DeltaSender(context, receivers, buffer, this::describeProgress, trimOffset, position);
     this.backfill = new Backfill(context, input, receivers, sender, buffer, observer.getHistory());
+    this.confirmedTrimBlock = getTrimBlock();
+    this.retainedTrimBlock = confirmedTrimBlock;
   }
 
   @Override
@@ -170,7 +178,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
           TaskMetric.LAG_OFFSETS, Math.max(0, offsets.stableOffset() - builder.getPosition()));
       values.put(
           TaskMetric.RETENTION_MARGIN_OFFSETS,
-          Math.min(backfill.findFirstNeededOffset(), retainedPosition) - offsets.startOffset());
+          Math.min(findFirstNeededOffset(), retainedPosition) - offsets.startOffset());
     }
     if (isPublishing()) {
       observer.collectStatistics(statistics);
@@ -195,13 +203,16 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     if (position - capturedPosition > context.getSettings().replayBudget()) {
       return Urgency.BY_VOLUME;
     }
-    return position > retainedPosition ? Urgency.BY_AGE : Urgency.NONE;
+    return position > retainedPosition || getTrimBlock() > retainedTrimBlock
+        ? Urgency.BY_AGE
+        : Urgency.NONE;
   }
 
   @Override
   public void captureMetadata(ByteWriter metadata) {
     capturedPosition = builder.getPosition();
 
+    capturedTrimBlock = getTrimBlock();
     metadata.writeVarLong(capturedPosition);
     metadata.writeVarLong(sender.getTrimOffset());
     metadata.writeVarLong(confirmedPosition);
@@ -218,7 +229,28 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   public void handleConfirmation() {
     retainedPosition = confirmedPosition;
     confirmedPosition = capturedPosition;
+    retainedTrimBlock = confirmedTrimBlock;
+    confirmedTrimBlock = capturedTrimBlock;
     emitLimit.confirmLimit(builder.getPosition());
+  }
+
+  /**
+   * A successor keeps the hot sets at its restored trim offset. It may discard later ones, and then
+   * derives them again from the block before.
+   */
+  private long findFirstNeededOffset() {
+    long neededOffset = backfill.findFirstNeededOffset();
+    if (getTrimBlock() == retainedTrimBlock) {
+      return neededOffset;
+    }
+    long startOffset = context.getTopology().input().startOffsets().get(context.getId().index());
+    long previousBlockOffset =
+        (getTrimBlock() - 1) * context.getTopology().hotKeyPolicy().blockSize();
+    return Math.min(neededOffset, Math.max(startOffset, previousBlockOffset));
+  }
+
+  private long getTrimBlock() {
+    return sender.getTrimOffset() / context.getTopology().hotKeyPolicy().blockSize();
   }
 
   /** Adds records to the open batch, and returns whether there may be more. */
