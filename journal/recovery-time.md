@@ -108,8 +108,18 @@ generator fell 15 to 33 s behind, so the real rate was lower, and unequal within
 | Kill, on path, HTTP | 2,999, 5,689, 2,816 | 2,628, 4,940, 2,857 |
 
 Off the path the ranges are apart, except in the topic during a hold. The price is a catch-up that takes about half as
-long again. Isolation is a promise (P3) and the catch-up a goal, so the change stays. It still needs a comparison on the
-idle machine.
+long again. Isolation is a promise (P3) and the catch-up a goal, so the change stays. It was then compared on the idle machine, `0be1e93` against `6aab69c`, alternately, with
+`--rate 1600000 --steady 5s --window 6s --faults kill-worker --directory /dev/shm`:
+
+| | One block | Eight blocks |
+| --- | --- | --- |
+| Off path, HTTP | 886, 1,036, 726 | 350, 420, 653 |
+| Off path, topic | 980, 1,154, 823 | 449, 565, 1,176 |
+| On path, HTTP | 2,257, 2,087, 1,920 | 1,680, 1,526, 3,415 |
+| On path, topic | 2,751, 2,730, 2,328 | 2,125, 1,976, 4,168 |
+
+In the third pair the VM waited 26 and 44 CPU-seconds for its host, against under 1 in the others. A first pair did not
+count: it gave 6,052 and 344 off the path over HTTP, and the generator fell 4 s behind in the former.
 
 ### Not tried
 

@@ -105,5 +105,22 @@ Both changed bounds, this one and the 600 s above, were reviewed apart from thei
 only how long a deliberately starved configuration takes, and neither is a promise. The checks of
 every row are unchanged.
 
+## Two failures in the second 100,000
+
+On `0104406`, with spilling, bounded hot sets and planned moves, 2 of 100,000 seeds failed. Neither
+published a wrong row. `SeedRunTest` now runs both.
+
+- **15031:** a row had not reached the topic after 60 s. The topic still got 10 rows a second, one for
+  each commit interval, because only a truncated frame was confirmed at once. Frames of an edge with
+  spilled rows are now confirmed at once too.
+- **34004:** an owner stopped, because Kafka had deleted records within the reported retention margin.
+  The source that reported it held the hot sets at its trim offset. Its successor restored an older
+  trim offset, discarded those sets, and needed the block before. The first fix widened the margin only
+  while one of the source's own checkpoints had a gap, and the seed still failed, since the successor
+  makes the gap. The margin now includes that block until the retained checkpoints have the current
+  trim offset's block.
+
+## Cost
+
 A seed simulates about 9 s. In a profile the event queue is the largest single cost, so there was
 little to gain in the checkers.
