@@ -155,4 +155,8 @@ on the path), `sink-killed`, `majority-lost` (669 ms), `backlog` (265 ms and 2.1
 When a Kafka leader was killed or paused (seeds 2 and 10), the worst event took 9 to 14 s to the topic.
 
 One reply misled without breaking a promise. While a coordinator was cut off, the task list showed the running tasks of
-healthy workers as `pending`, which the manual defines as having no worker.
+healthy workers as `pending`, which the manual defines as having no worker. It now shows them as `unknown`.
+
+## After the last fixes
+
+All 15 scenarios passed on `4b5dc4a`. On `fbeeee3`, `run --seed 101` passed P1 to P5, with 106 task restarts.

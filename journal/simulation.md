@@ -120,6 +120,8 @@ published a wrong row. `SeedRunTest` now runs both.
   makes the gap. The margin now includes that block until the retained checkpoints have the current
   trim offset's block.
 
+With both fixes, on `fbeeee3`, seeds 1 to 100,000 passed: 961,000 simulated seconds in 382 s on 20 threads.
+
 ## Cost
 
 A seed simulates about 9 s. In a profile the event queue is the largest single cost, so there was
