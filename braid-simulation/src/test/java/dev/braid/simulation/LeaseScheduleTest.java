@@ -13,12 +13,8 @@ import dev.braid.simulation.cluster.SimulatedCluster;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.cluster.WorkerProcess;
 import dev.braid.simulation.runtime.InterruptionPoint;
-import dev.braid.simulation.runtime.RemoteService;
-import dev.braid.simulation.runtime.SimulatedNetwork;
 import dev.braid.simulation.runtime.SimulatedProcess;
-import dev.braid.simulation.runtime.SimulatedThread;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,16 +92,7 @@ class LeaseScheduleTest {
     job.runWithLoad(8 * SECOND);
     List<SimulatedProcess> oldSide =
         List.of(worker.getProcess(), replaced, cluster.getProcess("coordinator-1"));
-    Predicate<SimulatedThread> isOnOldSide = thread -> oldSide.contains(thread.getProcess());
-    job.faults.disturbNetwork(
-        "cut off the old side",
-        SimulatedNetwork.LinkFault.ofPartition(
-            message -> isOnOldSide.test(message.sender()) != isOnOldSide.test(message.receiver())),
-        60 * SECOND);
-    job.faults.disturbStore(
-        "cut off the old side from the store",
-        RemoteService.ServiceFault.ofOutage(request -> isOnOldSide.test(request.sender())),
-        60 * SECOND);
+    job.cutOffOldSide(oldSide);
     job.runUntilEpoch(job.owner, 2);
     job.runUntilRunning(job.owner);
     replaced.resume();

@@ -10,12 +10,9 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.read.ReadResult;
 import dev.braid.simulation.cluster.SimulatedCluster;
 import dev.braid.simulation.cluster.WorkerProcess;
-import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SimulatedNetwork;
 import dev.braid.simulation.runtime.SimulatedProcess;
-import dev.braid.simulation.runtime.SimulatedThread;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -95,16 +92,7 @@ class RevocationScheduleTest {
             worker.getProcess(),
             cluster.getProcess("coordinator-0"),
             cluster.getProcess("coordinator-1"));
-    Predicate<SimulatedThread> isOnOldSide = thread -> oldSide.contains(thread.getProcess());
-    job.faults.disturbNetwork(
-        "cut off the old side",
-        SimulatedNetwork.LinkFault.ofPartition(
-            message -> isOnOldSide.test(message.sender()) != isOnOldSide.test(message.receiver())),
-        60 * SECOND);
-    job.faults.disturbStore(
-        "cut off the old side from the store",
-        RemoteService.ServiceFault.ofOutage(request -> isOnOldSide.test(request.sender())),
-        60 * SECOND);
+    job.cutOffOldSide(oldSide);
 
     cluster.replaceCoordinator("coordinator-0");
     job.runUntilEpoch(job.owner, 2);

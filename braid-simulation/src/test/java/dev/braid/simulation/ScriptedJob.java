@@ -28,6 +28,8 @@ import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SimulatedNetwork;
+import dev.braid.simulation.runtime.SimulatedProcess;
+import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.state.store.StoreSettings;
@@ -35,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A running job for scripted tests: two tasks of each kind, on eight workers. Every test ends with
@@ -292,6 +295,20 @@ final class ScriptedJob {
 
   InputLog getInputLog() {
     return simulation.getKafka().getInputLogs().get(0);
+  }
+
+  /** Separates {@code oldSide} from all other processes and from the store, for 60 s. */
+  void cutOffOldSide(List<SimulatedProcess> oldSide) {
+    Predicate<SimulatedThread> isOnOldSide = thread -> oldSide.contains(thread.getProcess());
+    faults.disturbNetwork(
+        "cut off the old side",
+        SimulatedNetwork.LinkFault.ofPartition(
+            message -> isOnOldSide.test(message.sender()) != isOnOldSide.test(message.receiver())),
+        60 * SECOND);
+    faults.disturbStore(
+        "cut off the old side from the store",
+        RemoteService.ServiceFault.ofOutage(request -> isOnOldSide.test(request.sender())),
+        60 * SECOND);
   }
 
   private static Scenario createScenario(Options options) {

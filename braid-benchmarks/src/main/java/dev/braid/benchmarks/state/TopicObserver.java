@@ -2,20 +2,18 @@ package dev.braid.benchmarks.state;
 
 import dev.braid.cli.Deadline;
 import dev.braid.cli.Json;
+import dev.braid.cli.pollenfeed.ResultConsumers;
 import dev.braid.cli.pollenfeed.Violations;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
  * Reads the result topic with {@code read_committed}, one thread for each partition. It checks
@@ -24,7 +22,6 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 final class TopicObserver implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final int MAX_POLL_RECORDS = 10_000;
-  private static final int SYSTEM_BUFFER_SIZE = -1;
 
   private final String kafka;
   private final AccountJob job;
@@ -125,21 +122,6 @@ final class TopicObserver implements AutoCloseable {
   }
 
   private KafkaConsumer<byte[], byte[]> createConsumer() {
-    Map<String, Object> configuration =
-        Map.of(
-            ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG,
-            kafka,
-            ConsumerConfig.ISOLATION_LEVEL_CONFIG,
-            "read_committed",
-            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
-            "earliest",
-            ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
-            MAX_POLL_RECORDS,
-            ConsumerConfig.RECEIVE_BUFFER_CONFIG,
-            SYSTEM_BUFFER_SIZE,
-            ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG,
-            false);
-    return new KafkaConsumer<>(
-        configuration, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    return ResultConsumers.createConsumer(kafka, "earliest", MAX_POLL_RECORDS);
   }
 }

@@ -10,12 +10,10 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.LongAccumulator;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
  * Reads every {@code readerCount}-th partition of one view's result topic from its start, with
@@ -24,7 +22,6 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 final class ResultTopicReader {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final int MAX_POLL_RECORDS = 2_000;
-  private static final int SYSTEM_BUFFER_SIZE = -1;
 
   private final String kafka;
   private final View view;
@@ -122,21 +119,6 @@ final class ResultTopicReader {
   }
 
   private KafkaConsumer<byte[], byte[]> createConsumer() {
-    Map<String, Object> configuration =
-        Map.of(
-            ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG,
-            kafka,
-            ConsumerConfig.ISOLATION_LEVEL_CONFIG,
-            "read_committed",
-            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
-            "none",
-            ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
-            MAX_POLL_RECORDS,
-            ConsumerConfig.RECEIVE_BUFFER_CONFIG,
-            SYSTEM_BUFFER_SIZE,
-            ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG,
-            false);
-    return new KafkaConsumer<>(
-        configuration, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    return ResultConsumers.createConsumer(kafka, "none", MAX_POLL_RECORDS);
   }
 }
