@@ -5,6 +5,7 @@ import dev.braid.benchmarks.cluster.BenchmarkResult;
 import dev.braid.benchmarks.cluster.ClusterOptions;
 import dev.braid.benchmarks.freshness.FreshnessBenchmark;
 import dev.braid.benchmarks.freshness.FreshnessOptions;
+import dev.braid.benchmarks.reads.ReadsCommand;
 import dev.braid.benchmarks.rocksdb.StoreComparisonCommand;
 import dev.braid.benchmarks.state.LargeStateCommand;
 import dev.braid.benchmarks.state.RackLossCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Spec;
             + " processes. The exit code is 0 only if every result was exact.",
     sortOptions = false,
     subcommands = {
+      ReadsCommand.class,
       RecoveryCommand.class,
       RackLossCommand.class,
       LargeStateCommand.class,

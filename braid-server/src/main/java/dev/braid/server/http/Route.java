@@ -11,17 +11,33 @@ import java.util.PrimitiveIterator;
  * A method and a path pattern. A segment in braces matches any one segment, and a final {@link
  * #KEY} matches one or more.
  *
- * @param changesState whether {@link OriginGuard} applies
+ * @param requiredAccess the lowest level that may use the route
  */
-public record Route(HttpMethod method, List<String> pattern, boolean changesState) {
+public record Route(
+    HttpMethod method, List<String> pattern, boolean changesState, Access requiredAccess) {
   public static final String KEY = "{key}";
 
+  /** Routes with this first segment are for nodes only. */
+  private static final String INTERNAL_SEGMENT = "internal";
+
+  /** Returns a GET route that needs no token, so its replies must hold no data of the cluster. */
+  public static Route ofPublic(String path) {
+    return createRoute(HttpMethod.GET, path, false, Access.PUBLIC);
+  }
+
   public static Route ofQuery(HttpMethod method, String path) {
-    return new Route(method, RequestTarget.parse(path).segments(), false);
+    return createRoute(method, path, false, Access.READ);
   }
 
   public static Route ofCommand(HttpMethod method, String path) {
-    return new Route(method, RequestTarget.parse(path).segments(), true);
+    return createRoute(method, path, true, Access.ADMIN);
+  }
+
+  private static Route createRoute(
+      HttpMethod method, String path, boolean changesState, Access access) {
+    List<String> pattern = RequestTarget.parse(path).segments();
+    boolean isInternal = pattern.get(0).equals(INTERNAL_SEGMENT);
+    return new Route(method, pattern, changesState, isInternal ? Access.NODE : access);
   }
 
   /** Returns the method and the pattern, as documentation shows them. */
