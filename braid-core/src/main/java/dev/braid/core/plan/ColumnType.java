@@ -8,5 +8,7 @@ public enum ColumnType {
   BIGINT,
   /** An instant, in milliseconds since 1970-01-01T00:00:00Z. */
   TIMESTAMP,
-  BOOLEAN
+  BOOLEAN,
+  /** An exact number, as an integer that is scaled by a power of ten that the plan states. */
+  DECIMAL
 }

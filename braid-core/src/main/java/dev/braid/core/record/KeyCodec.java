@@ -169,7 +169,7 @@ public final class KeyCodec {
         switch (column.type()) {
           // Encoding replaces an unpaired surrogate, which would select another key.
           case VARCHAR -> StandardCharsets.UTF_8.newEncoder().canEncode(text);
-          case BIGINT -> JsonText.parseInteger(value);
+          case BIGINT, DECIMAL -> JsonText.parseInteger(value);
           case TIMESTAMP -> JsonText.parseInteger(value) || TimestampParser.parseTimestamp(value);
           case BOOLEAN -> {
             value.setBoolean(text.equals("true"));
