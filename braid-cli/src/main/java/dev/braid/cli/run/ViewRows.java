@@ -30,7 +30,7 @@ final class ViewRows {
 
   void mergeRow(byte[] key, int offset, int length, long[] words, int wordOffset) {
     int row = table.findOrInsertRow(KeyHash.hashKey(key, offset, length), key, offset, length);
-    layout.merge(table.getWords(), row * layout.getWidth(), words, wordOffset);
+    layout.merge(table.getWords(), table.getValueOffset(row), words, wordOffset);
   }
 
   /** Merges all rows of {@code source} into these, and empties it. Threads may share the target. */
@@ -42,7 +42,7 @@ final class ViewRows {
           rows.getKeyOffset(row),
           rows.getKeyLength(row),
           rows.getWords(),
-          row * layout.getWidth());
+          rows.getValueOffset(row));
     }
     rows.clear();
   }
@@ -58,7 +58,7 @@ final class ViewRows {
     ByteWriter lines = new ByteWriter();
     for (int index = 0; index < order.length; index++) {
       int row = order[index];
-      System.arraycopy(table.getWords(), row * words.length, words, 0, words.length);
+      System.arraycopy(table.getWords(), table.getValueOffset(row), words, 0, words.length);
       lines.writeBytes(prefix, 0, prefix.length);
       formatter.writeFields(
           table.getKeyArray(), table.getKeyOffset(row), table.getKeyLength(row), words, lines);

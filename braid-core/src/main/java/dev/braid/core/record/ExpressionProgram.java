@@ -1,5 +1,6 @@
 package dev.braid.core.record;
 
+import dev.braid.base.bytes.ByteWords;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.ComparisonOperator;
 import dev.braid.core.plan.Expression;
@@ -92,12 +93,31 @@ final class ExpressionProgram {
     Value right = addExpression(comparison.right());
     ComparisonOperator operator = comparison.operator();
     ColumnType type = comparison.operandType();
+    if (operator == ComparisonOperator.EQUAL
+        && comparison.right() instanceof Expression.TextLiteral
+        && right.length <= Long.BYTES) {
+      return compileShortTextEquality(left, right, result);
+    }
     return () -> {
       if (left.isNull || right.isNull) {
         result.isNull = true;
       } else {
         result.setBoolean(operator.acceptsOrder(compareValues(type, left, right)));
       }
+    };
+  }
+
+  /** The usual filter. It has no branch on the text, which the processor could not predict. */
+  private static Runnable compileShortTextEquality(Value operand, Value literal, Value result) {
+    int length = literal.length;
+    long mask = ByteWords.createByteMask(length);
+    long word = ByteWords.readWord(literal.bytes, 0);
+    return () -> {
+      long difference =
+          ((ByteWords.readWord(operand.bytes, operand.offset) ^ word) & mask)
+              | (operand.length ^ length);
+      result.number = ((difference - 1) & ~difference) >>> (Long.SIZE - 1);
+      result.isNull = operand.isNull;
     };
   }
 

@@ -5,6 +5,9 @@ import java.nio.charset.StandardCharsets;
 
 /** A declared column's field in the current record. */
 final class Field {
+  /** An integer with this many characters fits in 64 bits. */
+  private static final int MAX_SAFE_INTEGER_LENGTH = 18;
+
   final SourceColumn column;
   final byte[] name;
 
@@ -14,11 +17,21 @@ final class Field {
    */
   final Value value = new Value();
 
+  /** The JSON type that always fits the column and needs no conversion. */
+  private final JsonType nativeType;
+
+  private boolean isUsed;
   private boolean isPresent;
   private JsonType jsonType = JsonType.MISSING;
 
   Field(SourceColumn column) {
     this.column = column;
+    this.nativeType =
+        switch (column.type()) {
+          case VARCHAR -> JsonType.STRING;
+          case BOOLEAN -> JsonType.BOOLEAN;
+          default -> JsonType.INTEGER;
+        };
     this.name = column.name().getBytes(StandardCharsets.UTF_8);
   }
 
@@ -32,6 +45,18 @@ final class Field {
     if (jsonType != type) {
       jsonType = type;
     }
+  }
+
+  /** Declares that an expression reads the column, so that validating it is not enough. */
+  void markUsed() {
+    isUsed = true;
+  }
+
+  /** Returns whether the scanner has left nothing to validate or to convert. */
+  boolean isFinal() {
+    return isPresent
+        && jsonType == nativeType
+        && (nativeType != JsonType.INTEGER || (!isUsed && value.length <= MAX_SAFE_INTEGER_LENGTH));
   }
 
   void markMissing() {

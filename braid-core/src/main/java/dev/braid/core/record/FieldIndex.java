@@ -1,5 +1,6 @@
 package dev.braid.core.record;
 
+import dev.braid.base.bytes.ByteWords;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ final class FieldIndex {
   private record Entry(Field field, long head, long tail, int length) {}
 
   private final @Nullable Entry[] buckets;
+  private final MemberPrediction firstMember = new MemberPrediction(0);
 
   FieldIndex(Field[] fields) {
     buckets = new Entry[Integer.highestOneBit(BUCKETS_PER_FIELD * (fields.length + 1))];
@@ -25,6 +27,10 @@ final class FieldIndex {
       }
       buckets[bucket] = new Entry(field, head, tail, length);
     }
+  }
+
+  MemberPrediction getFirstMember() {
+    return firstMember;
   }
 
   @Nullable Field findField(byte[] name, int offset, int length) {
@@ -50,11 +56,10 @@ final class FieldIndex {
   }
 
   private static long readHead(byte[] name, int offset, int length) {
-    long word = JsonText.readWord(name, offset);
-    return length >= Long.BYTES ? word : word & ((1L << (Byte.SIZE * length)) - 1);
+    return ByteWords.readPrefix(name, offset, length);
   }
 
   private static long readTail(byte[] name, int offset, int length) {
-    return length > Long.BYTES ? JsonText.readWord(name, offset + length - Long.BYTES) : 0;
+    return length > Long.BYTES ? ByteWords.readWord(name, offset + length - Long.BYTES) : 0;
   }
 }

@@ -1,5 +1,6 @@
 package dev.braid.core.record;
 
+import dev.braid.base.bytes.ByteWords;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,15 +16,17 @@ final class JsonScanner {
   private static final int END_OF_RECORD = -1;
   private static final byte[] BYTE_ORDER_MARK = JsonText.encodeUtf8("\uFEFF");
 
-  private final FieldIndex fields;
+  private final FieldIndex topLevelFields;
   private final JsonStrings strings = new JsonStrings();
 
   private int recordStart;
   private int end;
+  private int nameStart;
+  private int nameEnd;
   private @Nullable String reason;
 
   JsonScanner(Field[] fields) {
-    this.fields = new FieldIndex(fields);
+    this.topLevelFields = new FieldIndex(fields);
   }
 
   /** Sets the fields that the record has. Returns null, or the reason for the rejection. */
@@ -37,44 +40,73 @@ final class JsonScanner {
     if (peekByte(bytes, position) != '{') {
       return "the record is not a JSON object";
     }
-    position = scanObject(bytes, position, 1);
+    position = scanDeclaredObject(bytes, position, 1, topLevelFields);
     if (position != FAILED && skipWhitespace(bytes, position) != end) {
       failAt(position, "more content after the JSON object");
     }
     return reason;
   }
 
-  private int scanObject(byte[] bytes, int start, int depth) {
-    int position = skipWhitespace(bytes, start + 1);
-    if (peekByte(bytes, position) == '}') {
-      return position + 1;
-    }
-    while (true) {
-      if (peekByte(bytes, position) != '"') {
-        return failAt(position, "invalid JSON: expected a field name");
+  /** Scans an object that has declared fields, and stores them. */
+  private int scanDeclaredObject(byte[] bytes, int start, int depth, FieldIndex fields) {
+    int position = start + 1;
+    for (MemberPrediction member = fields.getFirstMember(); ; member = member.getNext()) {
+      Field field;
+      if (member.matchesPrefix(bytes, position, end)) {
+        field = member.getField();
+        position += member.getPrefixLength();
+      } else {
+        int prefixStart = position;
+        position = skipWhitespace(bytes, position);
+        if (peekByte(bytes, position) == '}') {
+          return position + 1;
+        }
+        position = scanMemberName(bytes, position, member.isFirstMember());
+        if (position == FAILED) {
+          return FAILED;
+        }
+        field = findField(bytes, fields);
+        member.recordMiss(bytes, prefixStart, position, field);
       }
-      int nameEnd = scanString(bytes, position);
-      if (nameEnd == FAILED) {
-        return FAILED;
-      }
-      Field field = depth == 1 ? findField(bytes, position + 1, nameEnd - 1) : null;
-      position = skipWhitespace(bytes, nameEnd);
-      if (peekByte(bytes, position) != ':') {
-        return failAt(position, "invalid JSON: expected ':'");
-      }
-      position = scanValue(bytes, skipWhitespace(bytes, position + 1), depth, field);
+      position = scanValue(bytes, position, depth, field);
       if (position == FAILED) {
         return FAILED;
       }
-      position = skipWhitespace(bytes, position);
-      int separator = peekByte(bytes, position);
-      if (separator != ',') {
-        return separator == '}'
-            ? position + 1
-            : failAt(position, "invalid JSON: expected ',' or '}'");
-      }
-      position = skipWhitespace(bytes, position + 1);
     }
+  }
+
+  private int scanUndeclaredObject(byte[] bytes, int start, int depth) {
+    int position = start + 1;
+    for (boolean isFirst = true; position != FAILED; isFirst = false) {
+      position = skipWhitespace(bytes, position);
+      if (peekByte(bytes, position) == '}') {
+        return position + 1;
+      }
+      position = scanMemberName(bytes, position, isFirst);
+      position = position == FAILED ? FAILED : scanValue(bytes, position, depth, null);
+    }
+    return FAILED;
+  }
+
+  /** Scans a member's comma, name and colon, and sets the name's range. */
+  private int scanMemberName(byte[] bytes, int start, boolean isFirst) {
+    if (!isFirst && peekByte(bytes, start) != ',') {
+      return failAt(start, "invalid JSON: expected ',' or '}'");
+    }
+    int position = isFirst ? start : skipWhitespace(bytes, start + 1);
+    if (peekByte(bytes, position) != '"') {
+      return failAt(position, "invalid JSON: expected a field name");
+    }
+    nameStart = position + 1;
+    position = scanString(bytes, position);
+    if (position == FAILED) {
+      return FAILED;
+    }
+    nameEnd = position - 1;
+    position = skipWhitespace(bytes, position);
+    return peekByte(bytes, position) == ':'
+        ? skipWhitespace(bytes, position + 1)
+        : failAt(position, "invalid JSON: expected ':'");
   }
 
   private int scanArray(byte[] bytes, int start, int depth) {
@@ -102,18 +134,40 @@ final class JsonScanner {
   private int scanValue(byte[] bytes, int start, int depth, @Nullable Field field) {
     int first = peekByte(bytes, start);
     if (first == '"') {
-      int position = scanString(bytes, start);
-      if (field != null && position != FAILED) {
-        boolean isUnicode = strings.extractText(bytes, start + 1, position - 1, field.value);
-        field.setJsonType(isUnicode ? JsonType.STRING : JsonType.MALFORMED_STRING);
+      int stop = JsonStrings.skipPlainAscii(bytes, start + 1, end);
+      if (peekByte(bytes, stop) != '"') {
+        return scanEncodedString(bytes, start, field);
       }
-      return position;
+      if (field != null) {
+        field.setJsonType(JsonType.STRING);
+        field.value.setText(bytes, start + 1, stop - start - 1);
+      }
+      return stop + 1;
     }
     if (first == '-' || JsonText.isDigit(first)) {
       return scanNumber(bytes, start, field);
     }
-    return first == '{' || first == '['
-        ? scanContainer(bytes, start, depth + 1, field)
+    return scanOtherValue(bytes, start, depth, field);
+  }
+
+  /** Scans a string value that has more than plain ASCII characters. */
+  private int scanEncodedString(byte[] bytes, int start, @Nullable Field field) {
+    int position = scanString(bytes, start);
+    if (field != null && position != FAILED) {
+      boolean isUnicode = strings.extractText(bytes, start + 1, position - 1, field.value);
+      field.setJsonType(isUnicode ? JsonType.STRING : JsonType.MALFORMED_STRING);
+    }
+    return position;
+  }
+
+  /** Scans a container or a keyword, or a value with more leading whitespace than predicted. */
+  private int scanOtherValue(byte[] bytes, int start, int depth, @Nullable Field field) {
+    int first = peekByte(bytes, start);
+    if (first == '{' || first == '[') {
+      return scanContainer(bytes, start, depth + 1, field);
+    }
+    return JsonText.isWhitespace(first)
+        ? scanValue(bytes, skipWhitespace(bytes, start), depth, field)
         : scanKeyword(bytes, start, field);
   }
 
@@ -125,7 +179,7 @@ final class JsonScanner {
     if (field != null) {
       field.setJsonType(isObject ? JsonType.OBJECT : JsonType.ARRAY);
     }
-    return isObject ? scanObject(bytes, start, depth) : scanArray(bytes, start, depth);
+    return isObject ? scanUndeclaredObject(bytes, start, depth) : scanArray(bytes, start, depth);
   }
 
   private int scanKeyword(byte[] bytes, int start, @Nullable Field field) {
@@ -163,7 +217,7 @@ final class JsonScanner {
     int position = start;
     int digitCount;
     do {
-      digitCount = JsonText.countLeadingDigits(JsonText.readWord(bytes, position));
+      digitCount = JsonText.countLeadingDigits(ByteWords.readWord(bytes, position));
       position += digitCount;
     } while (digitCount == Long.BYTES && position < end);
     position = Math.min(position, end);
@@ -177,11 +231,12 @@ final class JsonScanner {
         : failAt(stop, JsonStrings.describeError(bytes, stop, end));
   }
 
-  private @Nullable Field findField(byte[] bytes, int start, int nameEnd) {
+  /** Returns the field of the name that was scanned last, if it is declared. */
+  private @Nullable Field findField(byte[] bytes, FieldIndex fields) {
     if (!strings.hasEscapes()) {
-      return fields.findField(bytes, start, nameEnd - start);
+      return fields.findField(bytes, nameStart, nameEnd - nameStart);
     }
-    Value name = strings.extractName(bytes, start, nameEnd);
+    Value name = strings.extractName(bytes, nameStart, nameEnd);
     return fields.findField(name.bytes, name.offset, name.length);
   }
 

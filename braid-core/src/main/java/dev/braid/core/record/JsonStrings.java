@@ -3,6 +3,7 @@ package dev.braid.core.record;
 import static dev.braid.core.record.JsonText.HIGH_BITS;
 import static dev.braid.core.record.JsonText.LOW_BITS;
 
+import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
 import java.util.HexFormat;
 
@@ -80,10 +81,10 @@ final class JsonStrings {
   }
 
   /** Finds the first quote, backslash, control or non-ASCII byte, eight bytes at a time. */
-  private static int skipPlainAscii(byte[] bytes, int start, int end) {
+  static int skipPlainAscii(byte[] bytes, int start, int end) {
     int position = start;
     while (true) {
-      long word = JsonText.readWord(bytes, position);
+      long word = ByteWords.readWord(bytes, position);
       // Each term sets a matching byte's high bit. Its borrow can only disturb later bytes.
       long quotes = (word ^ ('"' * LOW_BITS)) - LOW_BITS;
       long backslashes = (word ^ ('\\' * LOW_BITS)) - LOW_BITS;

@@ -1,9 +1,7 @@
 package dev.braid.core.record;
 
+import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
 /** Converts between JSON scalars and bytes without allocation. */
@@ -15,25 +13,11 @@ final class JsonText {
   static final byte[] FALSE = encodeUtf8("false");
   private static final long EIGHT_DIGITS = 100_000_000;
   private static final byte[] CONTROL_ESCAPE = encodeUtf8("\\u00");
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private JsonText() {}
 
   static byte[] encodeUtf8(String text) {
     return text.getBytes(StandardCharsets.UTF_8);
-  }
-
-  /** Returns eight bytes in little-endian order, with zeros beyond the end of the array. */
-  static long readWord(byte[] bytes, int position) {
-    if (position <= bytes.length - Long.BYTES) {
-      return (long) LONG.get(bytes, position);
-    }
-    long word = 0;
-    for (int index = bytes.length - 1; index >= position; index--) {
-      word = word << Byte.SIZE | (bytes[index] & 0xFF);
-    }
-    return word;
   }
 
   static boolean isWhitespace(int character) {
@@ -73,7 +57,7 @@ final class JsonText {
     // The first group takes the remainder, so that every later one has eight digits.
     int digitCount = ((end - start - 1) & 7) + 1;
     for (int index = start; index < end; index += digitCount, digitCount = Long.BYTES) {
-      long word = readWord(text, index);
+      long word = ByteWords.readWord(text, index);
       if (countLeadingDigits(word) < digitCount || negation < Long.MIN_VALUE / EIGHT_DIGITS) {
         return false;
       }

@@ -84,6 +84,13 @@ public final class KeyCodec {
     return columnTexts;
   }
 
+  /**
+   * Returns whether the text of {@code firstValue} is the whole encoded key, and within the limit.
+   */
+  boolean isOwnEncoding(Value firstValue) {
+    return isPlainText && !firstValue.isNull && firstValue.length <= RecordLimits.MAX_KEY_BYTES;
+  }
+
   /** Writes the key to the empty {@code target}. Returns false if it exceeds the limit. */
   boolean writeKey(Value[] values, ByteWriter target) {
     for (int index = 0; index < columns.length; index++) {

@@ -16,8 +16,9 @@ final class RecordDecoder {
     strictTypes = source.strictTypes();
   }
 
-  /** Returns the holder that each accepted record's value of {@code column} is stored in. */
+  /** Returns the holder in which each later accepted record leaves its value of {@code column}. */
   Value getColumnValue(int column) {
+    fields[column].markUsed();
     return fields[column].value;
   }
 
@@ -34,7 +35,9 @@ final class RecordDecoder {
     }
     String reason = scanner.scanRecord(bytes, offset, length);
     for (int index = 0; reason == null && index < fields.length; index++) {
-      reason = convertField(fields[index]);
+      if (!fields[index].isFinal()) {
+        reason = convertField(fields[index]);
+      }
     }
     return reason;
   }

@@ -1,6 +1,11 @@
 package dev.braid.core.record;
 
+import dev.braid.core.plan.Aggregate;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.ViewPlan;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,14 +16,22 @@ public final class RecordEvaluator {
   private final RecordDecoder decoder;
   private final ExpressionProgram program;
   private final ViewEvaluator[] views;
+  private final DeltaEvaluator[] deltaEvaluators;
 
   public RecordEvaluator(JobPlan plan) {
     decoder = new RecordDecoder(plan.source());
     program = new ExpressionProgram(decoder);
     views = new ViewEvaluator[plan.views().size()];
+    // Views that differ only in their keys and filters share a delta.
+    Map<List<Aggregate>, DeltaEvaluator> deltasByAggregates = new LinkedHashMap<>();
     for (int index = 0; index < views.length; index++) {
-      views[index] = new ViewEvaluator(index, plan.views().get(index), program);
+      ViewPlan view = plan.views().get(index);
+      DeltaEvaluator delta =
+          deltasByAggregates.computeIfAbsent(
+              view.aggregates(), unused -> new DeltaEvaluator(view, program));
+      views[index] = new ViewEvaluator(index, view, program, delta.getDelta());
     }
+    deltaEvaluators = deltasByAggregates.values().toArray(DeltaEvaluator[]::new);
   }
 
   /**
@@ -39,6 +52,9 @@ public final class RecordEvaluator {
       if (reason != null) {
         return reason;
       }
+    }
+    for (DeltaEvaluator delta : deltaEvaluators) {
+      delta.evaluateDelta();
     }
     for (ViewEvaluator view : views) {
       view.emitDelta(deltas);

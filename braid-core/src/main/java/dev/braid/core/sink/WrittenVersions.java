@@ -25,13 +25,14 @@ final class WrittenVersions implements ResultWriter.RecordVisitor {
   public void visitRecord(byte[] key, byte[] value) {
     if (ownerIndexes.get(router.getOwnerIndex(key, 0, key.length))) {
       int row = versions.findOrInsertRow(KeyHash.hashKey(key, 0, key.length), key, 0, key.length);
-      versions.getWords()[row] =
-          Math.max(versions.getWords()[row], RowFormatter.parseVersion(value));
+      int word = versions.getValueOffset(row);
+      versions.getWords()[word] =
+          Math.max(versions.getWords()[word], RowFormatter.parseVersion(value));
     }
   }
 
   boolean isWritten(byte[] key, int offset, int length, long version) {
     int row = versions.findRow(KeyHash.hashKey(key, offset, length), key, offset, length);
-    return row != RowTable.NO_ROW && versions.getWords()[row] >= version;
+    return row != RowTable.NO_ROW && versions.getWords()[versions.getValueOffset(row)] >= version;
   }
 }

@@ -57,7 +57,7 @@ final class Combiner {
       TaskId receiver = candidate == OWNER ? owner : router.getCandidate(owner, candidate);
       nextRows.add(firstRows.put(receiverIndex.getReceiver(receiver), row));
     }
-    layout.merge(table.getWords(), row * layout.getWidth(), delta, 0);
+    layout.merge(table.getWords(), table.getValueOffset(row), delta, 0);
     return isNewRow ? length + Long.BYTES * layout.getWidth() : 0;
   }
 
@@ -76,7 +76,7 @@ final class Combiner {
             table.getKeyOffset(row),
             table.getKeyLength(row),
             table.getWords(),
-            row * width,
+            table.getValueOffset(row),
             width);
       }
     }

@@ -48,10 +48,15 @@ class JsonScannerFuzzTest {
     JsonScanner scanner = new JsonScanner(actual);
     JacksonScanner reference = new JacksonScanner(expected);
     int acceptedCount = 0;
+    String original = "";
     for (int index = 0; index < RECORD_COUNT; index++) {
-      String record = mutateRecord(new String(generateObject(0).getBytes(UTF_8), ISO_8859_1));
+      // Mutations of one record follow each other, so that the scanner learns to predict its names.
+      if (random.nextInt(index % 1000 < 500 ? 1 : 32) == 0) {
+        original = new String(generateObject(0).getBytes(UTF_8), ISO_8859_1);
+      }
+      String record = mutateRecord(original);
       String prefix = pickOne(INSERTIONS);
-      String suffix = random.nextBoolean() ? "" : pickOne(INSERTIONS) + "\"}padding";
+      String suffix = random.nextBoolean() ? "" : pickOne(INSERTIONS) + "\"}" + "padding".repeat(3);
       byte[] bytes = (prefix + record + suffix).getBytes(ISO_8859_1);
 
       boolean isAccepted = scanner.scanRecord(bytes, prefix.length(), record.length()) == null;

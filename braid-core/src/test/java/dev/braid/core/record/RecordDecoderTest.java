@@ -160,8 +160,8 @@ class RecordDecoderTest {
       ColumnType type, boolean nullable, boolean strictTypes, byte[] record) {
     List<SourceColumn> columns = List.of(new SourceColumn("c", type, nullable));
     RecordDecoder decoder = new RecordDecoder(new SourcePlan("s", "k", "t", columns, strictTypes));
-    String reason = decoder.decodeRecord(record, 0, record.length);
     Value value = decoder.getColumnValue(0);
+    String reason = decoder.decodeRecord(record, 0, record.length);
     if (reason != null || value.isNull) {
       return reason != null ? "rejected: " + reason : "NULL";
     }

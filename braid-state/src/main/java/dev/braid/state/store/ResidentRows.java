@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * rows that have changed since.
  */
 final class ResidentRows implements ResidentTable {
-  /** The buckets and the key offset of a row, and the slack of arrays that grow by doubling. */
+  /** The buckets of a row, and the slack of arrays that grow by doubling. */
   private static final int ROW_OVERHEAD_BYTES = 32;
 
   private final int width;
@@ -51,7 +51,7 @@ final class ResidentRows implements ResidentTable {
       while (entry.advanceEntry()) {
         int row =
             table.findOrInsertRow(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
-        entry.readValue(table.rows.getWords(), row * width, width);
+        entry.readValue(table.rows.getWords(), table.getValueOffset(row), width);
         table.changedRows.set(row);
       }
     }
@@ -114,7 +114,7 @@ final class ResidentRows implements ResidentTable {
     RowBatch batch = new RowBatch(width, changedRows.cardinality());
     for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
       copyKey(row, batch.getKeyWriter());
-      batch.addRow(rows.getWords(), row * width, false);
+      batch.addRow(rows.getWords(), getValueOffset(row), false);
     }
     if (isBase) {
       changedRows.clear();
@@ -135,6 +135,6 @@ final class ResidentRows implements ResidentTable {
   }
 
   private int getValueOffset(int row) {
-    return Objects.checkIndex(row, rows.getRowCount()) * width;
+    return rows.getValueOffset(Objects.checkIndex(row, rows.getRowCount()));
   }
 }

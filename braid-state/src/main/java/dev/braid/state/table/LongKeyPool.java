@@ -1,5 +1,6 @@
 package dev.braid.state.table;
 
+import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -54,7 +55,8 @@ final class LongKeyPool {
       long[] page = getPage(cell);
       page[getOffset(cell)] = next;
       for (int word = 1, position = start; word < CELL_WORDS; word++, position += Long.BYTES) {
-        page[getOffset(cell) + word] = KeyWords.loadWord(key, offset + position, length - position);
+        page[getOffset(cell) + word] =
+            ByteWords.readPrefix(key, offset + position, length - position);
       }
       next = cell;
     }
@@ -68,7 +70,7 @@ final class LongKeyPool {
       long[] page = getPage(cell);
       for (int word = 1; word < CELL_WORDS; word++, position += Long.BYTES) {
         if (page[getOffset(cell) + word]
-            != KeyWords.loadWord(key, offset + position, length - position)) {
+            != ByteWords.readPrefix(key, offset + position, length - position)) {
           return false;
         }
       }

@@ -1,5 +1,6 @@
 package dev.braid.state.table;
 
+import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -92,8 +93,8 @@ public final class PagedRowTable {
     int start = getRowOffset(row);
     page[start] = (hash & 0xFFFFFFFF00000000L) | ((long) computeKeyTag(length) << KEY_TAG_SHIFT);
     if (length <= INLINE_KEY_BYTES) {
-      page[start + 1] = KeyWords.loadWord(key, offset, length);
-      page[start + 2] = KeyWords.loadWord(key, offset + Long.BYTES, length - Long.BYTES);
+      page[start + 1] = ByteWords.readPrefix(key, offset, length);
+      page[start + 2] = ByteWords.readPrefix(key, offset + Long.BYTES, length - Long.BYTES);
     } else {
       page[start + 1] = longKeys.addKey(key, offset, length);
       page[start + 2] = length;
@@ -172,8 +173,8 @@ public final class PagedRowTable {
       return page[start + 2] == length
           && longKeys.matchesKey((int) page[start + 1], key, offset, length);
     }
-    return page[start + 1] == KeyWords.loadWord(key, offset, length)
-        && page[start + 2] == KeyWords.loadWord(key, offset + Long.BYTES, length - Long.BYTES);
+    return page[start + 1] == ByteWords.readPrefix(key, offset, length)
+        && page[start + 2] == ByteWords.readPrefix(key, offset + Long.BYTES, length - Long.BYTES);
   }
 
   private int allocateRow() {

@@ -1,29 +1,36 @@
 package dev.braid.state.table;
 
+import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
 import java.util.Arrays;
 
 /**
  * An insert-only hash table in primitive arrays. Rows are numbered from zero in insertion order,
  * and a new row is all zeros. Callers pass each key's {@link KeyHash}.
+ *
+ * <p>A row starts with its key's first 16 bytes and location, so a lookup of a short key touches
+ * one bucket and one row.
  */
 public final class RowTable {
   public static final int NO_ROW = -1;
   private static final int INITIAL_CAPACITY = 4;
 
-  private final int width;
+  private static final int LOCATION_WORD = 2;
+  private static final int VALUE_WORD = 3;
+  private static final int INLINE_KEY_BYTES = 16;
+
+  private final int rowWords;
   private final ByteWriter keys = new ByteWriter(0);
 
   /** Linear probing. An occupied bucket holds the hash's upper 32 bits, then the row plus one. */
   private long[] buckets = new long[2 * INITIAL_CAPACITY];
 
-  private int[] keyOffsets = new int[INITIAL_CAPACITY + 1];
   private long[] words;
   private int rowCount;
 
   public RowTable(int width) {
-    this.width = width;
-    this.words = new long[INITIAL_CAPACITY * width];
+    this.rowWords = VALUE_WORD + width;
+    this.words = new long[INITIAL_CAPACITY * rowWords];
   }
 
   public int getRowCount() {
@@ -40,23 +47,27 @@ public final class RowTable {
     if (buckets[bucket] != 0) {
       return (int) buckets[bucket] - 1;
     }
-    if (rowCount == keyOffsets.length - 1) {
-      doubleCapacity();
-      bucket = findBucket(hash, key, offset, length);
-    }
     int row = rowCount++;
+    int start = row * rowWords;
+    words[start] = ByteWords.readPrefix(key, offset, length);
+    words[start + 1] = ByteWords.readPrefix(key, offset + Long.BYTES, length - Long.BYTES);
+    words[start + LOCATION_WORD] = (long) keys.size() << Integer.SIZE | length;
     keys.writeBytes(key, offset, length);
-    keyOffsets[rowCount] = keys.size();
     buckets[bucket] = (hash & 0xFFFFFFFF00000000L) | rowCount;
+    if (2 * rowCount == buckets.length) {
+      doubleCapacity();
+    }
     return row;
   }
 
-  /**
-   * Returns the words of all rows; row {@code r} starts at {@code r * width}. An insert may replace
-   * the array.
-   */
+  /** Returns the words of all rows. An insert may replace the array. */
   public long[] getWords() {
     return words;
+  }
+
+  /** Returns where the row's value starts in {@link #getWords}. */
+  public int getValueOffset(int row) {
+    return row * rowWords + VALUE_WORD;
   }
 
   /** Returns the bytes of all keys. An insert may replace the array. */
@@ -65,18 +76,18 @@ public final class RowTable {
   }
 
   public int getKeyOffset(int row) {
-    return keyOffsets[row];
+    return (int) (words[row * rowWords + LOCATION_WORD] >>> Integer.SIZE);
   }
 
   public int getKeyLength(int row) {
-    return keyOffsets[row + 1] - keyOffsets[row];
+    return (int) words[row * rowWords + LOCATION_WORD];
   }
 
   /** Removes all rows and keeps the capacity. */
   public void clear() {
     if (rowCount > 0) {
       Arrays.fill(buckets, 0);
-      Arrays.fill(words, 0, rowCount * width, 0);
+      Arrays.fill(words, 0, rowCount * rowWords, 0);
       keys.clear();
       rowCount = 0;
     }
@@ -87,27 +98,30 @@ public final class RowTable {
     int upperHash = (int) (hash >>> 32);
     for (int bucket = upperHash & mask; ; bucket = (bucket + 1) & mask) {
       long entry = buckets[bucket];
-      if (entry == 0) {
-        return bucket;
-      }
-      int row = (int) entry - 1;
-      if ((int) (entry >>> 32) == upperHash
-          && Arrays.equals(
-              keys.getArray(),
-              keyOffsets[row],
-              keyOffsets[row + 1],
-              key,
-              offset,
-              offset + length)) {
+      if (entry == 0
+          || ((int) (entry >>> 32) == upperHash
+              && matchesKey((int) entry - 1, key, offset, length))) {
         return bucket;
       }
     }
   }
 
+  private boolean matchesKey(int row, byte[] key, int offset, int length) {
+    int start = row * rowWords;
+    if (length > INLINE_KEY_BYTES) {
+      int keyOffset = getKeyOffset(row);
+      return Arrays.equals(
+          keys.getArray(), keyOffset, keyOffset + getKeyLength(row), key, offset, offset + length);
+    }
+    return getKeyLength(row) == length
+        && words[start] == ByteWords.readPrefix(key, offset, length)
+        && words[start + 1] == ByteWords.readPrefix(key, offset + Long.BYTES, length - Long.BYTES);
+  }
+
   private void doubleCapacity() {
     int capacity = 2 * rowCount;
-    keyOffsets = Arrays.copyOf(keyOffsets, capacity + 1);
-    words = Arrays.copyOf(words, Math.multiplyExact(capacity, width));
+
+    words = Arrays.copyOf(words, Math.multiplyExact(capacity, rowWords));
     long[] previous = buckets;
     buckets = new long[2 * capacity];
     int mask = buckets.length - 1;

@@ -1,0 +1,86 @@
+package dev.braid.core.record;
+
+import dev.braid.base.bytes.ByteWords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes that preceded the value of an object's n-th member in an earlier record, such as {@code
+ * ,"seller_id":}. Most producers keep one field order, so comparing three words replaces validating
+ * and looking up the name. A prediction affects only the speed, never the result.
+ */
+final class MemberPrediction {
+  private static final int MAX_PREFIX_BYTES = 3 * Long.BYTES;
+  private static final int MAX_MEMBER_COUNT = 256;
+
+  /** Keeps learning cheap for a producer whose field order is random. */
+  private static final int MISSES_PER_UPDATE = 8;
+
+  private final int memberIndex;
+  private long firstWord;
+  private long secondWord;
+  private long thirdWord;
+  private long firstMask;
+  private long secondMask;
+  private long thirdMask;
+  private int prefixLength = Integer.MAX_VALUE;
+  private int missCount;
+  private @Nullable Field field;
+  private @Nullable MemberPrediction next;
+
+  MemberPrediction(int memberIndex) {
+    this.memberIndex = memberIndex;
+  }
+
+  boolean isFirstMember() {
+    return memberIndex == 0;
+  }
+
+  /**
+   * Returns whether the predicted prefix starts at {@code position} and ends before {@code end}.
+   */
+  boolean matchesPrefix(byte[] bytes, int position, int end) {
+    if (prefixLength >= end - position || position > bytes.length - MAX_PREFIX_BYTES) {
+      return false;
+    }
+    long difference =
+        ((ByteWords.readWholeWord(bytes, position) ^ firstWord) & firstMask)
+            | ((ByteWords.readWholeWord(bytes, position + Long.BYTES) ^ secondWord) & secondMask);
+    if (thirdMask != 0) {
+      difference |=
+          (ByteWords.readWholeWord(bytes, position + 2 * Long.BYTES) ^ thirdWord) & thirdMask;
+    }
+    return difference == 0;
+  }
+
+  int getPrefixLength() {
+    return prefixLength;
+  }
+
+  /** Returns the declared field that the prefix names, if any. */
+  @Nullable Field getField() {
+    return field;
+  }
+
+  /** Offers the validated prefix {@code [start, end)} of a member that was not predicted. */
+  void recordMiss(byte[] bytes, int start, int end, @Nullable Field namedField) {
+    int length = end - start;
+    if (missCount++ % MISSES_PER_UPDATE == 0 && length <= MAX_PREFIX_BYTES) {
+      prefixLength = length;
+      field = namedField;
+      firstWord = ByteWords.readWord(bytes, start);
+      secondWord = ByteWords.readWord(bytes, start + Long.BYTES);
+      thirdWord = ByteWords.readWord(bytes, start + 2 * Long.BYTES);
+      firstMask = ByteWords.createByteMask(length);
+      secondMask = ByteWords.createByteMask(length - Long.BYTES);
+      thirdMask = ByteWords.createByteMask(length - 2 * Long.BYTES);
+    }
+  }
+
+  /** Returns the prediction for the following member. Those beyond the limit share one. */
+  MemberPrediction getNext() {
+    if (next == null) {
+      next = memberIndex == MAX_MEMBER_COUNT ? this : new MemberPrediction(memberIndex + 1);
+    }
+    return next;
+  }
+}
