@@ -7,9 +7,9 @@ import dev.braid.benchmarks.freshness.FreshnessOptions;
 import dev.braid.benchmarks.storage.BenchmarkStore;
 import dev.braid.benchmarks.storage.StoreProxy;
 import dev.braid.benchmarks.throughput.ThroughputOptions;
+import dev.braid.benchmarks.workload.WorkloadKind;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.cluster.ClusterSettings;
-import dev.braid.cli.load.KafkaEventWriter.Partitioning;
 import dev.braid.cli.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -83,7 +83,8 @@ final class BenchmarkOptions {
   @Option(
       names = "--events",
       paramLabel = "N",
-      description = "Throughput: the events in the topic. Default: 50000000.")
+      description =
+          "Throughput: the events in the topic. Default: 50000000, or 20000000 for cold-uuid and wide.")
   private @Nullable Long eventCount;
 
   @Option(
@@ -92,20 +93,31 @@ final class BenchmarkOptions {
       description = "Throughput: the sinks' commit_interval_ms. Default: 1s.")
   private Duration commitInterval = Duration.ofSeconds(1);
 
-  @Option(names = "--key-by-seller", description = "Throughput: keys the input by seller.")
-  private boolean isKeyedBySeller;
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      converter = WorkloadConverter.class,
+      description = "Throughput: celebrity (the default), cold-uuid, keyed, wide or one-partition.")
+  private WorkloadKind workloadKind = WorkloadKind.CELEBRITY;
+
+  @Option(
+      names = "--warm-runs",
+      paramLabel = "N",
+      description = "Throughput: the jobs that follow the first on the same JVMs. Default: 1.")
+  private int warmRunCount = 1;
 
   @Option(
       names = "--celebrity-period",
       paramLabel = "TIME",
-      description = "Throughput: changes the celebrity after this much input at --rate.")
-  private @Nullable Duration celebrityPeriod;
+      description =
+          "Throughput: changes the celebrity after this much input at --rate. Default: 5s.")
+  private Duration celebrityPeriod = Duration.ofSeconds(5);
 
   @Option(
       names = "--celebrity-share",
       paramLabel = "FRACTION",
-      description = "The hottest seller's share of the events. Default: ${DEFAULT-VALUE}.")
-  private double celebrityShare = Workload.DEFAULT_CELEBRITY_SHARE;
+      description = "The hottest seller's share of the events. Default: 0.25, or 0 for cold-uuid.")
+  private @Nullable Double celebrityShare;
 
   @Option(
       names = "--seed",
@@ -159,10 +171,7 @@ final class BenchmarkOptions {
   }
 
   Workload createThroughputWorkload() {
-    return createWorkload(
-        celebrityPeriod == null
-            ? Workload.CONSTANT_CELEBRITY
-            : Workload.countEvents(celebrityPeriod, rate));
+    return createWorkload(Workload.countEvents(celebrityPeriod, rate));
   }
 
   FreshnessOptions createFreshnessOptions() {
@@ -175,19 +184,23 @@ final class BenchmarkOptions {
   }
 
   ThroughputOptions createThroughputOptions() {
-    long count = Objects.requireNonNullElse(eventCount, isQuick ? 5_000_000L : 50_000_000L);
+    long count =
+        Objects.requireNonNullElse(
+            eventCount, isQuick ? 5_000_000L : workloadKind.getDefaultEventCount());
     if (count < 1) {
       throw new CommandException("--events is " + count + ", but must be at least 1");
     }
-    return new ThroughputOptions(
-        count, isKeyedBySeller ? Partitioning.SELLER : Partitioning.ROUND_ROBIN, commitInterval);
+    if (warmRunCount < 0) {
+      throw new CommandException("--warm-runs is " + warmRunCount + ", but must be at least 0");
+    }
+    return new ThroughputOptions(workloadKind, count, commitInterval, warmRunCount);
   }
 
   private Workload createWorkload(long celebrityPeriodEvents) {
     return new Workload(
         seed,
         Workload.DEFAULT_SELLER_COUNT,
-        celebrityShare,
+        Objects.requireNonNullElse(celebrityShare, workloadKind.getDefaultCelebrityShare()),
         celebrityPeriodEvents,
         System.currentTimeMillis(),
         rate);
@@ -202,6 +215,12 @@ final class BenchmarkOptions {
       case "none" -> List.of();
       default -> faultNames.stream().map(Fault::parseName).toList();
     };
+  }
+
+  static final class WorkloadConverter extends EnumConverter<WorkloadKind> {
+    WorkloadConverter() {
+      super(WorkloadKind.class);
+    }
   }
 
   /** Lists the faults in the usage text. */

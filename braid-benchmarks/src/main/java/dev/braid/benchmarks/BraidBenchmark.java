@@ -14,6 +14,7 @@ import dev.braid.benchmarks.state.StoreRequestsCommand;
 import dev.braid.benchmarks.storage.BenchmarkStore;
 import dev.braid.benchmarks.throughput.ThroughputBenchmark;
 import dev.braid.benchmarks.throughput.ThroughputOptions;
+import dev.braid.benchmarks.workload.WorkloadKind;
 import dev.braid.cli.Braid;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.load.TerminationSignal;
@@ -103,7 +104,8 @@ public final class BraidBenchmark implements Callable<Integer> {
       runs.add(
           new Run(
               FRESHNESS,
-              Workload.countEvents(freshness.getTotalDuration(), workload.eventsPerSecond()),
+              Workload.countEvents(freshness.getTotalDuration(), workload.eventsPerSecond())
+                  * WorkloadKind.CELEBRITY.getDiskBytesPerEvent(),
               cluster ->
                   new FreshnessBenchmark(cluster, workload, freshness, output).runBenchmark()));
     }
@@ -113,7 +115,7 @@ public final class BraidBenchmark implements Callable<Integer> {
       runs.add(
           new Run(
               THROUGHPUT,
-              throughput.eventCount(),
+              throughput.eventCount() * throughput.kind().getDiskBytesPerEvent(),
               cluster ->
                   new ThroughputBenchmark(cluster, workload, throughput, output).runBenchmark()));
     }
@@ -127,7 +129,7 @@ public final class BraidBenchmark implements Callable<Integer> {
         BenchmarkCluster cluster =
             BenchmarkCluster.startCluster(
                 store == null ? clusterOptions : clusterOptions.withStore(store),
-                run.eventCount(),
+                run.diskBytes(),
                 output)) {
       BenchmarkResult result = run.benchmark().runBenchmark(cluster);
       result.verification().examples().forEach(output::println);
@@ -150,7 +152,7 @@ public final class BraidBenchmark implements Callable<Integer> {
     results.forEach(result -> output.println(result.formatCheckLine()));
   }
 
-  private record Run(String name, long eventCount, Benchmark benchmark) {}
+  private record Run(String name, long diskBytes, Benchmark benchmark) {}
 
   private interface Benchmark {
     BenchmarkResult runBenchmark(BenchmarkCluster cluster) throws IOException, InterruptedException;

@@ -13,15 +13,17 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A fresh cluster of processes on their own cores, which knows the nodes that a fault has hit. */
 public final class BenchmarkCluster implements Closeable {
-  /** An event's record, and its share of the result topics. */
-  private static final long DISK_BYTES_PER_EVENT = 260;
+  /** A flat event's record, and its share of the result topics. */
+  public static final long DISK_BYTES_PER_EVENT = 260;
 
   private final CpuAllocation cores;
   private final TemporaryCluster temporaryCluster;
@@ -36,17 +38,15 @@ public final class BenchmarkCluster implements Closeable {
     manifest = cluster.readManifest();
   }
 
-  /** Starts a cluster, unless the disk is too small for {@code eventCount} events. */
+  /** Starts a cluster, unless the disk is smaller than {@code neededBytes}. */
   public static BenchmarkCluster startCluster(
-      ClusterOptions options, long eventCount, PrintWriter output)
+      ClusterOptions options, long neededBytes, PrintWriter output)
       throws IOException, InterruptedException {
-    long neededBytes = eventCount * DISK_BYTES_PER_EVENT;
     long usableBytes = Files.getFileStore(options.parentDirectory()).getUsableSpace();
     if (usableBytes < neededBytes) {
       throw new CommandException(
-          "%d events need about %d GiB, but --directory %s has %d GiB free"
-              .formatted(
-                  eventCount, neededBytes >> 30, options.parentDirectory(), usableBytes >> 30));
+          "the topics need about %d GiB, but --directory %s has %d GiB free"
+              .formatted(neededBytes >> 30, options.parentDirectory(), usableBytes >> 30));
     }
     // The nodes then choose their default thread counts for the engine's cores.
     options.cores().pinThreadToEngineCores();
@@ -125,11 +125,20 @@ public final class BenchmarkCluster implements Closeable {
 
   /** Returns the user and system time of all workers and coordinators, which must be running. */
   public Duration readEngineCpuTime() {
-    return readCpuTime(NodeRole.WORKER).plus(readCpuTime(NodeRole.COORDINATOR));
+    return readEngineCpuTimes().values().stream().reduce(Duration.ZERO, Duration::plus);
+  }
+
+  /** Returns the CPU time of each worker, and then of each coordinator. */
+  public Map<String, Duration> readEngineCpuTimes() {
+    Map<String, Duration> times = new LinkedHashMap<>();
+    for (NodeRole role : List.of(NodeRole.WORKER, NodeRole.COORDINATOR)) {
+      listNodes(role).forEach(node -> times.put(node.id(), readCpuTime(node)));
+    }
+    return times;
   }
 
   public Duration readBrokerCpuTime() {
-    return readCpuTime(NodeRole.KAFKA);
+    return readCpuTime(listNodes(NodeRole.KAFKA).get(0));
   }
 
   public void discardLogs() {
@@ -152,15 +161,9 @@ public final class BenchmarkCluster implements Closeable {
     }
   }
 
-  private Duration readCpuTime(NodeRole role) {
-    Duration sum = Duration.ZERO;
-    for (NodeEntry node : listNodes(role)) {
-      sum =
-          sum.plus(
-              ProcessHandle.of(node.pid())
-                  .flatMap(process -> process.info().totalCpuDuration())
-                  .orElseThrow(() -> new CommandException(node.id() + " has exited")));
-    }
-    return sum;
+  private static Duration readCpuTime(NodeEntry node) {
+    return ProcessHandle.of(node.pid())
+        .flatMap(process -> process.info().totalCpuDuration())
+        .orElseThrow(() -> new CommandException(node.id() + " has exited"));
   }
 }

@@ -195,7 +195,7 @@ abstract class StateCommand implements Callable<Integer> {
     try (BenchmarkCluster cluster =
             BenchmarkCluster.startCluster(
                 new ClusterOptions(directory, settings, cores),
-                scenario.countEvents(warmUp.plus(window)),
+                scenario.countEvents(warmUp.plus(window)) * BenchmarkCluster.DISK_BYTES_PER_EVENT,
                 output);
         BlockingObjectStore objects =
             BlockingObjectStores.openStore(

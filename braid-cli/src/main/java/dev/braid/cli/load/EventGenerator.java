@@ -5,10 +5,17 @@ import java.util.SplittableRandom;
 /**
  * Computes event {@code index} as a pure function of a {@link Workload}. Thread-safe.
  *
- * <p>The celebrity takes its share, and the other events follow a Zipf distribution with exponent
- * 1.05 over all sellers. A seller's items are equally likely.
+ * <p>The celebrity takes its share, and the other events follow a {@link SellerDistribution} over
+ * all sellers. A seller's items are equally likely.
  */
 public final class EventGenerator {
+  /** How likely each seller is, apart from the celebrity's share. */
+  public enum SellerDistribution {
+    /** Zipf's law with exponent 1.05. */
+    ZIPF,
+    UNIFORM
+  }
+
   private static final int CLICK_PERCENT = 85;
   private static final int CART_PERCENT = 12;
   private static final int PAYMENTS_PER_REFUND = 20;
@@ -20,6 +27,7 @@ public final class EventGenerator {
   private static final int INVERSE_POWER = 20;
 
   private final Workload workload;
+  private final SellerDistribution distribution;
   private final long eventSeed;
   private final long celebritySeed;
   private final int topSeller;
@@ -27,7 +35,12 @@ public final class EventGenerator {
   private final double lastRankBound;
 
   public EventGenerator(Workload workload) {
+    this(workload, SellerDistribution.ZIPF);
+  }
+
+  public EventGenerator(Workload workload, SellerDistribution distribution) {
     this.workload = workload;
+    this.distribution = distribution;
     SplittableRandom random = new SplittableRandom(workload.seed());
     eventSeed = random.nextLong();
     celebritySeed = random.nextLong();
@@ -63,8 +76,15 @@ public final class EventGenerator {
     return new SplittableRandom(celebritySeed + period).nextInt(workload.sellerCount());
   }
 
-  /** Inverts the continuous power law over [0.5, sellerCount + 0.5) and rounds to a rank. */
   private int selectSeller(double uniform) {
+    return switch (distribution) {
+      case ZIPF -> selectZipfSeller(uniform);
+      case UNIFORM -> (int) (uniform * workload.sellerCount());
+    };
+  }
+
+  /** Inverts the continuous power law over [0.5, sellerCount + 0.5) and rounds to a rank. */
+  private int selectZipfSeller(double uniform) {
     double base = firstRankBound + uniform * (lastRankBound - firstRankBound);
     double power = 1;
     for (int step = 0; step < INVERSE_POWER; step++) {

@@ -8,7 +8,6 @@ import java.util.List;
 /** Writes one event on each line of a stream, which it leaves open. */
 public final class JsonLinesWriter implements EventWriter {
   private final OutputStream output;
-  private final EventEncoder encoder = new EventEncoder();
   private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
 
   public JsonLinesWriter(OutputStream output) {
@@ -19,7 +18,7 @@ public final class JsonLinesWriter implements EventWriter {
   public void writeEvents(long firstIndex, List<Event> events) throws IOException {
     lines.reset();
     for (Event event : events) {
-      lines.writeBytes(encoder.encodeEvent(event));
+      lines.writeBytes(EventEncoder.DEFAULT.encodeEvent(event));
       lines.write('\n');
     }
     lines.writeTo(output);

@@ -22,7 +22,9 @@ public final class KafkaEventWriter implements EventWriter {
     /** No record key. Event {@code index} goes to partition {@code index % partitionCount}. */
     ROUND_ROBIN,
     /** The record key is {@code seller_id}, and Kafka's default partitioner applies. */
-    SELLER
+    SELLER,
+    /** No record key. Every event goes to partition 0. */
+    FIRST_PARTITION
   }
 
   private static final int BATCH_BYTES = 256 << 10;
@@ -33,11 +35,13 @@ public final class KafkaEventWriter implements EventWriter {
   private final String topic;
   private final Partitioning partitioning;
   private final int partitionCount;
-  private final EventEncoder encoder = new EventEncoder();
+  private final EventEncoder encoder;
   private final Callback failureRecorder = (metadata, exception) -> recordFailure(exception);
   private volatile @Nullable Exception failure;
 
-  public KafkaEventWriter(String bootstrapServers, String topic, Partitioning partitioning) {
+  public KafkaEventWriter(
+      String bootstrapServers, String topic, Partitioning partitioning, EventEncoder encoder) {
+    this.encoder = encoder;
     this.topic = topic;
     this.partitioning = partitioning;
     producer = createProducer(bootstrapServers);
@@ -59,7 +63,8 @@ public final class KafkaEventWriter implements EventWriter {
 
   public static List<KafkaEventWriter> openWriters(
       String bootstrapServers, String topic, Partitioning partitioning, int writerCount) {
-    return Stream.generate(() -> new KafkaEventWriter(bootstrapServers, topic, partitioning))
+    return Stream.generate(
+            () -> new KafkaEventWriter(bootstrapServers, topic, partitioning, EventEncoder.DEFAULT))
         .limit(writerCount)
         .toList();
   }
@@ -79,6 +84,7 @@ public final class KafkaEventWriter implements EventWriter {
             case ROUND_ROBIN ->
                 new ProducerRecord<>(topic, (int) (index % partitionCount), null, value);
             case SELLER -> new ProducerRecord<>(topic, encodeSellerKey(event), value);
+            case FIRST_PARTITION -> new ProducerRecord<>(topic, 0, null, value);
           };
       var unused = producer.send(record, failureRecorder);
       index++;

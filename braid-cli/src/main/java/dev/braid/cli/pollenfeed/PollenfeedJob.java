@@ -26,22 +26,29 @@ public final class PollenfeedJob {
     }
   }
 
-  /** Returns the job's text with the option {@code commit_interval_ms} on every sink. */
-  public static String readSql(Duration commitInterval) {
+  /**
+   * Returns the job's text with the topics of {@code job}, and {@code commit_interval_ms} on every
+   * sink.
+   */
+  public static String readSql(JobInstance job, Duration commitInterval) {
     String sql = readSql();
     for (View view : View.values()) {
-      String topicOption = "topic = '" + view.getTopic() + "'";
       sql =
           sql.replace(
-              topicOption,
-              topicOption + ", commit_interval_ms = '" + commitInterval.toMillis() + "'");
+              "topic = '%s'".formatted(view.getTopic()),
+              "topic = '%s', commit_interval_ms = '%d'"
+                  .formatted(job.getTopic(view), commitInterval.toMillis()));
     }
     return sql;
   }
 
   /** Submits {@code sql} with the default parallelism, and waits until every task runs. */
   public static void startJob(BraidClient client, String sql, String kafka) {
-    client.submitJob(NAME, sql, Map.of("kafka", kafka), null);
-    client.waitUntilRunning(NAME, START_TIMEOUT);
+    startJob(client, JobInstance.DEFAULT, sql, kafka);
+  }
+
+  public static void startJob(BraidClient client, JobInstance job, String sql, String kafka) {
+    client.submitJob(job.name(), sql, Map.of("kafka", kafka), null);
+    client.waitUntilRunning(job.name(), START_TIMEOUT);
   }
 }

@@ -50,7 +50,7 @@ final class ResultTopicReader {
   }
 
   void startReading() {
-    Thread thread = new Thread(task, "reader-" + readerIndex + "-" + view.getTopic());
+    Thread thread = new Thread(task, "reader-" + readerIndex + "-" + verifier.getTopic());
     thread.setDaemon(true);
     thread.start();
   }
@@ -65,7 +65,7 @@ final class ResultTopicReader {
     try {
       return task.get();
     } catch (ExecutionException e) {
-      throw new CommandException("cannot read " + view.getTopic() + ": " + e.getCause(), e);
+      throw new CommandException("cannot read " + verifier.getTopic() + ": " + e.getCause(), e);
     }
   }
 
@@ -78,7 +78,7 @@ final class ResultTopicReader {
   private Map<TopicPartition, Long> readTopic() throws IOException {
     try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
       List<TopicPartition> partitions =
-          consumer.partitionsFor(view.getTopic()).stream()
+          consumer.partitionsFor(verifier.getTopic()).stream()
               .filter(info -> info.partition() % readerCount == readerIndex)
               .map(info -> new TopicPartition(info.topic(), info.partition()))
               .toList();
@@ -108,7 +108,7 @@ final class ResultTopicReader {
     for (TopicPartition partition : records.partitions()) {
       List<ConsumerRecord<byte[], byte[]>> partitionRecords = records.records(partition);
       for (ConsumerRecord<byte[], byte[]> record : partitionRecords) {
-        int key = view.parseKey(new String(record.key(), StandardCharsets.UTF_8));
+        int key = verifier.parseKey(new String(record.key(), StandardCharsets.UTF_8));
         Row row = Row.parseRow(record.value());
         if (verifier.acceptTopicRow(key, row)) {
           listener.acceptRow(view, key, row, arrivalNanos);

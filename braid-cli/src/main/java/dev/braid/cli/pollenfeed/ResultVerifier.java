@@ -3,6 +3,7 @@ package dev.braid.cli.pollenfeed;
 import dev.braid.cli.Deadline;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.load.Event;
+import dev.braid.cli.load.IdentifierFormat;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,7 +26,7 @@ public final class ResultVerifier implements AutoCloseable {
 
   private final Violations violations;
   private final List<ViewCheck> checks;
-  private long expectedEventCount;
+  private final ExpectedRows expectedRows;
 
   /**
    * Starts reading the result topics, which must exist.
@@ -35,7 +36,23 @@ public final class ResultVerifier implements AutoCloseable {
    */
   public ResultVerifier(
       String kafka, int sellerCount, Violations violations, RowListener topicListener) {
+    this(
+        kafka,
+        JobInstance.DEFAULT,
+        new ExpectedRows(sellerCount, IdentifierFormat.PREFIXED),
+        violations,
+        topicListener);
+  }
+
+  /** Starts reading the result topics of {@code job}. Verifiers may share {@code expectedRows}. */
+  public ResultVerifier(
+      String kafka,
+      JobInstance job,
+      ExpectedRows expectedRows,
+      Violations violations,
+      RowListener topicListener) {
     this.violations = violations;
+    this.expectedRows = expectedRows;
     int readerCount =
         Math.max(
             1, Math.min(MAX_READERS_PER_TOPIC, Runtime.getRuntime().availableProcessors() / 4));
@@ -43,7 +60,7 @@ public final class ResultVerifier implements AutoCloseable {
         Arrays.stream(View.values())
             .map(
                 view -> {
-                  ViewVerifier verifier = new ViewVerifier(view, sellerCount, violations);
+                  ViewVerifier verifier = new ViewVerifier(job, view, expectedRows, violations);
                   return new ViewCheck(
                       verifier,
                       IntStream.range(0, readerCount)
@@ -59,14 +76,7 @@ public final class ResultVerifier implements AutoCloseable {
 
   /** Adds the events with indexes from 0 to {@code eventCount - 1} to the expected rows. */
   public void countEvents(LongFunction<Event> events, long eventCount) {
-    checks.parallelStream()
-        .forEach(
-            check -> {
-              for (long index = 0; index < eventCount; index++) {
-                check.verifier().countEvent(events.apply(index));
-              }
-            });
-    expectedEventCount += eventCount;
+    expectedRows.countEvents(events, eventCount);
   }
 
   /** Returns the most committed rows that a topic's reader was behind, since the previous call. */
@@ -74,14 +84,19 @@ public final class ResultVerifier implements AutoCloseable {
     return streamReaders().mapToLong(ResultTopicReader::takeMaxLagRows).max().orElse(0);
   }
 
-  /** Waits until the topics cover all counted events, and compares every key. */
+  /**
+   * Waits until the topics cover all counted events, and compares every key there, and over HTTP
+   * unless {@code workers} is empty.
+   */
   public Verification verifyResults(List<BraidClient> workers) throws InterruptedException {
     Map<TopicPartition, Long> lastRowOffsets = new HashMap<>();
     long keyCount = 0;
     long topicRowCount = 0;
     checks.forEach(this::waitUntilTopicIsComplete);
     for (ViewCheck check : checks) {
-      check.verifier().compareHttpRows(workers);
+      if (!workers.isEmpty()) {
+        check.verifier().compareHttpRows(workers);
+      }
       for (ResultTopicReader reader : check.readers()) {
         lastRowOffsets.putAll(reader.finishReading());
       }
@@ -89,7 +104,7 @@ public final class ResultVerifier implements AutoCloseable {
       topicRowCount += check.verifier().getTopicRowCount();
     }
     return new Verification(
-        expectedEventCount,
+        expectedRows.getEventCount(),
         keyCount,
         topicRowCount,
         lastRowOffsets,
@@ -108,7 +123,7 @@ public final class ResultVerifier implements AutoCloseable {
     while (hasProgress) {
       long versionSum = verifier.getTopicVersionSum();
       hasProgress =
-          versionSum < expectedEventCount
+          versionSum < expectedRows.getEventCount()
               && new Deadline(PROGRESS_TIMEOUT)
                   .waitUntil(() -> verifier.getTopicVersionSum() > versionSum);
     }

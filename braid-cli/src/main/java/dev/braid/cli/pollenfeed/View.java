@@ -1,8 +1,9 @@
 package dev.braid.cli.pollenfeed;
 
 import dev.braid.cli.load.Event;
+import dev.braid.cli.load.IdentifierFormat;
 
-/** A view of the main job. Its keys are a prefix and a number, so rows fit in dense arrays. */
+/** A view of the main job. Its keys stand for numbers, so rows fit in dense arrays. */
 public enum View {
   SELLERS("sellers", "seller-counters", Event.SELLER_PREFIX, 1),
   ITEMS("items", "item-counters", Event.ITEM_PREFIX, Event.ITEMS_PER_SELLER);
@@ -32,21 +33,14 @@ public enum View {
   }
 
   public String formatKey(int key) {
-    return keyPrefix + key;
+    return IdentifierFormat.PREFIXED.formatIdentifier(keyPrefix, key);
   }
 
   int countKeys(int sellerCount) {
     return Math.multiplyExact(sellerCount, keysPerSeller);
   }
 
-  /** Returns the inverse of {@link #formatKey}, or a negative number for any other text. */
-  int parseKey(String text) {
-    try {
-      return text.startsWith(keyPrefix)
-          ? Integer.parseInt(text, keyPrefix.length(), text.length(), 10)
-          : -1;
-    } catch (NumberFormatException e) {
-      return -1;
-    }
+  String getKeyPrefix() {
+    return keyPrefix;
   }
 }

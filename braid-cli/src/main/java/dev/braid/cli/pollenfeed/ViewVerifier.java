@@ -2,15 +2,14 @@ package dev.braid.cli.pollenfeed;
 
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.client.KeyResult;
-import dev.braid.cli.load.Event;
-import dev.braid.cli.load.EventType;
+import dev.braid.cli.load.IdentifierFormat;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
-/** Counts the input of one view, and compares the view's results with that count. */
+/** Compares the results of one view with its expected rows. */
 final class ViewVerifier {
   private static final int BATCH_KEY_COUNT = 5_000;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
@@ -18,46 +17,45 @@ final class ViewVerifier {
   /** Of the keys without events, HTTP is asked for one in this many. */
   private static final int ABSENT_KEY_PERIOD = 1_000;
 
+  private final JobInstance job;
   private final View view;
+  private final IdentifierFormat identifiers;
   private final Violations violations;
   private final RowArray expectedRows;
   private final RowArray topicRows;
   private final LongAdder topicVersionSum = new LongAdder();
   private final LongAdder topicRowCount = new LongAdder();
 
-  ViewVerifier(View view, int sellerCount, Violations violations) {
+  ViewVerifier(JobInstance job, View view, ExpectedRows expected, Violations violations) {
+    this.job = job;
     this.view = view;
     this.violations = violations;
-    expectedRows = new RowArray(view.countKeys(sellerCount));
-    topicRows = new RowArray(view.countKeys(sellerCount));
+    identifiers = expected.getIdentifiers();
+    expectedRows = expected.getRows(view);
+    topicRows = new RowArray(expectedRows.getKeyCount());
   }
 
-  void countEvent(Event event) {
-    int key = view.getKey(event);
-    Row row = expectedRows.getRow(key);
-    boolean isPayment = event.type() == EventType.PAYMENT;
-    expectedRows.setRow(
-        key,
-        new Row(
-            row.clicks() + (event.type() == EventType.CLICK ? 1 : 0),
-            row.carts() + (event.type() == EventType.CART ? 1 : 0),
-            row.payments() + (isPayment ? 1 : 0),
-            row.revenueCents() + (isPayment ? event.amountCents() : 0),
-            row.version() + 1));
+  String getTopic() {
+    return job.getTopic(view);
+  }
+
+  /** Returns the number that a record's key stands for, or a negative number. */
+  int parseKey(String text) {
+    return identifiers.parseIdentifier(view.getKeyPrefix(), text);
   }
 
   /** Takes a key's next committed row, and returns whether it is valid. One thread for each key. */
   boolean acceptTopicRow(int key, Row row) {
     topicRowCount.increment();
     if (key < 0 || key >= topicRows.getKeyCount()) {
-      violations.addViolation(view.getTopic() + " has a key that no event has, with " + row);
+      violations.addViolation(getTopic() + " has a key that no event has, with " + row);
       return false;
     }
     long previousVersion = topicRows.getRow(key).version();
     if (row.version() <= previousVersion) {
       violations.addViolation(
           "%s has version %d after version %d for %s"
-              .formatted(view.getTopic(), row.version(), previousVersion, view.formatKey(key)));
+              .formatted(getTopic(), row.version(), previousVersion, formatKey(key)));
       return false;
     }
     topicRows.setRow(key, row);
@@ -78,7 +76,7 @@ final class ViewVerifier {
   long compareTopicRows() {
     long keyCount = 0;
     for (int key = 0; key < expectedRows.getKeyCount(); key++) {
-      compareRow(view.getTopic(), key, topicRows.getRow(key));
+      compareRow(getTopic(), key, topicRows.getRow(key));
       keyCount += hasEvents(key) ? 1 : 0;
     }
     return keyCount;
@@ -102,12 +100,16 @@ final class ViewVerifier {
   }
 
   private void compareHttpBatch(BraidClient worker, int[] keys) {
-    List<String> keyTexts = Arrays.stream(keys).mapToObj(view::formatKey).toList();
+    List<String> keyTexts = Arrays.stream(keys).mapToObj(this::formatKey).toList();
     List<KeyResult> results =
-        worker.getRows(PollenfeedJob.NAME, view.getViewName(), keyTexts, READ_TIMEOUT);
+        worker.getRows(job.name(), view.getViewName(), keyTexts, READ_TIMEOUT);
     for (int index = 0; index < keys.length; index++) {
       compareRow("HTTP", keys[index], Row.ofResult(results.get(index)));
     }
+  }
+
+  private String formatKey(int key) {
+    return identifiers.formatIdentifier(view.getKeyPrefix(), key);
   }
 
   private boolean hasEvents(int key) {
@@ -118,7 +120,7 @@ final class ViewVerifier {
     Row expected = expectedRows.getRow(key);
     if (!actual.equals(expected)) {
       violations.addViolation(
-          "%s has %s for %s, expected %s".formatted(origin, actual, view.formatKey(key), expected));
+          "%s has %s for %s, expected %s".formatted(origin, actual, formatKey(key), expected));
     }
   }
 }

@@ -77,7 +77,7 @@ class EventGeneratorTest {
     Event event = new Event(255, START_MILLIS, EventType.PAYMENT, 42, 849, 7, -1_999);
     ObjectMapper mapper = new ObjectMapper();
 
-    JsonNode actual = mapper.readTree(new EventEncoder().encodeEvent(event));
+    JsonNode actual = mapper.readTree(EventEncoder.DEFAULT.encodeEvent(event));
 
     assertThat(actual)
         .isEqualTo(
@@ -90,7 +90,7 @@ class EventGeneratorTest {
 
   @Test
   void eventsAverageAbout176Bytes() {
-    EventEncoder encoder = new EventEncoder();
+    EventEncoder encoder = EventEncoder.DEFAULT;
     List<Event> events = generateEvents(createGenerator(1, 1_000));
 
     assertThat(events.stream().mapToInt(event -> encoder.encodeEvent(event).length).average())

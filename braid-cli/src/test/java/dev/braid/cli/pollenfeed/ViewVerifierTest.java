@@ -1,5 +1,7 @@
 package dev.braid.cli.pollenfeed;
 
+import java.util.List;
+import dev.braid.cli.load.IdentifierFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,13 +15,13 @@ class ViewVerifierTest {
   private static final Row EXACT_ROW = new Row(1, 0, 2, 300, 3);
 
   private final Violations violations = new Violations();
-  private final ViewVerifier verifier = new ViewVerifier(View.SELLERS, 10, violations);
+  private final ExpectedRows expectedRows = new ExpectedRows(10, IdentifierFormat.PREFIXED);
+  private final ViewVerifier verifier = new ViewVerifier(JobInstance.DEFAULT, View.SELLERS, expectedRows, violations);
 
   @BeforeEach
   void countEvents() {
-    verifier.countEvent(new Event(0, 0, EventType.CLICK, 4, 80, 0, 999));
-    verifier.countEvent(new Event(1, 0, EventType.PAYMENT, 4, 81, 0, 500));
-    verifier.countEvent(new Event(2, 0, EventType.PAYMENT, 4, 81, 0, -200));
+List<Event> events = List.of(new Event(0, 0, EventType.CLICK, 4, 80, 0, 999), new Event(1, 0, EventType.PAYMENT, 4, 81, 0, 500), new Event(2, 0, EventType.PAYMENT, 4, 81, 0, -200));
+expectedRows.countEvents(index -> events.get((int) index), events.size());
   }
 
   @Test
@@ -47,7 +49,7 @@ class ViewVerifierTest {
   @Test
   void aMissingRowAndRowsOfKeysWithoutEventsAreViolations() {
     verifier.acceptTopicRow(5, EXACT_ROW);
-    verifier.acceptTopicRow(View.SELLERS.parseKey("s-x"), EXACT_ROW);
+    verifier.acceptTopicRow(verifier.parseKey("s-x"), EXACT_ROW);
 
     verifier.compareTopicRows();
 

@@ -1,0 +1,2 @@
+/** The inputs of the main job that the benchmarks offer. */
+package dev.braid.benchmarks.workload;

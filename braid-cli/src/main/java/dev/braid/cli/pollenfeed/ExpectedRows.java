@@ -1,0 +1,63 @@
+package dev.braid.cli.pollenfeed;
+
+import dev.braid.cli.load.Event;
+import dev.braid.cli.load.EventType;
+import dev.braid.cli.load.IdentifierFormat;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongFunction;
+
+/** The rows that both views must have after a given input. */
+public final class ExpectedRows {
+  private final IdentifierFormat identifiers;
+  private final Map<View, RowArray> rowsByView = new EnumMap<>(View.class);
+  private long eventCount;
+
+  /** {@code sellerCount} exceeds every seller in the input. */
+  public ExpectedRows(int sellerCount, IdentifierFormat identifiers) {
+    this.identifiers = identifiers;
+    for (View view : View.values()) {
+      rowsByView.put(view, new RowArray(view.countKeys(sellerCount)));
+    }
+  }
+
+  /** Adds the events with indexes from 0 to {@code count - 1}. */
+  public void countEvents(LongFunction<Event> events, long count) {
+    Arrays.stream(View.values())
+        .parallel()
+        .forEach(
+            view -> {
+              RowArray rows = getRows(view);
+              for (long index = 0; index < count; index++) {
+                Event event = events.apply(index);
+                int key = view.getKey(event);
+                rows.setRow(key, addEvent(rows.getRow(key), event));
+              }
+            });
+    eventCount += count;
+  }
+
+  long getEventCount() {
+    return eventCount;
+  }
+
+  IdentifierFormat getIdentifiers() {
+    return identifiers;
+  }
+
+  RowArray getRows(View view) {
+    return Objects.requireNonNull(rowsByView.get(view));
+  }
+
+  private static Row addEvent(Row row, Event event) {
+    boolean isPayment = event.type() == EventType.PAYMENT;
+    return new Row(
+        row.clicks() + (event.type() == EventType.CLICK ? 1 : 0),
+        row.carts() + (event.type() == EventType.CART ? 1 : 0),
+        row.payments() + (isPayment ? 1 : 0),
+        row.revenueCents() + (isPayment ? event.amountCents() : 0),
+        row.version() + 1);
+  }
+}
