@@ -1,13 +1,13 @@
 package dev.braid.cli.pollenfeed;
 
-import java.util.List;
-import dev.braid.cli.load.IdentifierFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cli.load.Event;
 import dev.braid.cli.load.EventType;
+import dev.braid.cli.load.IdentifierFormat;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -16,12 +16,17 @@ class ViewVerifierTest {
 
   private final Violations violations = new Violations();
   private final ExpectedRows expectedRows = new ExpectedRows(10, IdentifierFormat.PREFIXED);
-  private final ViewVerifier verifier = new ViewVerifier(JobInstance.DEFAULT, View.SELLERS, expectedRows, violations);
+  private final ViewVerifier verifier =
+      new ViewVerifier(JobInstance.DEFAULT, View.SELLERS, expectedRows, violations);
 
   @BeforeEach
   void countEvents() {
-List<Event> events = List.of(new Event(0, 0, EventType.CLICK, 4, 80, 0, 999), new Event(1, 0, EventType.PAYMENT, 4, 81, 0, 500), new Event(2, 0, EventType.PAYMENT, 4, 81, 0, -200));
-expectedRows.countEvents(index -> events.get((int) index), events.size());
+    List<Event> events =
+        List.of(
+            new Event(0, 0, EventType.CLICK, 4, 80, 0, 999),
+            new Event(1, 0, EventType.PAYMENT, 4, 81, 0, 500),
+            new Event(2, 0, EventType.PAYMENT, 4, 81, 0, -200));
+    expectedRows.countEvents(index -> events.get((int) index), events.size());
   }
 
   @Test
