@@ -66,6 +66,64 @@ class TopicChangeTest {
   }
 
   @Test
+  void sourceStopsWhenItsPartitionRegrowsPastItsCheckpointWhileEveryTaskIsDown() {
+    ScriptedJob job = new ScriptedJob();
+    job.produceColdEvents(0, 5);
+    job.runUntilCheckpoint(SOURCE);
+    holdTasks(job, job.simulation.getTopology().listTasks(), 60 * SECOND);
+    truncateAndRegrow(job, 2);
+    job.faults.restartTask(SOURCE, 0);
+    assertFails(job, SOURCE, "was truncated below offset 5");
+  }
+
+  @Test
+  void sourceStopsWhenItsPartitionRegrowsPastCursorsThatItsCheckpointDoesNotCover() {
+    ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+    job.produceKeyEvents(5);
+    job.readUntilKeyIsCurrent();
+    holdTasks(job, List.of(SOURCE), 3 * SECOND);
+    truncateAndRegrow(job, 2);
+    assertFails(job, SOURCE, "the job read offset 4 in leader epochs 0 and 1");
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(5);
+  }
+
+  @Test
+  void sourceStopsWhenItsPartitionRegrowsPastTheCheckpointOfAReceiver() {
+    ScriptedJob job = new ScriptedJob();
+    job.holdStoreRequests(SOURCE, "put", "");
+    job.produceKeyEvents(5);
+    job.runUntilCheckpoint(job.owner);
+    holdTasks(job, job.simulation.getTopology().listTasks(), 60 * SECOND);
+    truncateAndRegrow(job, 2);
+    job.restartTasks(SOURCE, job.owner);
+    assertFails(job, SOURCE, "the job read offset 4 in leader epochs 0 and 1");
+  }
+
+  @Test
+  void sourceStopsWhenABackfillReadsReusedOffsets() {
+    ScriptedJob job = new ScriptedJob(options -> options.bufferBudgetBytes = 1);
+    holdTasks(job, List.of(job.owner), 3 * SECOND);
+    job.produceKeyEvents(5);
+    job.simulation.runFor(SECOND);
+    var liveFetch = job.holdKafkaRequests(SOURCE, "fetch");
+    truncateAndRegrow(job, 2);
+    job.runUntilHeld(liveFetch);
+    liveFetch.stopMatching();
+    assertFails(job, SOURCE, "the job read offset 4 in leader epochs 0 and 1");
+  }
+
+  @Test
+  void truncationOfRecordsThatNoTaskHasReadStopsNothing() {
+    ScriptedJob job = new ScriptedJob();
+    job.produceKeyEvents(5);
+    job.runUntilCheckpoint(SOURCE);
+    holdTasks(job, List.of(SOURCE), 3 * SECOND);
+    job.getInputLog().appendRecord(new byte[0], false);
+    truncateAndRegrow(job, 5);
+    job.assertConverges();
+  }
+
+  @Test
   void sourcesStopWhenTheInputTopicIsRecreated() {
     ScriptedJob job = new ScriptedJob();
     job.runWithLoad(SECOND);
@@ -82,6 +140,16 @@ class TopicChangeTest {
     assertFails(job, job.sink, "the topic has gained partitions");
     job.produceKeyEvents(1);
     job.readUntilKeyIsCurrent();
+  }
+
+  private static void holdTasks(ScriptedJob job, List<TaskId> tasks, long holdNanos) {
+    tasks.forEach(task -> job.faults.restartTask(task, holdNanos));
+    job.simulation.runFor(SECOND);
+  }
+
+  private static void truncateAndRegrow(ScriptedJob job, int truncationOffset) {
+    job.getInputLog().truncateAt(truncationOffset);
+    job.produceKeyEvents(10);
   }
 
   private static void assertFails(ScriptedJob job, TaskId task, String cause) {

@@ -16,10 +16,15 @@ final class CheckedReader implements AutoCloseable {
   private final Semaphore notifications = new Semaphore(0);
   private final RecordReader reader;
   private final List<String> values = new ArrayList<>();
+  private final List<Integer> leaderEpochs = new ArrayList<>();
   private long nextOffset;
 
   CheckedReader(InputPartition partition, long offset) {
-    this.reader = partition.openReader(offset, notifications::release);
+    this(partition, offset, RecordBatch.UNKNOWN_LEADER_EPOCH);
+  }
+
+  CheckedReader(InputPartition partition, long offset, int lastLeaderEpoch) {
+    this.reader = partition.openReader(offset, lastLeaderEpoch, notifications::release);
     this.nextOffset = offset;
   }
 
@@ -42,6 +47,11 @@ final class CheckedReader implements AutoCloseable {
     return values;
   }
 
+  /** Returns the leader epoch of each value. */
+  List<Integer> getLeaderEpochs() {
+    return leaderEpochs;
+  }
+
   @Override
   public void close() {
     reader.close();
@@ -53,6 +63,7 @@ final class CheckedReader implements AutoCloseable {
     for (int index = 0; index < batch.recordCount(); index++) {
       assertThat(batch.offsets()[index]).isBetween(nextOffset, batch.toOffset() - 1);
       nextOffset = batch.offsets()[index] + 1;
+      leaderEpochs.add(batch.leaderEpoch());
       values.add(
           new String(
               batch.valueArrays()[index],

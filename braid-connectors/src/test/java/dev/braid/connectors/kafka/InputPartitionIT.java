@@ -289,6 +289,40 @@ class InputPartitionIT {
   }
 
   @Test
+  void newReaderFailsOnlyIfTheOffsetBeforeItsStartWasReused() throws Exception {
+    String topic = fixture.createTopic(1);
+    KafkaBroker broker = fixture.kafka.getBrokers().get(0);
+    Path segment = broker.getDataDirectory().resolve(topic + "-0").resolve("0".repeat(20) + ".log");
+    fixture.produceValues(topic, List.of("kept"));
+    long keptBytes = Files.size(segment);
+    fixture.produceValues(topic, List.of("lost"));
+    InputPartition partition = fixture.openPartition(topic, 0);
+    int oldEpoch;
+    try (CheckedReader reader = new CheckedReader(partition, 0)) {
+      reader.readThrough(2);
+      oldEpoch = reader.getLeaderEpochs().get(1);
+    }
+    broker.kill();
+    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.truncate(keptBytes);
+    }
+    restartBroker();
+    fixture.produceValues(topic, List.of("reused", "new"));
+
+    try (CheckedReader afterLost = new CheckedReader(partition, 2, oldEpoch);
+        CheckedReader afterKept = new CheckedReader(partition, 1, oldEpoch);
+        CheckedReader whole = new CheckedReader(partition, 0)) {
+      assertThatThrownBy(() -> afterLost.readThrough(3))
+          .isInstanceOf(PermanentFailureException.class)
+          .hasMessageContaining("truncated");
+      assertThat(afterKept.readThrough(3)).containsExactly("reused", "new");
+      assertThat(whole.readThrough(3)).containsExactly("kept", "reused", "new");
+      assertThat(whole.getLeaderEpochs().get(0)).isEqualTo(oldEpoch);
+      assertThat(whole.getLeaderEpochs().get(1)).isGreaterThan(oldEpoch);
+    }
+  }
+
+  @Test
   void treatsAnUnavailableBrokerAsTransient() throws Exception {
     String topic = fixture.createTopic(1);
     fixture.produceValues(topic, List.of("before"));

@@ -7,14 +7,18 @@ import dev.braid.base.bytes.ByteWriter;
  * All of one receiver's deltas in the offsets {@code [fromOffset, toOffset)} of one partition (R2).
  * A frame without deltas is a progress notice.
  *
+ * @param leaderEpoch the Kafka leader epoch of {@code toOffset - 1}, or -1 if it is unknown
  * @param deltas entries in the format of {@link EntryCodec}
  */
-public record DeltaFrame(long subscription, long fromOffset, long toOffset, ByteReader deltas)
+public record DeltaFrame(
+    long subscription, long fromOffset, long toOffset, int leaderEpoch, ByteReader deltas)
     implements Payload {
   public static DeltaFrame readFrom(ByteReader reader) {
     long subscription = reader.readVarLong();
     long fromOffset = reader.readVarLong();
-    return new DeltaFrame(subscription, fromOffset, fromOffset + reader.readVarLong(), reader);
+    long toOffset = fromOffset + reader.readVarLong();
+    return new DeltaFrame(
+        subscription, fromOffset, toOffset, (int) reader.readSignedVarLong(), reader);
   }
 
   @Override
@@ -22,6 +26,7 @@ public record DeltaFrame(long subscription, long fromOffset, long toOffset, Byte
     writer.writeVarLong(subscription);
     writer.writeVarLong(fromOffset);
     writer.writeVarLong(toOffset - fromOffset);
+    writer.writeSignedVarLong(leaderEpoch);
     EntryCodec.copyEntries(deltas, writer);
   }
 }

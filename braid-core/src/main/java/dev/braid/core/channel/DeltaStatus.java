@@ -7,17 +7,19 @@ import dev.braid.base.bytes.ByteWriter;
  * A receiver's state on a delta edge. It is idempotent, so it is repeated in place of a retry.
  *
  * @param cursor the first offset that the receiver has not applied
+ * @param leaderEpoch the Kafka leader epoch of {@code cursor - 1}, or -1 if it is unknown
  * @param creditBytes the source may start a frame while it has sent fewer delta bytes on the
  *     subscription
  * @param retainedCursor no later epoch of the receiver will ask for an earlier offset (R3, R11)
  */
 public record DeltaStatus(
-    Subscription subscription, long cursor, long creditBytes, long retainedCursor)
+    Subscription subscription, long cursor, int leaderEpoch, long creditBytes, long retainedCursor)
     implements Payload {
   public static DeltaStatus readFrom(ByteReader reader) {
     return new DeltaStatus(
         Subscription.readFrom(reader),
         reader.readVarLong(),
+        (int) reader.readSignedVarLong(),
         reader.readVarLong(),
         reader.readVarLong());
   }
@@ -26,6 +28,7 @@ public record DeltaStatus(
   public void writeTo(ByteWriter writer) {
     subscription.writeTo(writer);
     writer.writeVarLong(cursor);
+    writer.writeSignedVarLong(leaderEpoch);
     writer.writeVarLong(creditBytes);
     writer.writeVarLong(retainedCursor);
   }

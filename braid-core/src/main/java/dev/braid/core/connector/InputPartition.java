@@ -8,8 +8,17 @@ public interface InputPartition {
    * Starts to read committed records at {@code offset}, a bounded amount ahead of the caller.
    * {@code onAvailable} is run on the event loop when a poll that returned null would now return or
    * throw.
+   *
+   * @param lastLeaderEpoch the leader epoch that {@code offset - 1} had when it was read. The
+   *     reader fails if the partition was since truncated below {@code offset}, even if it has
+   *     regrown.
    */
-  RecordReader openReader(long offset, Runnable onAvailable);
+  RecordReader openReader(long offset, int lastLeaderEpoch, Runnable onAvailable);
+
+  /** Opens a reader that does not check the records before {@code offset}. */
+  default RecordReader openReader(long offset, Runnable onAvailable) {
+    return openReader(offset, RecordBatch.UNKNOWN_LEADER_EPOCH, onAvailable);
+  }
 
   /**
    * Requests offsets that are at least as new as this call: an answer from a deposed leader is

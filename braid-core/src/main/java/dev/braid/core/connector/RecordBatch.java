@@ -6,12 +6,18 @@ package dev.braid.core.connector;
  *
  * <p>The value of record {@code i < recordCount} is {@code valueLengths[i]} bytes of {@code
  * valueArrays[i]}, from {@code valueStarts[i]}. A null value has length zero.
+ *
+ * @param leaderEpoch the Kafka leader epoch in which every offset of the range was written. Two
+ *     logs that have the same epoch at an offset are equal up to that offset.
  */
 public record RecordBatch(
     long fromOffset,
     long toOffset,
+    int leaderEpoch,
     int recordCount,
     long[] offsets,
     byte[][] valueArrays,
     int[] valueStarts,
-    int[] valueLengths) {}
+    int[] valueLengths) {
+  public static final int UNKNOWN_LEADER_EPOCH = -1;
+}

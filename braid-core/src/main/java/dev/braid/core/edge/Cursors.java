@@ -1,8 +1,12 @@
 package dev.braid.core.edge;
 
+import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.task.Checkpointer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A receiver's next offset in each partition: now, and in its checkpoints. The store keeps two
@@ -11,6 +15,10 @@ import java.util.List;
  */
 final class Cursors {
   private long[] current;
+
+  /** The Kafka leader epoch of the offset before each current cursor. Sources check it. */
+  private int[] leaderEpochs;
+
   private long[] captured;
   private long[] confirmed;
   private long[] retained = new long[0];
@@ -18,7 +26,17 @@ final class Cursors {
   private boolean isAheadOfCaptured;
   private long largestAdvance;
 
-  Cursors(long[] restored) {
+  /** Reads the cursors at the start of {@code metadata}, if there is a checkpoint. */
+  Cursors(Optional<ByteReader> metadata, int metadataVersion) {
+    long[] restored = metadata.map(ByteReader::readSizedWords).orElse(new long[0]);
+    boolean hasLeaderEpochs = metadataVersion >= Checkpointer.LEADER_EPOCHS_VERSION;
+    leaderEpochs = new int[restored.length];
+    for (int partition = 0; partition < restored.length; partition++) {
+      leaderEpochs[partition] =
+          hasLeaderEpochs
+              ? (int) metadata.orElseThrow().readSignedVarLong()
+              : RecordBatch.UNKNOWN_LEADER_EPOCH;
+    }
     current = restored.clone();
     captured = restored;
     confirmed = restored;
@@ -34,9 +52,11 @@ final class Cursors {
     int knownCount = current.length;
     current = Arrays.copyOf(current, Math.max(knownCount, startOffsets.size()));
     captured = Arrays.copyOf(captured, current.length);
+    leaderEpochs = Arrays.copyOf(leaderEpochs, current.length);
     for (int partition = knownCount; partition < current.length; partition++) {
       current[partition] = startOffsets.get(partition);
       captured[partition] = current[partition];
+      leaderEpochs[partition] = RecordBatch.UNKNOWN_LEADER_EPOCH;
     }
   }
 
@@ -44,12 +64,17 @@ final class Cursors {
     return current[partition];
   }
 
+  int getLeaderEpoch(int partition) {
+    return leaderEpochs[partition];
+  }
+
   long getRetained(int partition) {
     return partition < retained.length ? retained[partition] : 0;
   }
 
-  void advance(int partition, long cursor) {
+  void advance(int partition, long cursor, int leaderEpoch) {
     current[partition] = cursor;
+    leaderEpochs[partition] = leaderEpoch;
     largestAdvance = Math.max(largestAdvance, cursor - captured[partition]);
     isAheadOfCaptured = true;
     isAheadOfRetained = true;
@@ -69,6 +94,9 @@ final class Cursors {
     isAheadOfCaptured = false;
     largestAdvance = 0;
     metadata.writeSizedWords(captured);
+    for (int leaderEpoch : leaderEpochs) {
+      metadata.writeSignedVarLong(leaderEpoch);
+    }
   }
 
   void confirmCapture() {

@@ -56,7 +56,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     this.store = store;
     this.rowWidth = rowWidth;
     this.deltaConsumer = deltaConsumer;
-    this.cursors = new Cursors(metadata.map(ByteReader::readSizedWords).orElse(new long[0]));
+    this.cursors = new Cursors(metadata, Checkpointer.getMetadataVersion(store));
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
     handlePlacement();
   }
@@ -104,7 +104,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       }
       consumedBytes[partition] += frame.deltas().getRemaining();
       deltaCount += EntryCodec.readEntries(frame.deltas(), rowWidth, deltaConsumer);
-      cursors.advance(partition, frame.toOffset());
+      cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
     }
     SourceProgress progress = SourceProgress.decode(message.header().fields());
     recordProgress(partition, progress);
@@ -182,6 +182,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     return new DeltaStatus(
         subscription,
         cursors.get(partition),
+        cursors.getLeaderEpoch(partition),
         creditBytes[partition],
         cursors.getRetained(partition));
   }

@@ -26,6 +26,7 @@ final class Backfill {
   private final OutputBuffer buffer;
   private final BackfillHotSets hotSets;
   private final BackfillReader reader;
+  private final LeaderEpochHistory leaderEpochs;
 
   /** Where this epoch began to read. */
   private final long liveStartOffset;
@@ -44,7 +45,9 @@ final class Backfill {
       Receivers receivers,
       DeltaSender sender,
       OutputBuffer buffer,
-      HotSetHistory history) {
+      HotSetHistory history,
+      LeaderEpochHistory leaderEpochs) {
+    this.leaderEpochs = leaderEpochs;
     this.context = context;
     this.receivers = receivers;
     this.sender = sender;
@@ -149,6 +152,7 @@ final class Backfill {
       refuseReceivers(fromOffset, failure);
       return;
     }
+    records.forEach(leaderEpochs::checkBatch);
     if (!records.isEmpty()) {
       long toOffset = Math.min(records.get(records.size() - 1).toOffset(), gapEnd);
       derivePiece(records, readOffset, fromOffset, toOffset, isWaitedFor);

@@ -24,18 +24,25 @@ final class Receivers {
   private final ReceiverIndex index;
   private final Subscribers subscribers;
   private final BitSet behindReceivers = new BitSet();
+  private final LeaderEpochHistory leaderEpochs;
   private final long[] cursors;
+
+  /** The leader epoch in which each receiver got the offset before its cursor. */
+  private final int[] cursorLeaderEpochs;
+
   private final long[] retainedCursors;
   private final long[] sentBytes;
   private final long[] creditBytes;
   private final long[] heardNanos;
   private int subscribedAggregateCount;
 
-  Receivers(TaskContext context) {
+  Receivers(TaskContext context, LeaderEpochHistory leaderEpochs) {
     this.context = context;
     this.index = ReceiverIndex.of(context.getTopology());
     this.subscribers = new Subscribers(context, index.size());
+    this.leaderEpochs = leaderEpochs;
     this.cursors = new long[index.size()];
+    this.cursorLeaderEpochs = new int[index.size()];
     this.retainedCursors = new long[index.size()];
     this.sentBytes = new long[index.size()];
     this.creditBytes = new long[index.size()];
@@ -59,6 +66,7 @@ final class Receivers {
     if (match == Subscribers.Match.NEW) {
       subscribedAggregateCount += !wasSubscribed && index.isAggregate(receiver) ? 1 : 0;
       cursors[receiver] = status.cursor();
+      cursorLeaderEpochs[receiver] = status.leaderEpoch();
       sentBytes[receiver] = 0;
       creditBytes[receiver] = 0;
     }
@@ -103,11 +111,22 @@ final class Receivers {
     return creditBytes[receiver] - sentBytes[receiver];
   }
 
-  /** Sends all of the receiver's deltas from its cursor up to {@code toOffset}. */
+  /**
+   * Sends all of the receiver's deltas from its cursor up to {@code toOffset}. Stops the source if
+   * the receiver has applied records that the partition has since lost.
+   */
   void sendFrame(int receiver, MessageHeader header, long toOffset, ByteReader deltas) {
+    leaderEpochs.checkCursor(cursors[receiver], cursorLeaderEpochs[receiver]);
+    if (toOffset > cursors[receiver]) {
+      cursorLeaderEpochs[receiver] = leaderEpochs.findEpochBefore(toOffset);
+    }
     DeltaFrame frame =
         new DeltaFrame(
-            subscribers.getSubscriptionId(receiver), cursors[receiver], toOffset, deltas);
+            subscribers.getSubscriptionId(receiver),
+            cursors[receiver],
+            toOffset,
+            cursorLeaderEpochs[receiver],
+            deltas);
     subscribers.sendMessage(receiver, header, index.getTask(receiver), frame);
     cursors[receiver] = toOffset;
     sentBytes[receiver] += deltas.getRemaining();

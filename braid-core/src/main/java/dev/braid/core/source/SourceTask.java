@@ -40,6 +40,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   private final TaskContext context;
   private final IntConsumer onPartitionsAdded;
   private final PartitionObserver observer;
+  private final LeaderEpochHistory leaderEpochs;
   private final BatchBuilder builder;
   private final Receivers receivers;
   private final DeltaSender sender;
@@ -93,20 +94,27 @@ public final class SourceTask implements Task, Checkpointer.Subject {
                     EmitLimit.selectTrustedLimit(storedLimit, checkpoint, context.getEpoch()))
             .orElse(EmitLimit.NONE);
     this.observer = new PartitionObserver(topology, partition, startOffset, metadata);
+    this.leaderEpochs = new LeaderEpochHistory(topology.plan().source().topic(), partition);
+    if (Checkpointer.getMetadataVersion(store) >= Checkpointer.LEADER_EPOCHS_VERSION) {
+      metadata.ifPresent(leaderEpochs::restoreFrom);
+    }
     this.builder = new BatchBuilder(topology, partition, observer, observer.getHistory(), position);
     this.capturedPosition = position;
     this.confirmedPosition = position;
     this.retainedPosition = fallbackPosition;
     this.emitLimit = new EmitLimit(context.getSettings(), position, context.getNanos());
     this.checkpointer = new Checkpointer(context, store, this);
-    this.receivers = new Receivers(context);
+    this.receivers = new Receivers(context, leaderEpochs);
     this.input = context.getServices().connectors().openInputPartition(topology, partition);
-    this.reader = input.openReader(position, context::requestStep);
+    this.reader =
+        input.openReader(position, leaderEpochs.findEpochBefore(position), context::requestStep);
     this.monitor = new PartitionMonitor(context, input, this::handleOffsets);
     this.buffer = new OutputBuffer(budget);
     this.sender =
         new DeltaSender(context, receivers, buffer, this::describeProgress, trimOffset, position);
-    this.backfill = new Backfill(context, input, receivers, sender, buffer, observer.getHistory());
+    this.backfill =
+        new Backfill(
+            context, input, receivers, sender, buffer, observer.getHistory(), leaderEpochs);
     this.confirmedTrimBlock = getTrimBlock();
     this.retainedTrimBlock = confirmedTrimBlock;
   }
@@ -223,6 +231,8 @@ public final class SourceTask implements Task, Checkpointer.Subject {
             getStableOffset(),
             context.getNanos()));
     observer.captureMetadata(metadata);
+    leaderEpochs.discardBefore(sender.getTrimOffset());
+    leaderEpochs.writeTo(metadata);
   }
 
   @Override
@@ -276,6 +286,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
       if (records == null) {
         return false;
       }
+      leaderEpochs.appendBatch(records);
     }
     long cutOffset = sender.findNextCut(position);
     builder.addRecords(records, Math.min(cutOffset, emitLimit.getLimit()));

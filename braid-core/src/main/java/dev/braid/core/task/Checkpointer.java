@@ -2,7 +2,6 @@ package dev.braid.core.task;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
-import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.job.TaskMetric;
@@ -16,7 +15,11 @@ import java.util.concurrent.TimeUnit;
  * one checkpoint is unconfirmed.
  */
 public final class Checkpointer {
-  private static final int METADATA_VERSION = 1;
+  /** From this metadata version on, positions and cursors have Kafka's leader epochs. */
+  public static final int LEADER_EPOCHS_VERSION = 2;
+
+  private static final int OLDEST_METADATA_VERSION = 1;
+  private static final int METADATA_VERSION = 2;
   private static final long NOT_STORED = -1;
 
   /** How much a task needs a checkpoint. */
@@ -75,14 +78,23 @@ public final class Checkpointer {
         .map(
             checkpoint -> {
               ByteReader reader = new ByteReader(checkpoint.metadata());
-              try {
-                reader.checkFormatVersion("checkpoint metadata", METADATA_VERSION);
-              } catch (FormatException failure) {
+              int version = reader.readByte();
+              if (version < OLDEST_METADATA_VERSION || version > METADATA_VERSION) {
                 throw new PermanentFailureException(
-                    checkpoint.id() + " cannot be restored: " + failure.getMessage(), failure);
+                    "%s cannot be restored: checkpoint metadata has format version %d, expected %d to %d"
+                        .formatted(
+                            checkpoint.id(), version, OLDEST_METADATA_VERSION, METADATA_VERSION));
               }
               return reader;
             });
+  }
+
+  /** Returns the version of what {@link #openMetadata} returns. */
+  public static int getMetadataVersion(TaskStore store) {
+    return store
+        .getRestoredCheckpoint()
+        .map(checkpoint -> (int) checkpoint.metadata()[0])
+        .orElse(METADATA_VERSION);
   }
 
   /** May be called only after {@link Task#start}. Returns the time of the next call. */

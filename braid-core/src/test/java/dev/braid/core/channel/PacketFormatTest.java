@@ -23,7 +23,7 @@ class PacketFormatTest {
   @Test
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
-        .isEqualTo("0103613a3102010780060428051204000606090a0a016b020081d80403080f05");
+        .isEqualTo("0203613a3102010780060428051204000607090a0a06016b020081d80404080f0506");
   }
 
   @Test
@@ -69,9 +69,12 @@ class PacketFormatTest {
         DESTINATION,
         header,
         FIRST_TARGET,
-        new DeltaFrame(9, 10, 20, new ByteReader(new byte[] {1, 'k', 2})));
+        new DeltaFrame(9, 10, 20, 3, new ByteReader(new byte[] {1, 'k', 2})));
     outbox.addMessage(
-        DESTINATION, header, SECOND_TARGET, new DeltaFrame(8, 15, 20, new ByteReader(new byte[0])));
+        DESTINATION,
+        header,
+        SECOND_TARGET,
+        new DeltaFrame(8, 15, 20, 3, new ByteReader(new byte[0])));
     List<byte[]> packets = new ArrayList<>();
     outbox.flush((destination, packet) -> packets.add(packet));
     assertThat(packets).hasSize(1);

@@ -33,7 +33,7 @@ class BackfillReaderTest {
   /** Always has another batch of one record, as a fetch of highly compressed records does. */
   private record EndlessPartition(byte[] value) implements InputPartition {
     @Override
-    public RecordReader openReader(long startOffset, Runnable onAvailable) {
+    public RecordReader openReader(long startOffset, int lastLeaderEpoch, Runnable onAvailable) {
       return new RecordReader() {
         private long nextOffset = startOffset;
 
@@ -43,6 +43,7 @@ class BackfillReaderTest {
           return new RecordBatch(
               offset,
               offset + 1,
+              /* leaderEpoch= */ 0,
               1,
               new long[] {offset},
               new byte[][] {value},

@@ -86,6 +86,7 @@ class BatchBuilderTest {
     return new RecordBatch(
         0,
         RECORD_COUNT,
+        /* leaderEpoch= */ 0,
         RECORD_COUNT,
         LongStream.range(0, RECORD_COUNT).toArray(),
         values,

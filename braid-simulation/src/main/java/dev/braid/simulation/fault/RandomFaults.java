@@ -7,6 +7,7 @@ import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.cluster.SimulatedCluster;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.cluster.WorkerProcess;
+import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.InterruptionPoint;
 import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.workload.RandomWorkload;
@@ -92,7 +93,10 @@ final class RandomFaults {
       case DAMAGE_DISK -> damageDisk(worker, durationNanos);
       case DISTURB_TASK_KAFKA ->
           services.disturbKafka(simulation.getTopology().getTaskName(task), durationNanos);
-      case DISTURB_ALL_KAFKA -> services.disturbKafka("", durationNanos);
+      case DISTURB_ALL_KAFKA -> {
+        simulation.getKafka().getInputLogs().forEach(InputLog::electLeader);
+        services.disturbKafka("", durationNanos);
+      }
       case ADD_PARTITION -> addPartition();
       case PRODUCE_BACKLOG -> produceBacklog();
       case SHIFT_WALL_CLOCK -> shiftWallClock(random.nextBoolean() ? machine : drawCoordinator());

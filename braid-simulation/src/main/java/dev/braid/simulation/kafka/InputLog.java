@@ -17,14 +17,17 @@ public final class InputLog {
   /** The value at each offset; null for a transaction marker or an aborted record. */
   private final List<byte @Nullable []> values = new ArrayList<>();
 
+  private final List<Integer> leaderEpochs = new ArrayList<>();
   private final List<Integer> openTransactionOffsets = new ArrayList<>();
   private final Set<Runnable> appendListeners = new LinkedHashSet<>();
   private long startOffset;
+  private int leaderEpoch;
 
   /** Creates a log whose records before {@code startOffset} were deleted. */
   InputLog(int startOffset) {
     this.startOffset = startOffset;
     values.addAll(Collections.nCopies(startOffset, null));
+    leaderEpochs.addAll(Collections.nCopies(startOffset, leaderEpoch));
   }
 
   public long getStartOffset() {
@@ -48,8 +51,7 @@ public final class InputLog {
     if (isTransactional) {
       openTransactionOffsets.add(values.size());
     }
-    values.add(value);
-    notifyListeners();
+    appendValue(value);
   }
 
   /** Appends the marker that commits or aborts the open transaction. */
@@ -58,8 +60,7 @@ public final class InputLog {
       openTransactionOffsets.forEach(offset -> values.set(offset, null));
     }
     openTransactionOffsets.clear();
-    values.add(null);
-    notifyListeners();
+    appendValue(null);
   }
 
   /** Deletes the records before {@code offset}, and returns how many offsets that removed. */
@@ -72,6 +73,13 @@ public final class InputLog {
   /** Loses the acknowledged records from {@code offset} on, as an unclean leader election does. */
   public void truncateAt(int offset) {
     values.subList(offset, values.size()).clear();
+    leaderEpochs.subList(offset, leaderEpochs.size()).clear();
+    electLeader();
+  }
+
+  /** Writes later records in a new leader epoch. */
+  public void electLeader() {
+    leaderEpoch++;
   }
 
   /** Runs {@code listener} once, after the next append. */
@@ -79,12 +87,21 @@ public final class InputLog {
     appendListeners.add(listener);
   }
 
-  RecordBatch readBatch(long fromOffset, int maxOffsetCount) {
+  RecordBatch readBatch(long fromOffset, int lastLeaderEpoch, int maxOffsetCount) {
     if (fromOffset < startOffset || fromOffset > getEndOffset()) {
       throw new PermanentFailureException(
           "offset " + fromOffset + " is outside [" + startOffset + ", " + getEndOffset() + "]");
     }
-    long toOffset = Math.max(fromOffset, Math.min(getStableOffset(), fromOffset + maxOffsetCount));
+    if (lastLeaderEpoch != RecordBatch.UNKNOWN_LEADER_EPOCH
+        && lastLeaderEpoch != leaderEpochs.get((int) fromOffset - 1)) {
+      throw new PermanentFailureException("the log was truncated below offset " + fromOffset);
+    }
+    long limitOffset = Math.min(getStableOffset(), fromOffset + maxOffsetCount);
+    int batchEpoch = fromOffset < limitOffset ? leaderEpochs.get((int) fromOffset) : leaderEpoch;
+    long toOffset = fromOffset;
+    while (toOffset < limitOffset && leaderEpochs.get((int) toOffset) == batchEpoch) {
+      toOffset++;
+    }
     int capacity = (int) (toOffset - fromOffset);
     long[] offsets = new long[capacity];
     byte[][] arrays = new byte[capacity][];
@@ -99,10 +116,12 @@ public final class InputLog {
       }
     }
     return new RecordBatch(
-        fromOffset, toOffset, recordCount, offsets, arrays, new int[capacity], lengths);
+        fromOffset, toOffset, batchEpoch, recordCount, offsets, arrays, new int[capacity], lengths);
   }
 
-  private void notifyListeners() {
+  private void appendValue(byte @Nullable [] value) {
+    values.add(value);
+    leaderEpochs.add(leaderEpoch);
     List<Runnable> listeners = List.copyOf(appendListeners);
     appendListeners.clear();
     listeners.forEach(Runnable::run);

@@ -50,8 +50,8 @@ final class SimulatedInputPartition implements InputPartition {
   }
 
   @Override
-  public RecordReader openReader(long offset, Runnable onAvailable) {
-    Reader reader = new Reader(offset, onAvailable);
+  public RecordReader openReader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
+    Reader reader = new Reader(offset, lastLeaderEpoch, onAvailable);
     kafka.recordOpened(reader, thread);
     reader.maybeFetch();
     return reader;
@@ -97,12 +97,14 @@ final class SimulatedInputPartition implements InputPartition {
     private final Runnable onAvailable;
     private final Queue<RecordBatch> batches = new ArrayDeque<>();
     private long fetchOffset;
+    private int lastLeaderEpoch;
     private @Nullable PermanentFailureException permanentFailure;
     private boolean isFetching;
     private boolean isPollWaiting = true;
     private boolean isClosed;
 
-    Reader(long offset, Runnable onAvailable) {
+    Reader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
+      this.lastLeaderEpoch = lastLeaderEpoch;
       this.fetchOffset = offset;
       this.onAvailable = onAvailable;
     }
@@ -129,6 +131,7 @@ final class SimulatedInputPartition implements InputPartition {
     public void handleSuccess(RecordBatch batch) {
       if (batch.toOffset() > fetchOffset) {
         fetchOffset = batch.toOffset();
+        lastLeaderEpoch = batch.leaderEpoch();
         batches.add(batch);
         notifyCaller();
       }
@@ -151,6 +154,7 @@ final class SimulatedInputPartition implements InputPartition {
       }
       isFetching = true;
       long offset = fetchOffset;
+      int offsetEpoch = lastLeaderEpoch;
       if (offset == log.getStableOffset()) {
         log.awaitAppend(this::finishFetch);
         return;
@@ -158,7 +162,7 @@ final class SimulatedInputPartition implements InputPartition {
       Callable<RecordBatch> fetch =
           () -> {
             kafka.checkInputTopic();
-            return log.readBatch(offset, kafka.drawFetchOffsetCount());
+            return log.readBatch(offset, offsetEpoch, kafka.drawFetchOffsetCount());
           };
       kafka.getService().sendRequest(fetchThread, "fetch", taskName, fetch, this);
     }

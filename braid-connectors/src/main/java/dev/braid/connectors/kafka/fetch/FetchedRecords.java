@@ -22,7 +22,7 @@ import org.apache.kafka.common.requests.FetchResponse;
  *
  * @param batches the committed data batches; the first may start before {@code fromOffset}
  * @param sizeBytes the memory that the batches retain
- * @param lastLeaderEpoch the leader epoch in which the record before {@code toOffset} was written
+ * @param lastLeaderEpoch the leader epoch in which the range was written
  * @param hasMissingOffsets whether the log lacks an offset of the range, as after compaction
  * @param hasBacklog whether the broker had committed records beyond {@code toOffset}
  */
@@ -38,7 +38,10 @@ public record FetchedRecords(
   /** A batch whose records, compressed or not, start at {@code recordsStart} in {@code array}. */
   record Batch(DefaultRecordBatch header, byte[] array, int recordsStart) {}
 
-  /** Verifies the checksums, and leaves out transaction markers and aborted batches. */
+  /**
+   * Verifies the checksums, and leaves out transaction markers and aborted batches. The range ends
+   * where the leader epoch changes.
+   */
   static FetchedRecords parseResponse(PartitionData response, long fromOffset) {
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(response);
     byte[] array = records.buffer().array();
@@ -53,6 +56,9 @@ public record FetchedRecords(
         throw new UnsupportedForMessageFormatException(
             "offset %d has message format %d, expected format 2"
                 .formatted(untypedBatch.lastOffset(), untypedBatch.magic()));
+      }
+      if (toOffset > fromOffset && batch.partitionLeaderEpoch() != lastLeaderEpoch) {
+        break;
       }
       batch.ensureValid();
       boolean isCommittedData = aborts.acceptBatch(batch);

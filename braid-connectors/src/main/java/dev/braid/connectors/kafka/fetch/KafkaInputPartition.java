@@ -28,8 +28,9 @@ public final class KafkaInputPartition implements InputPartition {
   }
 
   @Override
-  public RecordReader openReader(long offset, Runnable onAvailable) {
+  public RecordReader openReader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
     PartitionFetcher fetcher = new PartitionFetcher(client, partition, offset, MissingOffsets.FAIL);
+    fetcher.expectLastLeaderEpoch(lastLeaderEpoch);
     Prefetcher prefetcher = new Prefetcher(client.thread(), fetcher, loop, onAvailable);
     prefetcher.startFetching();
     return new KafkaRecordReader(prefetcher, offset);

@@ -80,6 +80,13 @@ final class KafkaRecordReader implements RecordReader {
       nextOffset = records.getOffset() + 1;
     }
     return new RecordBatch(
-        fromOffset, nextOffset, recordCount, offsets, valueArrays, valueStarts, valueLengths);
+        fromOffset,
+        nextOffset,
+        records.getRecords().lastLeaderEpoch(),
+        recordCount,
+        offsets,
+        valueArrays,
+        valueStarts,
+        valueLengths);
   }
 }

@@ -56,6 +56,11 @@ public final class PartitionFetcher {
     this.missingOffsets = missingOffsets;
   }
 
+  /** Makes the first fetch fail unless the record before it was written in {@code leaderEpoch}. */
+  void expectLastLeaderEpoch(int leaderEpoch) {
+    lastLeaderEpoch = leaderEpoch;
+  }
+
   /** Makes one attempt to fetch the next range, which is empty if no record arrives in time. */
   public CompletableFuture<FetchedRecords> fetchRecords() {
     return client

@@ -1,0 +1,108 @@
+package dev.braid.core.source;
+
+import static dev.braid.core.connector.RecordBatch.UNKNOWN_LEADER_EPOCH;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.RecordBatch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * The Kafka leader epoch of each offset that a source has read and may still replay. It reveals a
+ * partition that was truncated and has regrown, because the reused offsets have a later epoch. See
+ * journal/input-truncation.md.
+ */
+final class LeaderEpochHistory {
+  /** Beyond this, the oldest ranges become unknown, and are no longer checked. */
+  private static final int MAX_RANGE_COUNT = 1024;
+
+  private final String partitionName;
+
+  /** Each range ends where the next one starts, and the last one at {@link #endOffset}. */
+  private final LongArrayList startOffsets = new LongArrayList();
+
+  private final IntArrayList leaderEpochs = new IntArrayList();
+  private long endOffset;
+
+  /** Creates a history that knows no offset. */
+  LeaderEpochHistory(String topic, int partition) {
+    this.partitionName = "partition " + partition + " of topic '" + topic + "'";
+  }
+
+  void restoreFrom(ByteReader metadata) {
+    endOffset = metadata.readVarLong();
+    for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
+      startOffsets.add(metadata.readVarLong());
+      leaderEpochs.add((int) metadata.readSignedVarLong());
+    }
+  }
+
+  void writeTo(ByteWriter metadata) {
+    metadata.writeVarLong(endOffset);
+    metadata.writeVarLong(startOffsets.size());
+    for (int range = 0; range < startOffsets.size(); range++) {
+      metadata.writeVarLong(startOffsets.getLong(range));
+      metadata.writeSignedVarLong(leaderEpochs.getInt(range));
+    }
+  }
+
+  /** Returns the leader epoch of {@code cursor - 1}, or {@code UNKNOWN_LEADER_EPOCH}. */
+  int findEpochBefore(long cursor) {
+    int range = startOffsets.size() - 1;
+    while (range >= 0 && startOffsets.getLong(range) >= cursor) {
+      range--;
+    }
+    return range < 0 || cursor > endOffset ? UNKNOWN_LEADER_EPOCH : leaderEpochs.getInt(range);
+  }
+
+  /** Checks and records the live reader's next batch. */
+  void appendBatch(RecordBatch batch) {
+    checkBatch(batch);
+    if (batch.toOffset() <= endOffset) {
+      return;
+    }
+    if (leaderEpochs.isEmpty() || leaderEpochs.topInt() != batch.leaderEpoch()) {
+      if (leaderEpochs.size() == MAX_RANGE_COUNT) {
+        discardOldestRange();
+      }
+      startOffsets.add(batch.fromOffset());
+      leaderEpochs.add(batch.leaderEpoch());
+    }
+    endOffset = batch.toOffset();
+  }
+
+  /** Throws if {@code batch} has other records than were read at its offsets before. */
+  void checkBatch(RecordBatch batch) {
+    if (batch.fromOffset() < endOffset) {
+      checkCursor(Math.min(batch.toOffset(), endOffset), batch.leaderEpoch());
+    }
+  }
+
+  /** Throws if {@code cursor - 1} was read in another epoch than {@code leaderEpoch}. */
+  void checkCursor(long cursor, int leaderEpoch) {
+    int knownEpoch = findEpochBefore(cursor);
+    if (knownEpoch != leaderEpoch && Math.min(knownEpoch, leaderEpoch) != UNKNOWN_LEADER_EPOCH) {
+      throw new PermanentFailureException(
+          "%s was truncated and has regrown: the job read offset %d in leader epochs %d and %d"
+              .formatted(
+                  partitionName,
+                  cursor - 1,
+                  Math.min(knownEpoch, leaderEpoch),
+                  Math.max(knownEpoch, leaderEpoch)));
+    }
+  }
+
+  /** Discards the ranges that no cursor at {@code offset} or later needs. */
+  void discardBefore(long offset) {
+    while (startOffsets.size() > 1 && startOffsets.getLong(1) < offset) {
+      discardOldestRange();
+    }
+  }
+
+  private void discardOldestRange() {
+    startOffsets.removeLong(0);
+    leaderEpochs.removeInt(0);
+  }
+}
