@@ -1,6 +1,7 @@
 package dev.braid.systemtests.process;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -43,8 +46,27 @@ record Topics(String kafka) {
     }
   }
 
+  /** Deletes the records below {@code endOffset} in every partition, as retention would. */
+  void deleteRecords(String topic, int partitionCount, long endOffset)
+      throws ExecutionException, InterruptedException {
+    Map<TopicPartition, RecordsToDelete> ranges = new HashMap<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      ranges.put(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(endOffset));
+    }
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka))) {
+      admin.deleteRecords(ranges).all().get();
+    }
+  }
+
   /** Returns each key's last committed value. */
   Map<String, String> readLastValues(String topic) {
+    Map<String, String> values = new HashMap<>();
+    readRecords(topic).forEach(record -> values.put(record.key(), record.value()));
+    return values;
+  }
+
+  /** Returns all committed records, in offset order within each partition. */
+  List<ConsumerRecord<String, String>> readRecords(String topic) {
     Map<String, Object> settings =
         Map.of(
             "bootstrap.servers",
@@ -53,7 +75,7 @@ record Topics(String kafka) {
             "read_committed",
             "auto.offset.reset",
             "earliest");
-    Map<String, String> values = new HashMap<>();
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
     try (KafkaConsumer<String, String> consumer =
         new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
       List<TopicPartition> partitions =
@@ -63,12 +85,10 @@ record Topics(String kafka) {
       consumer.assign(partitions);
       for (Map.Entry<TopicPartition, Long> end : consumer.endOffsets(partitions).entrySet()) {
         while (consumer.position(end.getKey()) < end.getValue()) {
-          consumer
-              .poll(Duration.ofMillis(100))
-              .forEach(record -> values.put(record.key(), record.value()));
+          consumer.poll(Duration.ofMillis(100)).forEach(records::add);
         }
       }
     }
-    return values;
+    return records;
   }
 }

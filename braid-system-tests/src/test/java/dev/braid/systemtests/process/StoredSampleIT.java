@@ -1,0 +1,148 @@
+package dev.braid.systemtests.process;
+
+import static dev.braid.cli.pollenfeed.PollenfeedJob.NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.Json;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.client.KeyResult;
+import dev.braid.cli.cluster.LocalCluster;
+import dev.braid.cli.pollenfeed.Row;
+import dev.braid.localkafka.KafkaBroker;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Resumes the cluster directories that released versions wrote. */
+class StoredSampleIT {
+  private static final int PARTITION_COUNT = 2;
+
+  /** Every checkpoint that a sample retains is past this offset. */
+  private static final long DELETED_OFFSET_COUNT = 1000;
+
+  private final List<JsonNode> events = new ArrayList<>();
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = "3ae93be")
+  void jobOfAReleaseOpensWholeAndContinuesExactly(String release) throws Exception {
+    Path clusterDirectory = directory.toRealPath().resolve("cluster");
+    BraidScript braid = new BraidScript(directory);
+    KafkaBroker broker = StoredSample.unpackSample(release, clusterDirectory);
+    Topics topics = new Topics(broker.getAddress().formatHostAndPort());
+    try {
+      broker.start();
+      broker.waitUntilReady();
+      List<String> values =
+          topics.readRecords("events").stream().map(ConsumerRecord::value).toList();
+      values.forEach(value -> events.add(parseJson(value)));
+      // Without these records, a task that ignored its checkpoint could not become exact.
+      topics.deleteRecords("events", PARTITION_COUNT, DELETED_OFFSET_COUNT);
+
+      braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
+
+      BraidClient client = LocalCluster.openCluster(clusterDirectory).openClient();
+      assertExactResults(client, topics);
+      assertThat(client.getPath(NAME, "sellers", "hot").partials()).isNotEmpty();
+
+      topics.sendValues("events", 0, values);
+      values.forEach(value -> events.add(parseJson(value)));
+      assertExactResults(client, topics);
+
+      // The drain writes checkpoints that reference the release's runs. The restart reads them.
+      braid.runCommand("drain", "worker-0").expectSuccess();
+      LocalCluster nodes = LocalCluster.openCluster(clusterDirectory);
+      for (String worker : List.of("worker-0", "worker-1")) {
+        nodes.killNode(worker);
+        TestCluster.deleteDirectory(clusterDirectory.resolve(worker));
+      }
+      braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
+      assertExactResults(client, topics);
+    } finally {
+      braid.runCommand("cluster", "down", "--dir", "cluster");
+      broker.stop();
+    }
+  }
+
+  private void assertExactResults(BraidClient client, Topics topics) {
+    client.waitUntilRunning(NAME, Polling.TIMEOUT);
+    assertExactView(client, topics, "seller");
+    assertExactView(client, topics, "item");
+    long rejectedCount = events.stream().filter(event -> !event.has("item_id")).count();
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.getJob(NAME).get("rejected_count").asLong())
+                .isPositive()
+                .isEqualTo(rejectedCount));
+  }
+
+  private void assertExactView(BraidClient client, Topics topics, String entity) {
+    Map<String, Row> expectedRows = computeRows(entity + "_id");
+    List<String> keys = List.copyOf(expectedRows.keySet());
+    Polling.waitUntilAsserted(
+        () -> {
+          Map<String, Row> rows = new HashMap<>();
+          for (KeyResult result : client.getRows(NAME, entity + "s", keys, Duration.ofSeconds(2))) {
+            rows.put(result.key().asText(), Row.ofResult(result));
+          }
+          assertThat(rows).isNotEmpty().isEqualTo(expectedRows);
+          assertThat(readLastRows(topics, entity + "-counters")).isEqualTo(expectedRows);
+        });
+  }
+
+  /** Also asserts that each key's versions rise strictly, across the upgrade too (P2). */
+  private static Map<String, Row> readLastRows(Topics topics, String topic) {
+    Map<String, Row> rows = new HashMap<>();
+    for (ConsumerRecord<String, String> record : topics.readRecords(topic)) {
+      JsonNode value = parseJson(record.value());
+      Row row = Row.ofResult(new KeyResult(value, "ok", value));
+      assertThat(row.version())
+          .as("version of %s at offset %d", record.key(), record.offset())
+          .isGreaterThan(rows.getOrDefault(record.key(), Row.ABSENT).version());
+      rows.put(record.key(), row);
+    }
+    return rows;
+  }
+
+  private Map<String, Row> computeRows(String keyField) {
+    Map<String, Row> rows = new HashMap<>();
+    for (JsonNode event : events) {
+      if (event.has("item_id")) {
+        String key = event.get(keyField).asText();
+        String type = event.get("type").asText();
+        Row row = rows.getOrDefault(key, Row.ABSENT);
+        rows.put(
+            key,
+            new Row(
+                row.clicks() + (type.equals("click") ? 1 : 0),
+                row.carts() + (type.equals("cart") ? 1 : 0),
+                row.payments() + (type.equals("payment") ? 1 : 0),
+                row.revenueCents()
+                    + (type.equals("payment") ? event.get("amount_cents").asLong() : 0),
+                row.version() + 1));
+      }
+    }
+    return rows;
+  }
+
+  private static JsonNode parseJson(String text) {
+    try {
+      return Json.MAPPER.readTree(text);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
