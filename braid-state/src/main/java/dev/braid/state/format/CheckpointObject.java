@@ -22,7 +22,6 @@ import java.util.List;
 public final class CheckpointObject {
   private static final int FORMAT_VERSION = 1;
   private static final int TRAILER_BYTES = 9;
-  private static final int EXPECTED_MANIFEST_BYTES = 4096;
 
   private final ObjectName name;
   private final List<byte[]> sections = new ArrayList<>();
@@ -41,14 +40,15 @@ public final class CheckpointObject {
   }
 
   public byte[] encodeObject(Manifest manifest) {
-    ByteWriter writer =
-        new ByteWriter(sectionBytes + manifest.metadata().length + EXPECTED_MANIFEST_BYTES);
+    ByteWriter encodedManifest = new ByteWriter();
+    manifest.writeTo(encodedManifest);
+    ByteWriter writer = new ByteWriter(sectionBytes + encodedManifest.size() + TRAILER_BYTES);
     sections.forEach(section -> writer.writeBytes(section, 0, section.length));
-    manifest.writeTo(writer);
+    writer.writeBytes(encodedManifest.getArray(), 0, encodedManifest.size());
     writer.writeInt(sectionBytes);
     writer.writeByte(FORMAT_VERSION);
     writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.size()));
-    return writer.toByteArray();
+    return writer.getArray();
   }
 
   /**

@@ -4,6 +4,9 @@ import dev.braid.base.bytes.ByteWriter;
 
 /** Appends entries in the encoding that {@link EntryCursor} reads. */
 final class EntryWriter {
+  /** The length of a value of this many words is a varint of one byte. */
+  private static final int MAX_SHORT_VALUE_WORDS = 12;
+
   private final ByteWriter target;
   private final ByteWriter value = new ByteWriter();
 
@@ -21,6 +24,13 @@ final class EntryWriter {
     int wordCount = width;
     while (wordCount > 0 && words[offset + wordCount - 1] == 0) {
       wordCount--;
+    }
+    if (wordCount <= MAX_SHORT_VALUE_WORDS) {
+      int lengthOffset = target.size();
+      target.writeByte(0);
+      target.writeWords(words, offset, wordCount);
+      target.getArray()[lengthOffset] = (byte) (target.size() - lengthOffset - 1);
+      return;
     }
     value.clear();
     value.writeWords(words, offset, wordCount);

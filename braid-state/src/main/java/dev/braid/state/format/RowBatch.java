@@ -58,7 +58,7 @@ public final class RowBatch {
    * order reads one short range for each row.
    */
   public List<EncodedSegment> encodeRun(int segmentBytes, int blockBytes) {
-    ByteWriter encoded = new ByteWriter(keys.size() + rowCount * (width + 2));
+    ByteWriter encoded = new ByteWriter(keys.size() + rowCount * (2 * width + 2));
     EntryWriter entries = new EntryWriter(encoded);
     long[] hashes = new long[rowCount];
     long[] ranges = new long[rowCount];
@@ -68,9 +68,10 @@ public final class RowBatch {
       hashes[row] = KeyHash.hashKey(keys.getArray(), keyOffsets[row], getKeyLength(row));
       ranges[row] = ((long) offset << Integer.SIZE) | (encoded.size() - offset);
     }
-    LongArrays.radixSort(hashes, ranges);
+    HashSorter.sortPairs(hashes, ranges);
     sortCollisions(hashes, ranges, encoded.getArray());
     RunBuilder run = new RunBuilder(segmentBytes, blockBytes);
+    run.reserveCapacity(encoded.size());
     for (int index = 0; index < rowCount; index++) {
       run.addEntry(
           hashes[index], encoded.getArray(), getOffset(ranges[index]), (int) ranges[index]);

@@ -13,7 +13,7 @@ import java.util.List;
 final class RunBuilder {
   private final int segmentBytes;
   private final int blockBytes;
-  private final ByteWriter data = new ByteWriter();
+  private ByteWriter data = new ByteWriter(0);
   private final ByteWriter blockEntries = new ByteWriter();
   private final LongArrayList hashes = new LongArrayList();
   private final List<EncodedSegment> segments = new ArrayList<>();
@@ -23,6 +23,15 @@ final class RunBuilder {
   RunBuilder(int segmentBytes, int blockBytes) {
     this.segmentBytes = segmentBytes;
     this.blockBytes = blockBytes;
+  }
+
+  /**
+   * Sizes the buffer for entries of {@code entryBytes} in all. It has no effect after the first.
+   */
+  void reserveCapacity(long entryBytes) {
+    if (data.getArray().length == 0) {
+      data = new ByteWriter((int) Math.min(entryBytes, segmentBytes + 2L * blockBytes));
+    }
   }
 
   /** Adds the encoded entry at {@code offset}, whose key has {@code hash}. */

@@ -2,8 +2,8 @@ package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.table.RowMerger;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Merges adjacent runs into one, holding one segment of each input and one of the output. Input 0
@@ -13,31 +13,21 @@ public final class RunMerger {
   private final RowMerger merger;
   private final boolean includesOldestRun;
   private final RunBuilder output;
-  private final Input[] inputs;
+  private final EntryCursor[] cursors;
+
+  /** The hash at which each input stands, or the highest if it has no entry. */
+  private final long[] hashes;
+
   private final long[] mergedValue;
   private final long[] entryValue;
   private final ByteWriter mergedEntry = new ByteWriter();
   private final EntryWriter mergedEntryWriter = new EntryWriter(mergedEntry);
 
-  private static final class Input {
-    EntryCursor cursor = new EntryCursor(new byte[0], 0, 0);
-    long hash;
-    boolean hasEntry;
-    boolean isLastSegment;
+  /** Bit masks of inputs. */
+  private int inputsWithEntry;
 
-    void advanceEntry() {
-      hasEntry = cursor.advanceEntry();
-      hash = hasEntry ? cursor.hashKey() : 0;
-    }
-
-    boolean isSegmentNeeded() {
-      return !hasEntry && !isLastSegment;
-    }
-
-    int compareEntries(Input other) {
-      return hash != other.hash ? Long.compare(hash, other.hash) : cursor.compareKeys(other.cursor);
-    }
-  }
+  private int inputsWithMoreSegments;
+  private long suppliedBytes;
 
   /** If {@code includesOldestRun}, a delta without an older entry becomes a whole value. */
   public RunMerger(
@@ -49,26 +39,30 @@ public final class RunMerger {
     this.merger = merger;
     this.includesOldestRun = includesOldestRun;
     this.output = new RunBuilder(segmentBytes, blockBytes);
-    this.inputs = new Input[inputCount];
-    Arrays.setAll(inputs, input -> new Input());
+    Objects.checkIndex(inputCount, Integer.SIZE);
+    this.cursors = new EntryCursor[inputCount];
+    this.hashes = new long[inputCount];
+    this.inputsWithMoreSegments = (1 << inputCount) - 1;
     this.mergedValue = new long[merger.getWidth()];
     this.entryValue = new long[merger.getWidth()];
   }
 
   public boolean isSegmentNeeded(int input) {
-    return inputs[input].isSegmentNeeded();
+    return (getInputsNeedingSegment() & (1 << input)) != 0;
   }
 
   /** Supplies the blocks of an input's next segment. */
   public void addSegment(int input, EntryCursor entries, boolean isLastSegment) {
-    inputs[input].cursor = entries;
-    inputs[input].isLastSegment = isLastSegment;
-    inputs[input].advanceEntry();
+    cursors[input] = entries;
+    suppliedBytes += entries.getArray().length;
+    inputsWithMoreSegments &= ~((isLastSegment ? 1 : 0) << input);
+    inputsWithEntry |= 1 << input;
+    advanceInput(input);
   }
 
   /** Returns whether {@link #mergeEntries} has consumed all input. */
   public boolean isFinished() {
-    return Arrays.stream(inputs).allMatch(input -> !input.hasEntry && input.isLastSegment);
+    return (inputsWithEntry | inputsWithMoreSegments) == 0;
   }
 
   /**
@@ -76,21 +70,10 @@ public final class RunMerger {
    * consumed, and returns the completed segments.
    */
   public List<EncodedSegment> mergeEntries() {
-    while (!output.hasSegments()) {
-      int first = -1;
-      for (int index = 0; index < inputs.length; index++) {
-        Input input = inputs[index];
-        if (input.isSegmentNeeded()) {
-          return List.of();
-        }
-        if (input.hasEntry && (first < 0 || input.compareEntries(inputs[first]) < 0)) {
-          first = index;
-        }
-      }
-      if (first < 0) {
-        break;
-      }
-      mergeKey(first);
+    output.reserveCapacity(suppliedBytes);
+    while (!output.hasSegments() && inputsWithEntry != 0 && getInputsNeedingSegment() == 0) {
+      int candidates = findLowestHashes();
+      mergeKey(Integer.bitCount(candidates) == 1 ? candidates : selectLowestKey(candidates));
     }
     if (isFinished()) {
       output.finishRun();
@@ -98,26 +81,50 @@ public final class RunMerger {
     return output.takeSegments();
   }
 
-  /** Writes the key at which input {@code first} stands, and advances every input that holds it. */
-  private void mergeKey(int first) {
-    Input newest = inputs[first];
-    EntryCursor entry = newest.cursor;
-    boolean isDelta = entry.isDelta();
-    if (isDelta) {
-      entry.readValue(mergedValue, 0, mergedValue.length);
+  private int getInputsNeedingSegment() {
+    return inputsWithMoreSegments & ~inputsWithEntry;
+  }
+
+  /**
+   * Returns the inputs that stand at the lowest hash, as a bit mask. It has no branch on hashes.
+   */
+  private int findLowestHashes() {
+    long lowest = Long.MAX_VALUE;
+    for (long hash : hashes) {
+      lowest = Math.min(lowest, hash);
     }
-    for (int index = first + 1; index < inputs.length; index++) {
-      Input older = inputs[index];
-      if (older.hasEntry && older.compareEntries(newest) == 0) {
-        if (isDelta) {
-          older.cursor.readValue(entryValue, 0, entryValue.length);
-          merger.merge(mergedValue, 0, entryValue, 0);
-          isDelta = older.cursor.isDelta();
-        }
-        older.advanceEntry();
+    int mask = 0;
+    for (int input = 0; input < hashes.length; input++) {
+      long difference = hashes[input] ^ lowest;
+      mask |= (int) (~(difference | -difference) >>> (Long.SIZE - 1)) << input;
+    }
+    return mask & inputsWithEntry;
+  }
+
+  /** Returns those of {@code candidates} that stand at the lowest key. */
+  private int selectLowestKey(int candidates) {
+    int selected = Integer.lowestOneBit(candidates);
+    for (int rest = candidates ^ selected; rest != 0; rest &= rest - 1) {
+      int order = getCursor(rest).compareKeys(getCursor(selected));
+      if (order <= 0) {
+        selected = (order == 0 ? selected : 0) | Integer.lowestOneBit(rest);
       }
     }
+    return selected;
+  }
+
+  /** Writes the key at which the inputs in the mask {@code holders} stand, and advances them. */
+  private void mergeKey(int holders) {
+    EntryCursor entry = getCursor(holders);
+    long hash = hashes[Integer.numberOfTrailingZeros(holders)];
     if (entry.isDelta()) {
+      entry.readValue(mergedValue, 0, mergedValue.length);
+      boolean isDelta = true;
+      for (int older = holders & (holders - 1); older != 0 && isDelta; older &= older - 1) {
+        getCursor(older).readValue(entryValue, 0, entryValue.length);
+        merger.merge(mergedValue, 0, entryValue, 0);
+        isDelta = getCursor(older).isDelta();
+      }
       mergedEntry.clear();
       mergedEntryWriter.writeKey(
           entry.getArray(),
@@ -125,10 +132,27 @@ public final class RunMerger {
           entry.getKeyLength(),
           isDelta && !includesOldestRun);
       mergedEntryWriter.writeValue(mergedValue, 0, mergedValue.length);
-      output.addEntry(newest.hash, mergedEntry.getArray(), 0, mergedEntry.size());
+      output.addEntry(hash, mergedEntry.getArray(), 0, mergedEntry.size());
     } else {
-      entry.copyEntry(newest.hash, output);
+      entry.copyEntry(hash, output);
     }
-    newest.advanceEntry();
+    for (int rest = holders; rest != 0; rest &= rest - 1) {
+      advanceInput(Integer.numberOfTrailingZeros(rest));
+    }
+  }
+
+  private void advanceInput(int input) {
+    EntryCursor cursor = cursors[input];
+    if (cursor.advanceEntry()) {
+      hashes[input] = cursor.hashKey();
+    } else {
+      hashes[input] = Long.MAX_VALUE;
+      inputsWithEntry &= ~(1 << input);
+    }
+  }
+
+  /** Returns the cursor of the newest input in {@code mask}. */
+  private EntryCursor getCursor(int mask) {
+    return cursors[Integer.numberOfTrailingZeros(mask)];
   }
 }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemoryTable {
   private static final int CAPTURED_ROWS_PER_STEP = 4096;
+  private static final int CAPTURED_ROWS_PER_GROUP = 32;
 
   final PagedRowTable rows;
   private final RowMerger merger;
@@ -205,11 +206,18 @@ final class MemoryTable {
 
   /** Copies some more rows to the snapshot, and returns whether it is complete. */
   boolean captureRows() {
-    for (int count = 0; count < CAPTURED_ROWS_PER_STEP && nextSnapshotRow >= 0; count++) {
-      if (hasFlag(nextSnapshotRow, dirtyFlag ^ DIRTY)) {
-        captureRow(nextSnapshotRow);
+    int[] group = new int[CAPTURED_ROWS_PER_GROUP];
+    for (int count = 0; count < CAPTURED_ROWS_PER_STEP && nextSnapshotRow >= 0; ) {
+      // This loop has no branch on a row's content, so the rows' cache misses overlap.
+      int groupSize = 0;
+      for (int end = count + group.length; count < end && nextSnapshotRow >= 0; count++) {
+        group[groupSize] = nextSnapshotRow;
+        groupSize += Integer.bitCount(rows.getFlags(nextSnapshotRow) & (dirtyFlag ^ DIRTY));
+        nextSnapshotRow = snapshotRows.nextSetBit(nextSnapshotRow + 1);
       }
-      nextSnapshotRow = snapshotRows.nextSetBit(nextSnapshotRow + 1);
+      for (int index = 0; index < groupSize; index++) {
+        captureRow(group[index]);
+      }
     }
     return nextSnapshotRow < 0;
   }
