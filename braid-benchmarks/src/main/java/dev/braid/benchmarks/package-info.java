@@ -1,2 +1,2 @@
-/** The command line of {@code bin/braid-benchmark}. docs/performance.md describes the method. */
+/** The command line of {@code bin/braid-benchmark}. docs/benchmarks.md describes the method. */
 package dev.braid.benchmarks;

@@ -1,5 +1,5 @@
 /**
  * The benchmarks of large state: recovery, rack loss, state beyond memory, and the object store's
- * request rates. docs/performance.md describes the method.
+ * request rates. docs/benchmarks.md describes the method.
  */
 package dev.braid.benchmarks.state;
