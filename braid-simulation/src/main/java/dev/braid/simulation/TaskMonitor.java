@@ -107,7 +107,7 @@ public final class TaskMonitor implements TaskObserver {
         .recordEvent(
             loop.getThread().getName(),
             taskName + " epoch " + report.epoch() + " " + report.state() + cause);
-    if (report.state() == TaskState.RUNNING && report.epoch() > 1) {
+    if (report.state().isPublishing() && !registry.isRunning(report.task()) && report.epoch() > 1) {
       context.coverage().countPath("recovery of " + report.task().kind());
       simulation.getClient().readOwnedKeys(loop, report.task());
     }

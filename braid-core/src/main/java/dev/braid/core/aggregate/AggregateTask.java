@@ -119,7 +119,7 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   public long step(long nowNanos) {
     long deadline = Math.min(deltas.step(nowNanos), partials.step(nowNanos));
     for (SinkOutput output : outputs) {
-      deadline = Math.min(deadline, output.step(nowNanos, isPublishing()));
+      deadline = Math.min(deadline, output.step(nowNanos, isPublishing(), isCurrent()));
     }
     return deltas.isStarted() ? Math.min(deadline, checkpointer.step(nowNanos)) : deadline;
   }
@@ -127,6 +127,11 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   @Override
   public boolean isPublishing() {
     return deltas.hasPassedBarrier() && edgesAwaitingSnapshot.isEmpty();
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return deltas.hasCaughtUp() && partials.hasCaughtUp();
   }
 
   @Override

@@ -83,6 +83,9 @@ public final class PartialTask implements Task, UnconfirmedRows.Table {
     if (!isPublishing()) {
       return deadline;
     }
+    if (isCurrent()) {
+      owners.markCurrent();
+    }
     if (nowNanos < nextFlushNanos) {
       return Math.min(deadline, nextFlushNanos);
     }
@@ -93,6 +96,11 @@ public final class PartialTask implements Task, UnconfirmedRows.Table {
   @Override
   public boolean isPublishing() {
     return deltas.hasPassedBarrier();
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return deltas.hasCaughtUp();
   }
 
   @Override

@@ -103,7 +103,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   /** Sends rows if the owner {@code isPublishing}, and returns the time of the next call. */
-  long step(long nowNanos, boolean isPublishing) {
+  long step(long nowNanos, boolean isPublishing, boolean isCurrent) {
+    if (isCurrent) {
+      sender.markCurrent();
+    }
     int spillRowCount = context.getSettings().spillRowCount();
     boolean isScanning =
         isPublishing && spilledRows.refillQueues(nowNanos, readyEdges, 1 + spillRowCount / 4);

@@ -10,7 +10,10 @@ import dev.braid.base.bytes.ByteWriter;
  * @param sequence the frame's number, from 1; for a notice, the number of the last frame
  * @param isNotice the frame has no rows, needs no confirmation, and reveals a lost frame
  * @param isSnapshotComplete the snapshot ends with this frame or has ended before
- * @param isTruncated more rows wait than the frame holds, so it should be confirmed at once
+ * @param needsImmediateConfirmation more rows wait than the frame holds, so the receiver should not
+ *     delay the confirmation
+ * @param isCurrent the sender is current, its snapshot was confirmed, and no row waits for this
+ *     edge except those that are being loaded
  * @param completeThroughMillis the rows sent so far include every event before this time; zero if
  *     unknown
  * @param scanOffsets in the first frame for a sink: the result offsets before which no row of the
@@ -22,7 +25,8 @@ public record RowFrame(
     long sequence,
     boolean isNotice,
     boolean isSnapshotComplete,
-    boolean isTruncated,
+    boolean needsImmediateConfirmation,
+    boolean isCurrent,
     long completeThroughMillis,
     long[] scanOffsets,
     ByteReader rows)
@@ -34,12 +38,13 @@ public record RowFrame(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readBoolean(),
         reader.readVarLong(),
         reader.readSizedWords(),
         reader);
   }
 
-  /** Returns whether this is a notice that only a missing confirmation can have caused. */
+  /** Returns whether this is a notice that a missing confirmation may have caused. */
   public boolean isSenderWaiting() {
     return isNotice && completeThroughMillis == 0;
   }
@@ -50,7 +55,8 @@ public record RowFrame(
     writer.writeVarLong(sequence);
     writer.writeBoolean(isNotice);
     writer.writeBoolean(isSnapshotComplete);
-    writer.writeBoolean(isTruncated);
+    writer.writeBoolean(needsImmediateConfirmation);
+    writer.writeBoolean(isCurrent);
     writer.writeVarLong(completeThroughMillis);
     writer.writeSizedWords(scanOffsets);
     EntryCodec.copyEntries(rows, writer);

@@ -7,20 +7,26 @@ import dev.braid.base.bytes.ByteWriter;
  * A receiver's state on a row edge. It is idempotent, so it is repeated in place of a retry.
  *
  * @param confirmedSequence the last frame that the receiver has applied or committed
+ * @param isLagging the receiver waits for a {@link RowFrame#isCurrent} frame or notice
  * @param resultOffsets from a sink: every row that it writes from now on lies at or after these
  *     offsets
  */
-public record RowStatus(Subscription subscription, long confirmedSequence, long[] resultOffsets)
+public record RowStatus(
+    Subscription subscription, long confirmedSequence, boolean isLagging, long[] resultOffsets)
     implements Payload {
   public static RowStatus readFrom(ByteReader reader) {
     return new RowStatus(
-        Subscription.readFrom(reader), reader.readVarLong(), reader.readSizedWords());
+        Subscription.readFrom(reader),
+        reader.readVarLong(),
+        reader.readBoolean(),
+        reader.readSizedWords());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     subscription.writeTo(writer);
     writer.writeVarLong(confirmedSequence);
+    writer.writeBoolean(isLagging);
     writer.writeSizedWords(resultOffsets);
   }
 }

@@ -12,9 +12,14 @@ import dev.braid.base.bytes.ByteWriter;
  *     completeThroughOffset}; zero while unknown
  * @param sourceCount the number of partitions in the source's view of the job; a receiver that
  *     knows fewer can rely on neither of the other two claims
+ * @param isCurrent whether the source has worked off the input that accumulated during its restart
  */
 public record SourceProgress(
-    long head, long completeThroughMillis, long completeThroughOffset, int sourceCount) {
+    long head,
+    long completeThroughMillis,
+    long completeThroughOffset,
+    int sourceCount,
+    boolean isCurrent) {
   public static final long UNKNOWN_HEAD = -1;
 
   public static SourceProgress decode(byte[] fields) {
@@ -23,7 +28,8 @@ public record SourceProgress(
         reader.readSignedVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarInt());
+        reader.readVarInt(),
+        reader.readBoolean());
   }
 
   public byte[] encode() {
@@ -32,6 +38,7 @@ public record SourceProgress(
     writer.writeVarLong(completeThroughMillis);
     writer.writeVarLong(completeThroughOffset);
     writer.writeVarLong(sourceCount);
+    writer.writeBoolean(isCurrent);
     return writer.toByteArray();
   }
 }

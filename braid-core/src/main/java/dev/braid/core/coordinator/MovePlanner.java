@@ -223,7 +223,7 @@ final class MovePlanner {
       }
       boolean isFailedSink =
           report.state() == TaskState.FAILED && placement.task().kind() == TaskKind.SINK;
-      if (report.state() != TaskState.RUNNING && !isFailedSink) {
+      if (!report.state().isPublishing() && !isFailedSink) {
         return false;
       }
     }

@@ -172,8 +172,8 @@ final class RecoveryLog {
     return switch (phase) {
       case PLACED -> placement.epoch() > lostEpoch.epoch();
       case FENCED -> placement.isFenced();
-      case RESTORED -> state == TaskState.CATCHING_UP || state == TaskState.RUNNING;
-      case RUNNING -> state == TaskState.RUNNING;
+      case RESTORED -> state == TaskState.CATCHING_UP || state.isPublishing();
+      case RUNNING -> state.isPublishing();
     };
   }
 

@@ -21,6 +21,7 @@ import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,13 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private final EntryConsumer deltaConsumer;
   private final Subscriptions subscriptions;
   private final Cursors cursors;
+
+  /**
+   * The partitions in which this task has not reached the head of a current source since its
+   * restart.
+   */
+  private final BitSet laggingPartitions = new BitSet();
+
   private long[] consumedBytes = new long[0];
   private long[] creditBytes = new long[0];
   private long[] completeThroughMillis = new long[0];
@@ -63,6 +71,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   /** Takes the barrier. Heads count only on the subscriptions that are opened from here on. */
   public void start() {
+    laggingPartitions.set(0, cursors.size(), !context.isFirstEpoch());
     barrier = new Barrier(cursors.size());
     subscriptions.subscribeAll(cursors.size());
   }
@@ -73,6 +82,13 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   public boolean hasPassedBarrier() {
     return barrier != null && barrier.isPassed();
+  }
+
+  /**
+   * Returns whether the task has, since its restart, applied all that each current source had sent.
+   */
+  public boolean hasCaughtUp() {
+    return hasPassedBarrier() && laggingPartitions.isEmpty();
   }
 
   public void handlePlacement() {
@@ -194,6 +210,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     long cursor = cursors.get(partition);
     if (barrier != null) {
       barrier.recordProgress(partition, progress.head(), cursor);
+    }
+    if (progress.isCurrent() && cursor >= progress.head()) {
+      laggingPartitions.clear(partition);
     }
     // The latest time counts, not the highest, which may come from a clock that was since set back.
     if (cursor >= progress.completeThroughOffset() && progress.completeThroughMillis() > 0) {

@@ -9,6 +9,7 @@ import dev.braid.core.channel.RowStatus;
 import dev.braid.core.channel.Subscription;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.task.TaskContext;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -32,6 +33,10 @@ public final class RowReceiver implements Subscriptions.Receiver {
   private final Subscriptions subscriptions;
   private final long[] receivedSequences;
   private final long[] confirmedSequences;
+
+  /** The edges on which this task has not been current since its restart. */
+  private final BitSet laggingEdges = new BitSet();
+
   private boolean isOpen;
 
   public RowReceiver(TaskContext context, List<TaskId> senders, Listener listener) {
@@ -40,6 +45,7 @@ public final class RowReceiver implements Subscriptions.Receiver {
     this.subscriptions = new Subscriptions(context, MessageType.ROW_STATUS, this);
     this.receivedSequences = new long[senders.size()];
     this.confirmedSequences = new long[senders.size()];
+    laggingEdges.set(0, senders.size(), !context.isFirstEpoch());
   }
 
   /** Opens a new subscription on every edge. */
@@ -70,12 +76,20 @@ public final class RowReceiver implements Subscriptions.Receiver {
       subscriptions.subscribe(edge);
     } else if (frame.sequence() == expectedSequence) {
       receivedSequences[edge] = frame.sequence();
+      if (frame.isCurrent()) {
+        laggingEdges.clear(edge);
+      }
       if (frame.isSenderWaiting() && confirmedSequences[edge] == frame.sequence()) {
         // The confirmation was probably lost, and the periodic status may be seconds away.
         subscriptions.sendStatus(edge);
       }
       listener.handleFrame(edge, frame);
     }
+  }
+
+  /** Returns whether each sender has been current, with nothing left to send, since the restart. */
+  public boolean hasCaughtUp() {
+    return laggingEdges.isEmpty();
   }
 
   public boolean isCurrent(int edge, RowFrame frame) {
@@ -111,6 +125,10 @@ public final class RowReceiver implements Subscriptions.Receiver {
 
   @Override
   public Payload createStatus(int edge, Subscription subscription) {
-    return new RowStatus(subscription, confirmedSequences[edge], listener.getResultOffsets());
+    return new RowStatus(
+        subscription,
+        confirmedSequences[edge],
+        laggingEdges.get(edge),
+        listener.getResultOffsets());
   }
 }

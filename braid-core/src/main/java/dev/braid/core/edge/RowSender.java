@@ -42,6 +42,8 @@ public final class RowSender {
 
   private final long[] readyNanos;
   private final BitSet edgesAwaitingConfirmation = new BitSet();
+  private final BitSet edgesWithLaggingReceiver = new BitSet();
+  private boolean isCurrent;
   private long nextNoticeNanos;
   private long nextLoadPollNanos;
 
@@ -93,6 +95,9 @@ public final class RowSender {
       sentSequences[edge] = 0;
       edgesAwaitingConfirmation.clear(edge);
     }
+    if (match != Subscribers.Match.STALE) {
+      edgesWithLaggingReceiver.set(edge, status.isLagging());
+    }
     if (match != Subscribers.Match.STALE && isPublishing && context.getLease().isValid()) {
       rows.raiseConfirmedOffsets(edge, status.resultOffsets());
       if (edgesAwaitingConfirmation.get(edge)
@@ -102,6 +107,14 @@ public final class RowSender {
       }
     }
     return match == Subscribers.Match.NEW;
+  }
+
+  /** Declares that the task is current, which the edges pass on to receivers that are lagging. */
+  public void markCurrent() {
+    if (!isCurrent) {
+      isCurrent = true;
+      nextNoticeNanos = 0;
+    }
   }
 
   /**
@@ -130,7 +143,8 @@ public final class RowSender {
       }
       if (!isAwaiting && (sentSequences[edge] == 0 || rows.countQueuedRows(edge) > 0)) {
         isWaitingForLoad |= !isLoadPollDue || !sendFrame(edge, completeThroughMillis);
-      } else if (isNoticeDue && (isAwaiting || completeThroughMillis > 0)) {
+      } else if (isNoticeDue
+          && (isAwaiting || completeThroughMillis > 0 || edgesWithLaggingReceiver.get(edge))) {
         sendNotice(edge, completeThroughMillis);
       }
     }
@@ -164,22 +178,36 @@ public final class RowSender {
     if (entries.size() == 0 && !isFirstFrame) {
       return false;
     }
+    boolean isAfterSnapshot = !isFirstFrame && isSnapshotSent(edge);
     snapshotRowCounts[edge] -= taken.leadingTakenCount();
     sentSequences[edge]++;
     edgesAwaitingConfirmation.set(edge);
     boolean hasMoreRows = taken.isTruncated() || rows.getSpilledEdges().get(edge);
-    send(edge, false, hasMoreRows, completeThroughMillis, scanOffsets, entries);
+    send(
+        edge,
+        false,
+        hasMoreRows,
+        isAfterSnapshot && !hasMoreRows,
+        completeThroughMillis,
+        scanOffsets,
+        entries);
     return true;
   }
 
   private void sendNotice(int edge, long completeThroughMillis) {
-    send(edge, true, false, completeThroughMillis, NO_OFFSETS, new ByteWriter(0));
+    boolean isDrained = !edgesAwaitingConfirmation.get(edge) && isSnapshotSent(edge);
+    send(edge, true, false, isDrained, completeThroughMillis, NO_OFFSETS, new ByteWriter(0));
+  }
+
+  private boolean isSnapshotSent(int edge) {
+    return snapshotRowCounts[edge] == 0 && !edgesWithSpilledSnapshot.get(edge);
   }
 
   private void send(
       int edge,
       boolean isNotice,
-      boolean isTruncated,
+      boolean hasMoreRows,
+      boolean isDrained,
       long completeThroughMillis,
       long[] scanOffsets,
       ByteWriter entries) {
@@ -188,8 +216,9 @@ public final class RowSender {
             subscribers.getSubscriptionId(edge),
             sentSequences[edge],
             isNotice,
-            snapshotRowCounts[edge] == 0 && !edgesWithSpilledSnapshot.get(edge),
-            isTruncated,
+            isSnapshotSent(edge),
+            hasMoreRows,
+            isCurrent && isDrained,
             rows.countQueuedRows(edge) == 0 ? completeThroughMillis : 0,
             scanOffsets,
             new ByteReader(entries.getArray(), 0, entries.size()));

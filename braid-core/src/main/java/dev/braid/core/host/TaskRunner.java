@@ -88,7 +88,7 @@ final class TaskRunner {
       }
       setState(TaskState.STOPPED);
     }
-    if (assignment.isHandingOver() && state != TaskState.RUNNING && state != TaskState.STOPPED) {
+    if (assignment.isHandingOver() && !state.isPublishing() && state != TaskState.STOPPED) {
       stop();
     }
     if (hasEnded() || !hasLease) {
@@ -159,8 +159,10 @@ final class TaskRunner {
     }
     long taskDeadline = task.step(nowNanos);
     deadlineNanos = Math.min(deadlineNanos, taskDeadline);
-    if (state != TaskState.RESTORING) {
-      setState(task.isPublishing() ? TaskState.RUNNING : TaskState.CATCHING_UP);
+    if (state != TaskState.RESTORING && task.isPublishing()) {
+      setState(task.isCurrent() ? TaskState.RUNNING : TaskState.LAGGING);
+    } else if (state != TaskState.RESTORING) {
+      setState(TaskState.CATCHING_UP);
     }
   }
 

@@ -6,7 +6,9 @@ public enum TaskState {
   RESTORING,
   /** Replaying input up to its barrier. */
   CATCHING_UP,
-  /** Publishing. */
+  /** Publishing after a restart, and still working off the input that has accumulated meanwhile. */
+  LAGGING,
+  /** Publishing, and no longer delayed by a restart. */
   RUNNING,
   /** Has discarded its memory, and becomes {@link #STOPPED} after a delay. */
   HELD,
@@ -15,5 +17,9 @@ public enum TaskState {
    */
   STOPPED,
   /** Has ended for a cause that a restart would not remove. It gets no new epoch by itself. */
-  FAILED
+  FAILED;
+
+  public boolean isPublishing() {
+    return this == LAGGING || this == RUNNING;
+  }
 }

@@ -126,6 +126,11 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     return isInitialized;
   }
 
+  @Override
+  public boolean isCurrent() {
+    return owners.hasCaughtUp();
+  }
+
   /** An open transaction would have to be aborted before the successor could write. */
   @Override
   public boolean prepareHandover(long requestNanos) {
@@ -212,7 +217,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
               transactionCount++;
               for (SinkFrame open : openFrames) {
                 filter.recordCommit(open.edge(), offsets);
-                if (open.frame().isTruncated()) {
+                if (open.frame().needsImmediateConfirmation()) {
                   owners.confirmFrame(open.edge(), open.frame());
                 } else {
                   committedFrames.add(open);

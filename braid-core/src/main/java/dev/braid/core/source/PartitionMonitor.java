@@ -19,6 +19,9 @@ final class PartitionMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionMonitor.class);
   private static final int MAX_PENDING_MARKS = 256;
 
+  /** A stable offset is recent for this many progress intervals after its request. */
+  private static final int RECENT_INTERVAL_COUNT = 3;
+
   /** Every record that was acknowledged before {@code wallMillis} lies before {@code endOffset}. */
   record TimeMark(long wallMillis, long endOffset) {}
 
@@ -31,6 +34,7 @@ final class PartitionMonitor {
   private boolean isRequesting;
   private boolean isFailing;
   private long nextRequestNanos;
+  private long offsetsRequestNanos;
 
   PartitionMonitor(
       TaskContext context, InputPartition input, Consumer<PartitionOffsets> onOffsets) {
@@ -41,6 +45,14 @@ final class PartitionMonitor {
 
   @Nullable PartitionOffsets getOffsets() {
     return offsets;
+  }
+
+  /** Returns whether {@code position} has reached a stable offset that was requested recently. */
+  boolean hasReachedRecentEnd(long position, long nowNanos) {
+    return offsets != null
+        && position >= offsets.stableOffset()
+        && nowNanos - offsetsRequestNanos
+            <= RECENT_INTERVAL_COUNT * context.getSettings().progressIntervalNanos();
   }
 
   /** Returns the newest mark that {@code offset} has reached. Arguments must not decrease. */
@@ -62,12 +74,14 @@ final class PartitionMonitor {
       long wallMillis = context.getServices().clock().getWallMillis();
       input.requestOffsets(
           context.createCallback(
-              result -> handleOffsets(result, wallMillis, highestSeenOffset), this::handleFailure));
+              result -> handleOffsets(result, nowNanos, wallMillis, highestSeenOffset),
+              this::handleFailure));
     }
     return isRequesting ? Clock.NEVER : nextRequestNanos;
   }
 
-  private void handleOffsets(PartitionOffsets result, long wallMillis, long highestSeenOffset) {
+  private void handleOffsets(
+      PartitionOffsets result, long requestNanos, long wallMillis, long highestSeenOffset) {
     if (result.endOffset() < highestSeenOffset) {
       throw new PermanentFailureException(
           "partition "
@@ -82,6 +96,7 @@ final class PartitionMonitor {
     isRequesting = false;
     isFailing = false;
     offsets = result;
+    offsetsRequestNanos = requestNanos;
     // A partition that the job does not list yet may hold earlier events.
     if (result.partitionCount() <= context.getTopology().countSources()) {
       if (pendingMarks.size() == MAX_PENDING_MARKS) {

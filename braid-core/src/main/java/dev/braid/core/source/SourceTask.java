@@ -57,6 +57,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   /** At least every offset that an earlier epoch has sent. */
   private long initialHead = SourceProgress.UNKNOWN_HEAD;
 
+  private boolean isCurrent;
   private long nextFlushNanos;
 
   /**
@@ -123,6 +124,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   public void start() {
     if (context.getEpoch() == 1) {
       initialHead = 0;
+      isCurrent = true;
     }
     sender.start();
   }
@@ -148,6 +150,12 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         deadline = Math.min(deadline, nextFlushNanos);
       }
     }
+    if (!isCurrent
+        && isPublishing()
+        && monitor.hasReachedRecentEnd(sender.getEndOffset(), nowNanos)) {
+      isCurrent = true;
+      sender.requestNotices();
+    }
     boolean wasPaced = receivers.isMajorityBehind(nowNanos);
     deadline = Math.min(deadline, sender.step(nowNanos));
     if (wasPaced && !receivers.isMajorityBehind(nowNanos)) {
@@ -165,6 +173,11 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   @Override
   public boolean isPublishing() {
     return initialHead != SourceProgress.UNKNOWN_HEAD && builder.getPosition() >= initialHead;
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return isCurrent;
   }
 
   @Override
@@ -327,7 +340,8 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         computeHead(sender.getEndOffset()),
         mark.wallMillis(),
         mark.endOffset(),
-        context.getTopology().countSources());
+        context.getTopology().countSources(),
+        isCurrent);
   }
 
   /** Returns the head once this epoch has sent everything before {@code offset}. */

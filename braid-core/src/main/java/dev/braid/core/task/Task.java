@@ -30,6 +30,13 @@ public interface Task {
   boolean isPublishing();
 
   /**
+   * Returns whether a publishing task has worked off the input that accumulated during its restart.
+   * That requires the same of all its senders. It is true in the first epoch, and never turns
+   * false.
+   */
+  boolean isCurrent();
+
+  /**
    * Prepares to stop for a planned move, and returns whether a successor would now have little to
    * redo. It is called before each step of a publishing task from {@code requestNanos} on, and the
    * task works as usual meanwhile.

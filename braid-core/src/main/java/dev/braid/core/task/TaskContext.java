@@ -57,6 +57,10 @@ public final class TaskContext {
     return epoch;
   }
 
+  public boolean isFirstEpoch() {
+    return epoch == 1;
+  }
+
   public String getName() {
     return getTopology().name() + "/" + getTopology().getTaskName(id);
   }

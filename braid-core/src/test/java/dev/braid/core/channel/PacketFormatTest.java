@@ -35,7 +35,7 @@ class PacketFormatTest {
     assertThat(messages).extracting(Message::target).containsExactly(FIRST_TARGET, SECOND_TARGET);
     assertThat(messages).extracting(Message::origin).containsOnly(ORIGIN);
     assertThat(SourceProgress.decode(messages.get(1).header().fields()))
-        .isEqualTo(new SourceProgress(20, 5, 18, 4));
+        .isEqualTo(new SourceProgress(20, 5, 18, 4, true));
     assertThat(DeltaFrame.readFrom(messages.get(1).payload()).toOffset()).isEqualTo(20);
   }
 
@@ -63,7 +63,7 @@ class PacketFormatTest {
             MessageType.DELTA_FRAME,
             7,
             TaskId.ofSource(3),
-            new SourceProgress(20, 5, 18, 4).encode());
+            new SourceProgress(20, 5, 18, 4, true).encode());
     Outbox outbox = new Outbox(ORIGIN);
     outbox.addMessage(
         DESTINATION,

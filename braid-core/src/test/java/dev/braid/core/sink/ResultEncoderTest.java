@@ -46,6 +46,7 @@ class ResultEncoderTest {
       EntryCodec.writeEntry(entries, key, 0, key.length, row, 0, row.length);
     }
     ByteReader rows = new ByteReader(entries.toByteArray());
-    return new SinkFrame(edge, new RowFrame(1, 2, false, true, false, 0, new long[0], rows), null);
+    return new SinkFrame(
+        edge, new RowFrame(1, 2, false, true, false, false, 0, new long[0], rows), null);
   }
 }

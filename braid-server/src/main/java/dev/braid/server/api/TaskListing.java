@@ -56,7 +56,7 @@ record TaskListing(List<Entry> tasks) {
         findViewName(job.plan(), task),
         worker == null ? null : worker.id(),
         status.epoch(),
-        state != null ? Labels.formatEnum(state) : worker == null ? "pending" : "unknown",
+        state != null ? formatState(state) : worker == null ? "pending" : "unknown",
         job.getStoragePrefix(task),
         // A lazy restore goes on after the task's last state transition.
         Math.max(status.restoredBytes(), values.getOrDefault(TaskMetric.RESTORED_BYTES, 0L)),
@@ -66,6 +66,10 @@ record TaskListing(List<Entry> tasks) {
         !status.isMoving() && status.isPreloaded(),
         status.cause(),
         metrics);
+  }
+
+  private static String formatState(TaskState state) {
+    return Labels.formatEnum(state == TaskState.LAGGING ? TaskState.CATCHING_UP : state);
   }
 
   private static @Nullable String findViewName(JobPlan plan, TaskId task) {

@@ -34,7 +34,7 @@ public final class FencingChecker {
           throw new Violation(FencingChecker.class, epoch + " is loaded a second time");
         }
       }
-      case CATCHING_UP, RUNNING -> {
+      case CATCHING_UP, LAGGING, RUNNING -> {
         activeEpochs.putIfAbsent(epoch, new Holder(loop, loop.getLease()));
         highestStartedEpochs.merge(storagePrefix, report.epoch(), Math::max);
         checkLeases();

@@ -69,10 +69,11 @@ public final class TaskRegistry {
     return instance == null ? 0 : instance.epoch();
   }
 
+  /** Returns whether the task publishes, even if it is still lagging. */
   public boolean isRunning(TaskId task) {
     Instance instance = instances.get(task);
     return instance != null
-        && instance.state() == TaskState.RUNNING
+        && instance.state().isPublishing()
         && instance.loop().getWorker().getProcess().isAlive();
   }
 }

@@ -130,7 +130,11 @@ public final class FaultSchedule {
     TaskState state =
         random.chooseElement(
             List.of(
-                TaskState.STOPPED, TaskState.RESTORING, TaskState.CATCHING_UP, TaskState.RUNNING));
+                TaskState.STOPPED,
+                TaskState.RESTORING,
+                TaskState.CATCHING_UP,
+                TaskState.LAGGING,
+                TaskState.RUNNING));
     long delayNanos = random.drawLogUniform(10 * MICROSECOND, 100 * MILLISECOND);
     Scheduler scheduler = simulation.getContext().scheduler();
     simulation
