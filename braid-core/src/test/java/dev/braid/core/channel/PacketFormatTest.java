@@ -23,7 +23,7 @@ class PacketFormatTest {
   @Test
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
-        .isEqualTo("0203613a3102010780060428051204000607090a0a06016b020081d80404080f0506");
+        .isEqualTo("0203613a310201078006052805120401000607090a0a06016b020081d80404080f0506");
   }
 
   @Test
