@@ -94,7 +94,7 @@ class MessageCodecTest {
 
   @Test
   void otherFormatVersionIsRefused() {
-    assertThatThrownBy(() -> MessageCodec.decodeEnvelope(new byte[] {2}))
-        .hasMessageContaining("control message has format version 2");
+    assertThatThrownBy(() -> MessageCodec.decodeEnvelope(new byte[] {1}))
+        .hasMessageContaining("control message has format version 1");
   }
 }
