@@ -175,7 +175,8 @@ public final class KeyCodec {
     boolean isValid =
         switch (column.type()) {
           // Encoding replaces an unpaired surrogate, which would select another key.
-          case VARCHAR -> StandardCharsets.UTF_8.newEncoder().canEncode(text);
+          case VARCHAR ->
+              !hasSurrogate(text) || StandardCharsets.UTF_8.newEncoder().canEncode(text);
           case BIGINT, DECIMAL -> JsonText.parseInteger(value);
           case TIMESTAMP -> JsonText.parseInteger(value) || TimestampParser.parseTimestamp(value);
           case BOOLEAN -> {
@@ -188,6 +189,15 @@ public final class KeyCodec {
           "key column %s is %s, but got '%.64s'".formatted(column.name(), column.type(), text));
     }
     return value;
+  }
+
+  private static boolean hasSurrogate(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isNullText(byte[] key, int offset, int length) {

@@ -9,16 +9,25 @@ import dev.braid.core.read.ReadResult;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a batch-get request, and the writer of its reply.
  *
- * @param requestedKeys the JSON array of keys, which the reply echoes
+ * <p>Skewed batches repeat their hot keys, so each distinct string is read and formatted once.
+ *
+ * @param distinctKeys the keys as the request spells them, which the reply echoes
+ * @param encodedKeys the encoding of each distinct key
+ * @param keyIndexes for each requested key, its index among the distinct ones
  */
-record BatchGet(JsonNode requestedKeys, List<byte[]> encodedKeys, long timeoutMillis) {
+record BatchGet(
+    List<JsonNode> distinctKeys, List<byte[]> encodedKeys, IntList keyIndexes, long timeoutMillis) {
   static final int MAX_KEY_COUNT = 10_000;
 
   private static final int EXPECTED_RESULT_BYTES = 200;
@@ -38,9 +47,24 @@ record BatchGet(JsonNode requestedKeys, List<byte[]> encodedKeys, long timeoutMi
       throw HttpException.ofBadRequest(
           "keys has " + keys.size() + " elements, but the limit is " + MAX_KEY_COUNT);
     }
-    List<byte[]> encodedKeys = new ArrayList<>(keys.size());
-    keys.forEach(key -> encodedKeys.add(codec.encodeKey(listColumns(key))));
-    return new BatchGet(keys, encodedKeys, getTimeoutMillis(root));
+    BatchGet batch =
+        new BatchGet(
+            new ArrayList<>(keys.size()),
+            new ArrayList<>(keys.size()),
+            new IntArrayList(keys.size()),
+            getTimeoutMillis(root));
+    // A HashMap of strings stays fast when a request's keys have equal hash codes.
+    Map<String, Integer> indexesByText = new HashMap<>(2 * keys.size());
+    for (JsonNode key : keys) {
+      int newIndex = batch.distinctKeys.size();
+      Integer index = key.isTextual() ? indexesByText.putIfAbsent(key.textValue(), newIndex) : null;
+      if (index == null) {
+        batch.distinctKeys.add(key);
+        batch.encodedKeys.add(codec.encodeKey(listColumns(key)));
+      }
+      batch.keyIndexes.add(index == null ? newIndex : index);
+    }
+    return batch;
   }
 
   static long getTimeoutMillis(JsonNode body) {
@@ -50,29 +74,42 @@ record BatchGet(JsonNode requestedKeys, List<byte[]> encodedKeys, long timeoutMi
         : RowRoutes.DEFAULT_TIMEOUT_MILLIS;
   }
 
+  /** {@code results} are those of {@link #encodedKeys}. */
   byte[] formatReply(List<ReadResult> results, ViewCodec codec) {
-    ByteWriter json = new ByteWriter(EXPECTED_RESULT_BYTES * (results.size() + 1));
+    ByteWriter json = new ByteWriter(EXPECTED_RESULT_BYTES * (keyIndexes.size() + 1));
+    int[] resultOffsets = new int[results.size()];
+    int[] resultLengths = new int[results.size()];
     ViewCodec.writeRaw(RESULTS_START, json);
-    for (int index = 0; index < results.size(); index++) {
-      if (index > 0) {
+    for (int position = 0; position < keyIndexes.size(); position++) {
+      if (position > 0) {
         json.writeByte(',');
       }
-      ViewCodec.writeRaw(KEY_FIELD, json);
-      writeKey(requestedKeys.get(index), json);
-      ReadResult result = results.get(index);
-      switch (result.status()) {
-        case OK -> {
-          ViewCodec.writeRaw(OK, json);
-          codec.writeRow(encodedKeys.get(index), result, json);
-        }
-        case ABSENT -> ViewCodec.writeRaw(ABSENT, json);
-        case UNAVAILABLE -> ViewCodec.writeRaw(UNAVAILABLE, json);
+      int index = keyIndexes.getInt(position);
+      if (resultLengths[index] == 0) {
+        resultOffsets[index] = json.size();
+        writeResult(index, results.get(index), codec, json);
+        resultLengths[index] = json.size() - resultOffsets[index];
+      } else {
+        json.writeBytes(json.getArray(), resultOffsets[index], resultLengths[index]);
       }
-      json.writeByte('}');
     }
     json.writeByte(']');
     json.writeByte('}');
     return json.toByteArray();
+  }
+
+  private void writeResult(int index, ReadResult result, ViewCodec codec, ByteWriter json) {
+    ViewCodec.writeRaw(KEY_FIELD, json);
+    writeKey(distinctKeys.get(index), json);
+    switch (result.status()) {
+      case OK -> {
+        ViewCodec.writeRaw(OK, json);
+        codec.writeRow(encodedKeys.get(index), result, json);
+      }
+      case ABSENT -> ViewCodec.writeRaw(ABSENT, json);
+      case UNAVAILABLE -> ViewCodec.writeRaw(UNAVAILABLE, json);
+    }
+    json.writeByte('}');
   }
 
   private static void writeKey(JsonNode key, ByteWriter json) {

@@ -3,7 +3,6 @@ package dev.braid.server.api;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Response;
 import dev.braid.server.runtime.ByteBudget;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -20,19 +19,11 @@ final class ReadLimiter {
 
   /** Starts {@code read}, or throws an {@link HttpException} if the limit is reached. */
   CompletableFuture<Response> runRead(
-      List<byte[]> keys, Supplier<CompletableFuture<Response>> read) {
-    long costBytes = computeCostBytes(keys);
+      int keyCount, int keyBytes, Supplier<CompletableFuture<Response>> read) {
+    long costBytes = (long) KEY_OVERHEAD_BYTES * keyCount + 4L * keyBytes;
     if (!budget.tryReserve(costBytes)) {
       throw HttpException.ofUnavailable("too many reads are waiting on this worker");
     }
     return read.get().whenComplete((response, failure) -> budget.release(costBytes));
-  }
-
-  private static long computeCostBytes(List<byte[]> keys) {
-    long costBytes = 0;
-    for (byte[] key : keys) {
-      costBytes += KEY_OVERHEAD_BYTES + 4L * key.length;
-    }
-    return costBytes;
   }
 }

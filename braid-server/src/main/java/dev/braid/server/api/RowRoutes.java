@@ -106,7 +106,8 @@ final class RowRoutes {
             refusal ->
                 refusal.hasStatus(HttpResponseStatus.SERVICE_UNAVAILABLE)
                     ? limiter.runRead(
-                        List.of(request.body()),
+                        1,
+                        request.body().length,
                         () ->
                             waitForView(
                                 new WaitingRead(
@@ -153,37 +154,46 @@ final class RowRoutes {
   private CompletableFuture<Response> getRow(ViewRequest request) {
     byte[] key = request.encodePathKey();
     long minimumVersion = request.http().getLongParameter("min_version", 0, Long.MAX_VALUE);
-    return readRows(
-        request,
-        request.createRead(List.of(key), minimumVersion, getTimeoutMillis(request.http())),
-        results -> formatRow(request.codec(), key, results.get(0)));
+    return readKey(request, key, minimumVersion, result -> formatRow(request.codec(), key, result));
   }
 
   private CompletableFuture<Response> getBatch(ViewRequest request) {
-    BatchGet batch = BatchGet.parseBody(request.http().body(), request.codec());
-    return readRows(
-        request,
-        request.createRead(batch.encodedKeys(), 0, batch.timeoutMillis()),
+    byte[] body = request.http().body();
+    BatchGet batch = BatchGet.parseBody(body, request.codec());
+    Function<List<ReadResult>, Response> formatter =
         results ->
             Response.ofEncodedJson(
-                HttpResponseStatus.OK, batch.formatReply(results, request.codec())));
+                HttpResponseStatus.OK, batch.formatReply(results, request.codec()));
+    if (batch.encodedKeys().isEmpty()) {
+      return CompletableFuture.completedFuture(formatter.apply(List.of()));
+    }
+    ReadRequest read = request.createRead(batch.encodedKeys(), 0, batch.timeoutMillis());
+    return limiter.runRead(
+        batch.keyIndexes().size(),
+        body.length,
+        () -> tasks.readRows(request.http().loopIndex(), read).thenApply(formatter));
   }
 
   private CompletableFuture<Response> getPath(ViewRequest request) {
     byte[] key = request.encodePathKey();
-    return readRows(
-        request,
-        request.createRead(List.of(key), 0, getTimeoutMillis(request.http())),
-        results -> formatPath(request.job(), request.view(), key, results.get(0)));
+    return readKey(
+        request, key, 0, result -> formatPath(request.job(), request.view(), key, result));
   }
 
-  private CompletableFuture<Response> readRows(
-      ViewRequest request, ReadRequest read, Function<List<ReadResult>, Response> formatter) {
-    if (read.keys().isEmpty()) {
-      return CompletableFuture.completedFuture(formatter.apply(List.of()));
-    }
+  private CompletableFuture<Response> readKey(
+      ViewRequest request,
+      byte[] key,
+      long minimumVersion,
+      Function<ReadResult, Response> formatter) {
+    ReadRequest read =
+        request.createRead(List.of(key), minimumVersion, getTimeoutMillis(request.http()));
     return limiter.runRead(
-        read.keys(), () -> tasks.readRows(request.http().loopIndex(), read).thenApply(formatter));
+        1,
+        key.length,
+        () ->
+            tasks
+                .readRows(request.http().loopIndex(), read)
+                .thenApply(results -> formatter.apply(results.get(0))));
   }
 
   private ViewCodec getCodec(int loopIndex, ViewPlan view) {

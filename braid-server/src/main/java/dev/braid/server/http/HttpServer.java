@@ -6,7 +6,6 @@ import dev.braid.server.runtime.SocketAcceptor;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.List;
 
@@ -56,7 +55,6 @@ public final class HttpServer {
         .addLast(
             new IdleStateHandler(IDLE_TIMEOUT_SECONDS, 0, 0),
             new HttpRequestDecoder(limits),
-            new HttpResponseEncoder(),
             new RequestReader(
                 new ResponseQueue(channel, largeReplyBudget),
                 bodyBudget,

@@ -5,10 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelPromise;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -100,10 +97,9 @@ final class ResponseQueue {
           HttpException.ofUnavailable("too many large replies are waiting for their clients")
               .getResponse();
     }
-    HttpRequest head = exchange.head();
-    FullHttpResponse response = reply.toNettyResponse(!head.method().equals(HttpMethod.HEAD));
-    HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), !exchange.isLast());
-    channel.write(response, promise);
+    channel.write(
+        ResponseEncoder.encodeReply(channel.alloc(), exchange.head(), reply, exchange.isLast()),
+        promise);
   }
 
   private void flushReplies() {

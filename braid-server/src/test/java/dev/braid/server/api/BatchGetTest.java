@@ -8,6 +8,7 @@ import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadResult.Status;
 import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Json;
 import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
 import java.time.Instant;
@@ -60,6 +61,21 @@ class BatchGetTest {
               {"key": ["b"], "status": "absent"},
               {"key": "c", "status": "unavailable"}]}
             """);
+  }
+
+  @Test
+  void repeatedKeyIsReadOnceAndAnsweredAtEachPosition() {
+    BatchGet batch = parseBody("{\"keys\": [\"a\", \"b\", \"a\", \"c\", \"b\"]}");
+    ReadResult absent = new ReadResult(Status.ABSENT, new long[0], 0, 0);
+    assertThat(batch.encodedKeys())
+        .map(key -> new String(key, UTF_8))
+        .containsExactly("a", "b", "c");
+
+    byte[] reply = batch.formatReply(List.of(createRow(0), absent, ReadResult.UNAVAILABLE), codec);
+
+    assertThat(Json.parseObject(reply).get("results"))
+        .map(result -> result.get("key").asText() + " " + result.get("status").asText())
+        .containsExactly("a ok", "b absent", "a ok", "c unavailable", "b absent");
   }
 
   @ParameterizedTest

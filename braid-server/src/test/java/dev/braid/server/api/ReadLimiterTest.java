@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.server.http.Response;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -13,13 +11,12 @@ class ReadLimiterTest {
   @Test
   void readsAreRefusedUntilTheWaitingOnesEnd() {
     ReadLimiter limiter = new ReadLimiter(1_000);
-    List<byte[]> keys = Collections.nCopies(100, new byte[8]);
     CompletableFuture<Response> waiting = new CompletableFuture<>();
-    assertThat(limiter.runRead(keys, () -> waiting)).isNotDone();
-    assertThatThrownBy(() -> limiter.runRead(keys, () -> waiting))
+    assertThat(limiter.runRead(100, 800, () -> waiting)).isNotDone();
+    assertThatThrownBy(() -> limiter.runRead(100, 800, () -> waiting))
         .hasMessageContaining("too many reads");
 
     waiting.complete(Response.ofText(""));
-    assertThat(limiter.runRead(keys, () -> waiting)).isCompleted();
+    assertThat(limiter.runRead(100, 800, () -> waiting)).isCompleted();
   }
 }
