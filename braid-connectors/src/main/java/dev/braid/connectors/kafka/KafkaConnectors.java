@@ -22,9 +22,13 @@ import dev.braid.core.plan.SourcePlan;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.cache.Cache;
 import org.apache.kafka.common.cache.LRUCache;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's connections to Kafka, which all of its tasks share. It is thread-safe. */
 public final class KafkaConnectors implements AutoCloseable {
@@ -34,6 +38,8 @@ public final class KafkaConnectors implements AutoCloseable {
   private final ClientThread thread;
   private final ResultExecutors executors = ResultExecutors.createExecutors();
   private final Cache<TopicReference, TopicClient> clients = new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
+  private final Cache<String, TopicClient> clientsByBootstrapServers =
+      new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
   private final Cache<String, Boolean> warmedJobNames = new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
 
   /** {@code clientSettings} holds security settings under Kafka's own names. */
@@ -75,6 +81,21 @@ public final class KafkaConnectors implements AutoCloseable {
     }
   }
 
+  /**
+   * Runs {@code onAnswer}, on any thread, if one of a few brokers answers a request. Without an
+   * earlier {@link #warmUp} of a job that uses {@code bootstrapServers}, it sends none.
+   */
+  public void probeBrokers(String bootstrapServers, Runnable onAnswer) {
+    thread.execute(
+        () -> {
+          TopicClient client = findClient(bootstrapServers);
+          if (client != null) {
+            Futures.ignoreOutcome(
+                client.metadata().queryBrokers(this::requestVersions).thenRun(onAnswer));
+          }
+        });
+  }
+
   /** Closes the connections without waiting. Requests in progress never complete. */
   @Override
   public void close() {
@@ -102,6 +123,18 @@ public final class KafkaConnectors implements AutoCloseable {
     return writer;
   }
 
+  private CompletableFuture<ApiVersionsResponse> requestVersions(Node broker) {
+    return thread.sendRequest(
+        broker,
+        new ApiVersionsRequest.Builder(),
+        ApiVersionsResponse.class,
+        ClientThread.REQUEST_TIMEOUT_MILLIS);
+  }
+
+  private synchronized @Nullable TopicClient findClient(String bootstrapServers) {
+    return clientsByBootstrapServers.get(bootstrapServers);
+  }
+
   private TopicClient getInputClient(JobTopology job) {
     SourcePlan source = job.plan().source();
     return getClient(source.bootstrapServers(), source.topic(), job.input().topicId());
@@ -114,6 +147,7 @@ public final class KafkaConnectors implements AutoCloseable {
       client = TopicClient.createClient(thread, topic);
       clients.put(topic, client);
     }
+    clientsByBootstrapServers.put(bootstrapServers, client);
     return client;
   }
 }

@@ -57,6 +57,10 @@ public sealed interface ControlMessage {
   /** A worker cannot deliver packets to the workers at {@code peerAddresses}. */
   record BrokenLinks(int session, List<String> peerAddresses) implements ControlMessage {}
 
+  /** A worker gets no answer from {@code services}. It repeats that with each heartbeat. */
+  record UnreachableServices(int session, List<ExternalService> services)
+      implements ControlMessage {}
+
   /** A coordinator tells the others of a change that it has stored, and of the object's new tag. */
   record StoredChange(StateChange change, String tag) implements ControlMessage {}
 

@@ -14,6 +14,7 @@ import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.control.ControlMessage.UnreachableServices;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
@@ -76,6 +77,15 @@ public final class MessageCodec {
               },
               reader -> new StoredChange(StateCodec.readChange(reader), reader.readString())),
           new Format<>(PeerStatus.class, MessageCodec::writeStatus, MessageCodec::readStatus),
+          new Format<>(
+              UnreachableServices.class,
+              (writer, report) -> {
+                writer.writeVarLong(report.session());
+                FieldCodec.writeList(writer, report.services(), MessageCodec::writeService);
+              },
+              reader ->
+                  new UnreachableServices(
+                      reader.readVarInt(), FieldCodec.readList(reader, MessageCodec::readService))),
           new Format<>(
               PreloadedTasks.class,
               (writer, preloaded) -> {
@@ -204,6 +214,16 @@ public final class MessageCodec {
         FieldCodec.readEnum(reader, TaskState.class),
         reader.readVarLong(),
         reader.readBoolean() ? reader.readString() : null);
+  }
+
+  private static void writeService(ByteWriter writer, ExternalService service) {
+    FieldCodec.writeEnum(writer, service.kind());
+    writer.writeString(service.address());
+  }
+
+  private static ExternalService readService(ByteReader reader) {
+    return new ExternalService(
+        FieldCodec.readEnum(reader, ExternalService.Kind.class), reader.readString());
   }
 
   private static void writeStatus(ByteWriter writer, PeerStatus status) {

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class BrokenLinkTracker {
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
-  private static final long MIN_LINK_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The first report already follows a failed attempt to connect, and they come every 500 ms. */
+  private static final long MIN_LINK_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
   private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(5);
 
@@ -34,8 +37,6 @@ final class BrokenLinkTracker {
 
   private record Link(int fromSession, int toSession) {}
 
-  private record ReportPeriod(long firstNanos, long lastNanos) {}
-
   BrokenLinkTracker(Clock clock, FailureDetector detector) {
     this.clock = clock;
     this.detector = detector;
@@ -46,10 +47,9 @@ final class BrokenLinkTracker {
     for (String address : report.peerAddresses()) {
       WorkerSession peer = detector.findSessionByAddress(address);
       if (peer != null && detector.isHealthy(peer.id()) && detector.isHealthy(report.session())) {
-        links.merge(
+        links.compute(
             new Link(report.session(), peer.id()),
-            new ReportPeriod(now, now),
-            (old, added) -> isExpired(old) ? added : new ReportPeriod(old.firstNanos(), now));
+            (link, period) -> ReportPeriod.addReport(period, now, REPORT_TIMEOUT_NANOS));
       }
     }
   }
@@ -109,7 +109,7 @@ final class BrokenLinkTracker {
           List<Integer> ends = List.of(link.fromSession(), link.toSession());
           if (ends.stream().allMatch(isCounted::test)) {
             ends.forEach(sessionId -> linkCounts.merge(sessionId, 1, Integer::sum));
-            if (period.lastNanos() - period.firstNanos() >= MIN_LINK_AGE_NANOS) {
+            if (period.getDurationNanos() >= MIN_LINK_AGE_NANOS) {
               lastingEnds.addAll(ends);
             }
           }

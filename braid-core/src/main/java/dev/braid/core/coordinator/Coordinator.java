@@ -14,6 +14,7 @@ import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.control.ControlMessage.UnreachableServices;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.Envelope;
@@ -155,6 +156,8 @@ public final class Coordinator {
       planner.recordPartitionCount(count, getClusterState());
     } else if (message instanceof BrokenLinks links) {
       planner.recordBrokenLinks(links);
+    } else if (message instanceof UnreachableServices report) {
+      planner.recordUnreachableServices(report);
     } else if (message instanceof PreloadedTasks preloaded) {
       preloads.recordPreloads(preloaded, getClusterState());
     }

@@ -16,6 +16,7 @@ import dev.braid.state.object.ObjectStore;
 final class Planner {
   private final PeerTracker peers;
   private final BrokenLinkTracker brokenLinks;
+  private final ServiceReachability services;
   private final SessionPlanner sessions;
   private final TaskPlanner tasks;
   private final MovePlanner moves;
@@ -35,8 +36,9 @@ final class Planner {
     ControlSettings settings = environment.settings();
     this.peers = peers;
     brokenLinks = new BrokenLinkTracker(clock, detector);
-    sessions = new SessionPlanner(clock, settings, detector, peers, brokenLinks);
-    tasks = new TaskPlanner(clock, settings, detector, brokenLinks, reports);
+    services = new ServiceReachability(clock, detector);
+    sessions = new SessionPlanner(clock, settings, detector, peers, brokenLinks, services);
+    tasks = new TaskPlanner(clock, settings, detector, brokenLinks, services, reports);
     moves = new MovePlanner(clock, coordinatorSettings, detector, reports, preloads);
     cleaner = new JobCleaner(store, clock, onProgress);
     scheduler = new WriteScheduler(clock, settings);
@@ -57,6 +59,10 @@ final class Planner {
 
   void recordPartitionCount(ControlMessage.PartitionCount message, ClusterState state) {
     tasks.recordPartitionCount(message, state);
+  }
+
+  void recordUnreachableServices(ControlMessage.UnreachableServices report) {
+    services.recordReport(report);
   }
 
   void recordBrokenLinks(ControlMessage.BrokenLinks report) {

@@ -22,6 +22,7 @@ final class SessionPlanner {
   private final FailureDetector detector;
   private final PeerTracker peers;
   private final BrokenLinkTracker brokenLinks;
+  private final ServiceReachability services;
   private final RevocationThrottle throttle;
   private final Map<String, JoinAttempt> joinsByAddress = new LinkedHashMap<>();
 
@@ -32,12 +33,14 @@ final class SessionPlanner {
       ControlSettings settings,
       FailureDetector detector,
       PeerTracker peers,
-      BrokenLinkTracker brokenLinks) {
+      BrokenLinkTracker brokenLinks,
+      ServiceReachability services) {
     this.clock = clock;
     this.settings = settings;
     this.detector = detector;
     this.peers = peers;
     this.brokenLinks = brokenLinks;
+    this.services = services;
     throttle = new RevocationThrottle(clock);
   }
 
@@ -78,7 +81,8 @@ final class SessionPlanner {
       }
     }
     if (revoked.isEmpty() && tokenCount > 0) {
-      WorkerSession moved = brokenLinks.selectWorkerToMove(state);
+      WorkerSession cutOff = services.selectWorkerToMove(state);
+      WorkerSession moved = cutOff != null ? cutOff : brokenLinks.selectWorkerToMove(state);
       if (moved != null) {
         revoked.add(moved);
       }

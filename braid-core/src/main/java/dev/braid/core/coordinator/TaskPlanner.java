@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ final class TaskPlanner {
   private final ControlSettings settings;
   private final FailureDetector detector;
   private final BrokenLinkTracker brokenLinks;
+  private final ServiceReachability services;
   private final ReportTable reports;
   private final Map<Integer, Integer> partitionCounts = new TreeMap<>();
   private long lastJoinNanos;
@@ -48,11 +50,13 @@ final class TaskPlanner {
       ControlSettings settings,
       FailureDetector detector,
       BrokenLinkTracker brokenLinks,
+      ServiceReachability services,
       ReportTable reports) {
     this.clock = clock;
     this.settings = settings;
     this.detector = detector;
     this.brokenLinks = brokenLinks;
+    this.services = services;
     this.reports = reports;
   }
 
@@ -175,8 +179,11 @@ final class TaskPlanner {
         state.listActiveSessions().stream()
             .filter(session -> !session.isDraining() && detector.isHealthy(session.id()))
             .toList();
+    Set<Integer> cutOff = services.findCutOffSessions(state).keySet();
     List<WorkerSession> connected =
-        healthy.stream().filter(session -> !brokenLinks.isExcluded(session)).toList();
+        healthy.stream()
+            .filter(session -> !brokenLinks.isExcluded(session) && !cutOff.contains(session.id()))
+            .toList();
     return connected.isEmpty() ? healthy : connected;
   }
 }

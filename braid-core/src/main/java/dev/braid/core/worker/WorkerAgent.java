@@ -10,8 +10,10 @@ import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
+import dev.braid.core.control.ControlMessage.UnreachableServices;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.control.Envelope;
+import dev.braid.core.control.ExternalService;
 import dev.braid.core.control.Messenger;
 import dev.braid.core.control.RestoreShare;
 import dev.braid.core.host.HostAssignment;
@@ -55,6 +57,7 @@ public final class WorkerAgent {
   private final StoreResources storeResources;
   private final AssignmentListener listener;
   private final Messenger messenger;
+  private final ServiceMonitor services;
   private final List<String> configuredAddresses;
   private final Set<String> coordinatorAddresses;
   private final Set<String> brokenLinks = new TreeSet<>();
@@ -77,6 +80,7 @@ public final class WorkerAgent {
       int loopCount,
       List<String> coordinatorAddresses,
       StoreResources storeResources,
+      ServiceProber prober,
       AssignmentListener listener) {
     JobDefinition.initializeCodec();
     this.environment = environment;
@@ -85,6 +89,7 @@ public final class WorkerAgent {
     this.configuredAddresses = List.copyOf(coordinatorAddresses);
     this.coordinatorAddresses = new LinkedHashSet<>(coordinatorAddresses);
     messenger = new Messenger(environment.transport(), node.address());
+    services = new ServiceMonitor(environment.clock(), prober);
     registration = createRegistration(environment, node, loopCount, false);
   }
 
@@ -262,6 +267,7 @@ public final class WorkerAgent {
     }
     hasNewAssignments = false;
     List<JobPlacement> jobs = state.listRunningJobs();
+    services.handleJobs(jobs);
     List<List<TaskAssignment>> loops = current.tasks().assignTasks(state, registration.loopCount());
     List<List<PreloadAssignment>> preloads =
         current.tasks().assignPreloads(state, registration.loopCount());
@@ -287,6 +293,10 @@ public final class WorkerAgent {
       broadcastMessage(new PreloadedTasks(current.id(), List.copyOf(preloadedTaskKeys)));
     }
     preloadedTaskKeys.clear();
+    List<ExternalService> unreachable = services.probeServices(environment.clock().getNanos());
+    if (!unreachable.isEmpty()) {
+      broadcastMessage(new UnreachableServices(current.id(), unreachable));
+    }
     if (!brokenLinks.isEmpty()) {
       broadcastMessage(new BrokenLinks(current.id(), List.copyOf(brokenLinks)));
       brokenLinks.clear();

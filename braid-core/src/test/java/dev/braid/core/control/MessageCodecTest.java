@@ -67,6 +67,11 @@ class MessageCodecTest {
         new ControlMessage.PartitionCount(1, 12),
         new ControlMessage.PreloadedTasks(9, List.of(1L << 40, 3L)),
         new ControlMessage.BrokenLinks(9, List.of("host:3")),
+        new ControlMessage.UnreachableServices(
+            9,
+            List.of(
+                ExternalService.OBJECT_STORE,
+                new ExternalService(ExternalService.Kind.KAFKA, "k:9092"))),
         new ControlMessage.StoredChange(change, "tag"),
         new ControlMessage.PeerStatus(1, 2, 3, 4, true, List.of(5), List.of(6, 7)));
   }

@@ -66,6 +66,7 @@ final class TestWorker extends TestProcess {
             LOOP_COUNT,
             coordinatorAddresses,
             new StoreResources(StoreSettings.forMemoryBudget(1 << 20), DiskCache.NONE),
+            (service, onAnswer) -> onAnswer.run(),
             this::applyAssignment);
   }
 

@@ -144,10 +144,10 @@ class WorkerFailureTest {
   void workerWithTheMostBrokenLinksIsMovedOnceWithinTheBackoff() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
     List<TestWorker> workers = cluster.workers;
-    for (int second = 0; second < 12; second++) {
+    for (int second = 0; second < 10; second++) {
       workers.get(0).agent.handleBrokenLink(workers.get(2).node.address());
       workers.get(1).agent.handleBrokenLink(workers.get(2).node.address());
-      if (second > 4) {
+      if (second > 2) {
         workers.get(0).agent.handleBrokenLink(workers.get(3).node.address());
       }
       cluster.runFor(1000);

@@ -2,6 +2,7 @@ package dev.braid.server.node;
 
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
+import dev.braid.core.control.ExternalService;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
 import dev.braid.core.host.HostListener;
@@ -14,6 +15,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.source.BufferBudget;
 import dev.braid.core.task.TaskSettings;
+import dev.braid.core.worker.ServiceProber;
 import dev.braid.core.worker.WorkerAgent;
 import dev.braid.server.api.WorkerRoutes;
 import dev.braid.server.http.Router;
@@ -87,6 +89,7 @@ public final class WorkerNode {
             options.loopCount(),
             options.node().coordinatorAddresses(),
             storeResources,
+            this::probeService,
             this::applyAssignment);
   }
 
@@ -139,6 +142,14 @@ public final class WorkerNode {
     taskLoops.applyAssignment(loopIndex, assignment);
     if (loopIndex == 0) {
       background.execute(() -> assignment.jobs().forEach(job -> kafka.warmUp(job.getTopology())));
+    }
+  }
+
+  private void probeService(ExternalService service, Runnable onAnswer) {
+    if (service.kind() == ExternalService.Kind.KAFKA) {
+      kafka.probeBrokers(service.address(), () -> heartbeatLoop.execute(onAnswer));
+    } else {
+      ServiceProber.probeStore(runtime.objectStore.bindToLoop(heartbeatLoop), onAnswer);
     }
   }
 

@@ -1,7 +1,10 @@
 package dev.braid.simulation.cluster;
 
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.control.ExternalService;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.source.BufferBudget;
+import dev.braid.core.worker.ServiceProber;
 import dev.braid.core.worker.WorkerAgent;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
@@ -36,6 +39,7 @@ public final class WorkerProcess {
             cluster.getShape().loopCount(),
             cluster.listCoordinatorMachines(),
             storeResources,
+            (service, onAnswer) -> probeService(cluster.getInfrastructure(), service, onAnswer),
             (loop, assignment) -> loops.get(loop).postAssignment(assignment));
     for (int index = 0; index < cluster.getShape().loopCount(); index++) {
       loops.add(new WorkerLoop(cluster, this, index));
@@ -78,5 +82,23 @@ public final class WorkerProcess {
   /** Runs {@code action} on the heartbeat thread, unless the process crashes first. */
   public void callAgent(Consumer<WorkerAgent> action) {
     heartbeatThread.post(() -> action.accept(agent));
+  }
+
+  private void probeService(
+      Infrastructure infrastructure, ExternalService service, Runnable onAnswer) {
+    if (service.kind() == ExternalService.Kind.KAFKA) {
+      infrastructure
+          .kafka()
+          .getService()
+          .sendRequest(
+              heartbeatThread,
+              "probe",
+              "",
+              () -> true,
+              Callback.of(answer -> onAnswer.run(), failure -> {}));
+    } else {
+      ServiceProber.probeStore(
+          infrastructure.bucket().openClient(heartbeatThread, request -> {}), onAnswer);
+    }
   }
 }

@@ -166,6 +166,16 @@ public final class FaultInjector {
     infrastructure.kafka().getService().getFaults().addFault(fault, durationNanos);
   }
 
+  public void cutOffFromKafka(String machine, long durationNanos) {
+    recordFault("cut " + machine + " off from Kafka", durationNanos);
+    cutOffFromService(machine, infrastructure.kafka().getService(), durationNanos);
+  }
+
+  public void cutOffFromStore(String machine, long durationNanos) {
+    recordFault("cut " + machine + " off from the store", durationNanos);
+    cutOffFromService(machine, infrastructure.bucket().getService(), durationNanos);
+  }
+
   /**
    * Flips a bit in the task's newest checkpoint, and returns false if it has none. The task must
    * fall back, unless that is its only checkpoint, or a running epoch builds another one on it.
@@ -230,6 +240,16 @@ public final class FaultInjector {
   void recordFault(String description, long durationNanos) {
     String duration = durationNanos > 0 ? " for " + durationNanos / MILLISECOND + " ms" : "";
     context.trace().recordEvent("FAULT", description + duration);
+  }
+
+  private void cutOffFromService(String machine, RemoteService service, long durationNanos) {
+    addToScope(machine);
+    service
+        .getFaults()
+        .addFault(
+            RemoteService.ServiceFault.ofOutage(
+                request -> request.sender().getProcess().getMachine().equals(machine)),
+            durationNanos);
   }
 
   private void addToScope(String machine) {

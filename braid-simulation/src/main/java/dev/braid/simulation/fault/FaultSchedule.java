@@ -42,6 +42,7 @@ public final class FaultSchedule {
           FaultKind.INTERRUPT_COORDINATOR,
           FaultKind.REPLACE_COORDINATOR,
           FaultKind.DISTURB_TASK_KAFKA,
+          FaultKind.CUT_WORKER_FROM_KAFKA,
           FaultKind.DISTURB_TASK_STORAGE,
           FaultKind.DISTURB_COORDINATOR_STORAGE,
           FaultKind.DISTURB_ALL_STORAGE);

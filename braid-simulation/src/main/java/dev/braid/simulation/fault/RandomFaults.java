@@ -97,6 +97,8 @@ final class RandomFaults {
         simulation.getKafka().getInputLogs().forEach(InputLog::electLeader);
         services.disturbKafka("", durationNanos);
       }
+      case CUT_WORKER_FROM_KAFKA -> faults.cutOffFromKafka(machine, 2 * durationNanos);
+      case CUT_WORKER_FROM_STORE -> faults.cutOffFromStore(machine, 10 * durationNanos);
       case ADD_PARTITION -> addPartition();
       case PRODUCE_BACKLOG -> produceBacklog();
       case SHIFT_WALL_CLOCK -> shiftWallClock(random.nextBoolean() ? machine : drawCoordinator());

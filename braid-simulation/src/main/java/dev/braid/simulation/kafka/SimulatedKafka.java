@@ -54,6 +54,7 @@ public final class SimulatedKafka {
   /**
    * Returns the request path. Its operations are {@code fetch}, {@code listOffsets}, {@code
    * initialize}, {@code produce}, {@code commit} and {@code scan}, and its targets are task names.
+   * A worker's {@code probe} has an empty target.
    */
   public RemoteService getService() {
     return service;
