@@ -1,6 +1,7 @@
 package dev.braid.state;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.table.KeyHash;
 
 /**
  * A table that may exceed memory and that accepts deltas before its saved rows are downloaded. A
@@ -10,8 +11,20 @@ import dev.braid.base.bytes.ByteWriter;
  * until the next {@link TaskStore#step}.
  */
 public interface LazyTable {
-  /** Merges {@code delta} into the key's row, and returns the row number. */
-  int mergeRow(byte[] key, int offset, int length, long[] delta);
+  /**
+   * Merges {@code delta} into the row of the key that has {@code hash}, and returns the row number.
+   */
+  int mergeRow(long hash, byte[] key, int offset, int length, long[] delta);
+
+  default int mergeRow(byte[] key, int offset, int length, long[] delta) {
+    return mergeRow(KeyHash.hashKey(key, offset, length), key, offset, length, delta);
+  }
+
+  /** Brings the rows of the first {@code count} key hashes into the processor's cache. */
+  void prefetchKeys(long[] hashes, int count);
+
+  /** Brings the rows {@code rows[from]} to {@code rows[to - 1]} into the processor's cache. */
+  void prefetchRows(int[] rows, int from, int to);
 
   /** Returns the key's row number without changing its value. */
   int acquireRow(byte[] key, int offset, int length);

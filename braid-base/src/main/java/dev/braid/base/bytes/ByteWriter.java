@@ -69,6 +69,15 @@ public final class ByteWriter {
     size += Long.BYTES;
   }
 
+  /**
+   * Writes the first {@code byteCount} bytes of {@code word}: none if negative, and at most eight.
+   */
+  public void writePrefix(long word, int byteCount) {
+    ensureRemaining(Long.BYTES);
+    LONG.set(bytes, size, word);
+    size += Math.max(0, Math.min(byteCount, Long.BYTES));
+  }
+
   /** Writes {@code value} as an unsigned varint. A negative value takes ten bytes. */
   public void writeVarLong(long value) {
     ensureRemaining(MAX_VARINT_BYTES);

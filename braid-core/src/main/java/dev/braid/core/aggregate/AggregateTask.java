@@ -55,7 +55,9 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
     this.candidates = context.getRouter().listCandidates(context.getId());
     this.slots = new Slots(store.getResidentTable(), layout.view(), candidates.size());
     this.ownedRows = new OwnedRows(table, slots, layout);
-    this.deltas = new DeltaReceiver(context, store, metadata, rowWidth, this::applyDelta);
+    this.deltas =
+        new DeltaReceiver(
+            context, store, metadata, entries -> ownedRows.mergeDeltas(entries, this::queueRow));
     this.partials = new RowReceiver(context, candidates, this);
     int[] sinks = OwnedRowLayout.listSinks(plan, view);
     this.outputs = new SinkOutput[sinks.length];
@@ -175,10 +177,6 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
     for (SinkOutput output : outputs) {
       output.handleConfirmation();
     }
-  }
-
-  private void applyDelta(byte[] key, int offset, int length, long[] delta) {
-    queueRow(ownedRows.mergeDelta(key, offset, length, delta), key, offset, length);
   }
 
   private void queueRow(int row, byte[] key, int offset, int length) {

@@ -1,39 +1,68 @@
 package dev.braid.core.aggregate;
 
+import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.EntryGroup;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.read.ReadResult;
 import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
+import dev.braid.state.table.KeyHash;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The values of an owner's keys: its own aggregate of each key, merged with the key's slots. */
 final class OwnedRows {
+  /** Learns of each row that a delta has changed. The key is valid during the call only. */
+  interface ChangeListener {
+    void handleChange(int row, byte[] key, int offset, int length);
+  }
+
   private final LazyTable table;
   private final Slots slots;
   private final int viewWidth;
   private final ByteWriter keyBuffer = new ByteWriter();
   private final long[] rowBuffer;
-  private final long[] deltaBuffer;
+  private final EntryGroup deltas;
+  private final long[] hashes = new long[EntryGroup.CAPACITY];
 
   OwnedRows(LazyTable table, Slots slots, OwnedRowLayout layout) {
     this.table = table;
     this.slots = slots;
     this.viewWidth = layout.view().getWidth();
     this.rowBuffer = new long[layout.getWidth()];
-    this.deltaBuffer = new long[layout.getWidth()];
+    this.deltas = new EntryGroup(viewWidth, layout.getWidth());
   }
 
-  /** Merges a delta of the view's width, and returns the key's row number. */
-  int mergeDelta(byte[] key, int offset, int length, long[] delta) {
-    System.arraycopy(delta, 0, deltaBuffer, 0, viewWidth);
-    int row = table.mergeRow(key, offset, length, deltaBuffer);
+  /** Merges all remaining deltas of {@code entries}, and returns their number. */
+  int mergeDeltas(ByteReader entries, ChangeListener listener) {
+    byte[] keys = entries.getArray();
+    int totalCount = 0;
+    while (entries.hasRemaining()) {
+      int deltaCount = deltas.readEntries(entries);
+      for (int index = 0; index < deltaCount; index++) {
+        hashes[index] =
+            KeyHash.hashKey(keys, deltas.getKeyOffset(index), deltas.getKeyLength(index));
+      }
+      table.prefetchKeys(hashes, deltaCount);
+      for (int index = 0; index < deltaCount; index++) {
+        mergeDelta(index, keys, listener);
+      }
+      totalCount += deltaCount;
+    }
+    return totalCount;
+  }
+
+  private void mergeDelta(int index, byte[] keys, ChangeListener listener) {
+    int offset = deltas.getKeyOffset(index);
+    int length = deltas.getKeyLength(index);
+    long[] delta = deltas.getValue(index);
+    int row = table.mergeRow(hashes[index], keys, offset, length, delta);
     if (delta[RowLayout.VERSION] > 1) {
       table.prioritizeRow(row);
     }
-    return row;
+    listener.handleChange(row, keys, offset, length);
   }
 
   /**

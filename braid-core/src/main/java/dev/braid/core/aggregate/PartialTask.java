@@ -43,7 +43,10 @@ public final class PartialTask implements Task, UnconfirmedRows.Table {
     this.owners = new RowSender(context, context.getRouter().listOwners(context.getId()), this);
     this.deltas =
         new DeltaReceiver(
-            context, store, Checkpointer.openMetadata(store), layout.getWidth(), this::applyDelta);
+            context,
+            store,
+            Checkpointer.openMetadata(store),
+            entries -> EntryCodec.readEntries(entries, layout.getWidth(), this::applyDelta));
     this.checkpointer = new Checkpointer(context, store, deltas);
     assignNewRows();
   }

@@ -174,6 +174,11 @@ final class SinkOutput implements UnconfirmedRows.Table {
     table.unpinRow(row);
   }
 
+  @Override
+  public void prefetchRows(int[] rowNumbers, int from, int to) {
+    table.prefetchRows(rowNumbers, from, to);
+  }
+
   private int findEdge(byte[] key, int offset, int length) {
     if (sender.getEdgeCount() == 1) {
       return 0;

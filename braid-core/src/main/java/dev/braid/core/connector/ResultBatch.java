@@ -1,49 +1,71 @@
 package dev.braid.core.connector;
 
+import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The records of one result transaction. It is not modified once it was passed to a writer. */
 public final class ResultBatch {
-  private final ByteWriter bytes = new ByteWriter();
-  private final IntArrayList partitions = new IntArrayList();
+  /** Receives a record, whose key and value are ranges of {@code bytes}. */
+  public interface RecordConsumer {
+    /** {@code partition} is the partition's number in the result topic. */
+    void acceptRecord(
+        int partition,
+        byte[] bytes,
+        int keyOffset,
+        int keyLength,
+        int valueOffset,
+        int valueLength);
+  }
 
-  /**
-   * Record {@code i} has its key from {@code bounds[2i]} and its value from {@code bounds[2i + 1]}.
-   */
-  private final IntArrayList bounds = IntArrayList.of(0);
+  /** A large batch grows by chunks, so that it is never copied. */
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  private final List<ByteWriter> fullChunks = new ArrayList<>();
+  private ByteWriter chunk = new ByteWriter();
+  private int recordCount;
+  private int sizeBytes;
 
   public void addRecord(int partition, byte[] key, int keyOffset, int keyLength, ByteWriter value) {
-    partitions.add(partition);
-    bytes.writeBytes(key, keyOffset, keyLength);
-    bounds.add(bytes.size());
-    bytes.writeBytes(value.getArray(), 0, value.size());
-    bounds.add(bytes.size());
+    if (chunk.size() >= CHUNK_BYTES) {
+      fullChunks.add(chunk);
+      chunk = new ByteWriter(CHUNK_BYTES + CHUNK_BYTES / 16);
+    }
+    chunk.writeVarLong(partition);
+    chunk.writeSizedBytes(key, keyOffset, keyLength);
+    chunk.writeSizedBytes(value.getArray(), 0, value.size());
+    recordCount++;
+    sizeBytes += keyLength + value.size();
   }
 
   public int getRecordCount() {
-    return partitions.size();
+    return recordCount;
   }
 
+  /** Returns the total length of the keys and values. */
   public int getSizeBytes() {
-    return bytes.size();
+    return sizeBytes;
   }
 
-  /** Returns the record's partition number in the result topic. */
-  public int getPartition(int index) {
-    return partitions.getInt(index);
+  /** Passes the records to {@code consumer} in the order in which they were added. */
+  public void readRecords(RecordConsumer consumer) {
+    for (ByteWriter fullChunk : fullChunks) {
+      readChunk(fullChunk, consumer);
+    }
+    readChunk(chunk, consumer);
   }
 
-  public byte[] copyKey(int index) {
-    return copyField(2 * index);
-  }
-
-  public byte[] copyValue(int index) {
-    return copyField(2 * index + 1);
-  }
-
-  private byte[] copyField(int field) {
-    return Arrays.copyOfRange(bytes.getArray(), bounds.getInt(field), bounds.getInt(field + 1));
+  private static void readChunk(ByteWriter source, RecordConsumer consumer) {
+    ByteReader reader = new ByteReader(source.getArray(), 0, source.size());
+    while (reader.hasRemaining()) {
+      int partition = reader.readVarInt();
+      int keyLength = reader.readVarInt();
+      int keyOffset = reader.skipBytes(keyLength);
+      int valueLength = reader.readVarInt();
+      int valueOffset = reader.skipBytes(valueLength);
+      consumer.acceptRecord(
+          partition, reader.getArray(), keyOffset, keyLength, valueOffset, valueLength);
+    }
   }
 }

@@ -5,8 +5,6 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.DeltaStatus;
-import dev.braid.core.channel.EntryCodec;
-import dev.braid.core.channel.EntryCodec.EntryConsumer;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Payload;
@@ -24,6 +22,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer.Subject {
   private final TaskContext context;
   private final TaskStore store;
-  private final int rowWidth;
-  private final EntryConsumer deltaConsumer;
+  private final ToIntFunction<ByteReader> deltaApplier;
   private final Subscriptions subscriptions;
   private final Cursors cursors;
 
@@ -53,17 +51,16 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   /**
    * Subscribes from the cursors at the start of {@code metadata}, or from the job's start offsets.
+   * {@code deltaApplier} applies a frame's entries, and returns their number.
    */
   public DeltaReceiver(
       TaskContext context,
       TaskStore store,
       Optional<ByteReader> metadata,
-      int rowWidth,
-      EntryConsumer deltaConsumer) {
+      ToIntFunction<ByteReader> deltaApplier) {
     this.context = context;
     this.store = store;
-    this.rowWidth = rowWidth;
-    this.deltaConsumer = deltaConsumer;
+    this.deltaApplier = deltaApplier;
     this.cursors = new Cursors(metadata, Checkpointer.getMetadataVersion(store));
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
     handlePlacement();
@@ -119,7 +116,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         return;
       }
       consumedBytes[partition] += frame.deltas().getRemaining();
-      deltaCount += EntryCodec.readEntries(frame.deltas(), rowWidth, deltaConsumer);
+      deltaCount += deltaApplier.applyAsInt(frame.deltas());
       cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
     }
     SourceProgress progress = SourceProgress.decode(message.header().fields());

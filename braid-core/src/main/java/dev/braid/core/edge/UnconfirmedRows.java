@@ -21,6 +21,9 @@ public final class UnconfirmedRows {
     default void retainRow(int row) {}
 
     default void releaseRow(int row) {}
+
+    /** Announces that the rows {@code rows[from]} to {@code rows[to - 1]} are used next. */
+    default void prefetchRows(int[] rows, int from, int to) {}
   }
 
   /**
@@ -32,6 +35,7 @@ public final class UnconfirmedRows {
   record Taken(int leadingTakenCount, boolean isTruncated) {}
 
   private static final RowQueue EMPTY = new RowQueue();
+  private static final int PREFETCHED_ROW_COUNT = 32;
 
   private final Table table;
   private final BitSet queuedRows = new BitSet();
@@ -124,7 +128,7 @@ public final class UnconfirmedRows {
   public void visitRows(int edge, IntConsumer visitor) {
     for (RowQueue queue : List.of(inFlight[edge], queued[edge])) {
       for (int index = 0; index < queue.size(); index++) {
-        visitor.accept(queue.getRow(index));
+        visitor.accept(fetchRow(queue, index));
       }
     }
   }
@@ -142,18 +146,21 @@ public final class UnconfirmedRows {
     RowQueue taken = new RowQueue();
     RowQueue remaining = new RowQueue();
     int leadingTakenCount = 0;
+    int firstUncopiedIndex = 0;
     int index = 0;
     for (; index < queue.size() && entries.size() < maxBytes; index++) {
-      int row = queue.getRow(index);
+      int row = fetchRow(queue, index);
       if (table.writeRow(row, entries)) {
         queuedRows.clear(row);
-        taken.addFrom(queue, index);
         leadingTakenCount += index < leadingCount ? 1 : 0;
       } else {
-        remaining.addFrom(queue, index);
+        taken.addRange(queue, firstUncopiedIndex, index);
+        remaining.addRange(queue, index, index + 1);
+        firstUncopiedIndex = index + 1;
       }
     }
-    remaining.addAllFrom(queue, index);
+    taken.addRange(queue, firstUncopiedIndex, index);
+    remaining.addRange(queue, index, queue.size());
     queued[edge] = remaining.size() == 0 ? EMPTY : remaining;
     inFlight[edge] = taken;
     return new Taken(leadingTakenCount, index < queue.size());
@@ -161,7 +168,7 @@ public final class UnconfirmedRows {
 
   void confirmInFlightRows(int edge) {
     for (int index = 0; index < inFlight[edge].size(); index++) {
-      table.releaseRow(inFlight[edge].getRow(index));
+      table.releaseRow(inFlight[edge].getRows()[index]);
     }
     inFlight[edge] = EMPTY;
   }
@@ -172,17 +179,29 @@ public final class UnconfirmedRows {
   void requeueInFlightRows(int edge) {
     RowQueue merged = new RowQueue();
     for (int index = 0; index < inFlight[edge].size(); index++) {
-      int row = inFlight[edge].getRow(index);
+      int row = inFlight[edge].getRows()[index];
       if (isQueued(row)) {
         table.releaseRow(row);
       } else {
         queuedRows.set(row);
-        merged.addFrom(inFlight[edge], index);
+        merged.addRange(inFlight[edge], index, index + 1);
       }
     }
-    merged.addAllFrom(queued[edge], 0);
+    merged.addRange(queued[edge], 0, queued[edge].size());
     queued[edge] = merged;
     inFlight[edge] = EMPTY;
+  }
+
+  /**
+   * Returns the row at {@code index} in a pass over {@code queue}, and prefetches those that
+   * follow.
+   */
+  private int fetchRow(RowQueue queue, int index) {
+    if (index % PREFETCHED_ROW_COUNT == 0) {
+      table.prefetchRows(
+          queue.getRows(), index, Math.min(queue.size(), index + PREFETCHED_ROW_COUNT));
+    }
+    return queue.getRows()[index];
   }
 
   private long[] getOffsetsOfNewRows(int edge) {

@@ -2,6 +2,10 @@ package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWords;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a declared field by the bytes of its name: a hash table with linear probing. */
@@ -12,10 +16,23 @@ final class FieldIndex {
   /** A name of up to 16 bytes is identified by its length and its first and last eight bytes. */
   private record Entry(Field field, long head, long tail, int length) {}
 
+  private final Field[] fields;
   private final @Nullable Entry[] buckets;
   private final MemberPrediction firstMember = new MemberPrediction(0);
 
-  FieldIndex(Field[] fields) {
+  /** Indexes the fields of {@code columns} at index {@code level} of their paths. */
+  FieldIndex(List<Field> columns, int level) {
+    Map<String, List<Field>> columnsByName =
+        columns.stream()
+            .collect(
+                Collectors.groupingBy(
+                    field -> field.column.listFieldNames().get(level),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    fields =
+        columnsByName.values().stream()
+            .map(group -> createField(group, level))
+            .toArray(Field[]::new);
     buckets = new Entry[Integer.highestOneBit(BUCKETS_PER_FIELD * (fields.length + 1))];
     for (Field field : fields) {
       int length = field.name.length;
@@ -27,6 +44,33 @@ final class FieldIndex {
       }
       buckets[bucket] = new Entry(field, head, tail, length);
     }
+  }
+
+  /** Marks all fields as missing, at all levels. */
+  void markMissing() {
+    for (Field field : fields) {
+      field.markMissing();
+      if (field.members != null) {
+        field.members.markMissing();
+      }
+    }
+  }
+
+  /** Returns the first enclosing field, at any level, that holds neither an object nor null. */
+  @Nullable Field findMistypedParent() {
+    for (Field field : fields) {
+      if (field.members != null) {
+        JsonType type = field.getJsonType();
+        Field mistyped =
+            type == JsonType.OBJECT
+                ? field.members.findMistypedParent()
+                : type == JsonType.MISSING || type == JsonType.NULL ? null : field;
+        if (mistyped != null) {
+          return mistyped;
+        }
+      }
+    }
+    return null;
   }
 
   MemberPrediction getFirstMember() {
@@ -49,6 +93,13 @@ final class FieldIndex {
         return entry.field;
       }
     }
+  }
+
+  private static Field createField(List<Field> columns, int level) {
+    Field first = columns.get(0);
+    return first.column.listFieldNames().size() == level + 1
+        ? first
+        : new Field(first.column, level, new FieldIndex(columns, level + 1));
   }
 
   private int computeBucket(long head, long tail) {

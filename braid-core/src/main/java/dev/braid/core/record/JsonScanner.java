@@ -1,7 +1,9 @@
 package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWords;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ final class JsonScanner {
   private static final byte[] BYTE_ORDER_MARK = JsonText.encodeUtf8("\uFEFF");
 
   private final FieldIndex topLevelFields;
+  private final boolean hasNestedFields;
   private final JsonStrings strings = new JsonStrings();
 
   private int recordStart;
@@ -26,7 +29,8 @@ final class JsonScanner {
   private @Nullable String reason;
 
   JsonScanner(Field[] fields) {
-    this.topLevelFields = new FieldIndex(fields);
+    this.topLevelFields = new FieldIndex(List.of(fields), 0);
+    this.hasNestedFields = Arrays.stream(fields).anyMatch(field -> !field.column.path().isEmpty());
   }
 
   /** Sets the fields that the record has. Returns null, or the reason for the rejection. */
@@ -35,6 +39,7 @@ final class JsonScanner {
     end = offset + length;
     reason = null;
     strings.clear();
+    topLevelFields.markMissing();
     boolean hasMark = bytes[offset] != '{' && startsWith(bytes, offset, BYTE_ORDER_MARK);
     int position = skipWhitespace(bytes, offset + (hasMark ? BYTE_ORDER_MARK.length : 0));
     if (peekByte(bytes, position) != '{') {
@@ -44,7 +49,18 @@ final class JsonScanner {
     if (position != FAILED && skipWhitespace(bytes, position) != end) {
       failAt(position, "more content after the JSON object");
     }
-    return reason;
+    return reason == null && hasNestedFields ? checkParents() : reason;
+  }
+
+  private @Nullable String checkParents() {
+    Field parent = topLevelFields.findMistypedParent();
+    return parent == null
+        ? null
+        : "column %s needs an object in field '%s', but got %s"
+            .formatted(
+                parent.column.name(),
+                new String(parent.name, StandardCharsets.UTF_8),
+                parent.getJsonType().getDescription());
   }
 
   /** Scans an object that has declared fields, and stores them. */
@@ -163,6 +179,10 @@ final class JsonScanner {
   /** Scans a container or a keyword, or a value with more leading whitespace than predicted. */
   private int scanOtherValue(byte[] bytes, int start, int depth, @Nullable Field field) {
     int first = peekByte(bytes, start);
+    if (field != null && field.members != null) {
+      // Of two members with one name, the last counts as a whole.
+      field.members.markMissing();
+    }
     if (first == '{' || first == '[') {
       return scanContainer(bytes, start, depth + 1, field);
     }
@@ -179,7 +199,12 @@ final class JsonScanner {
     if (field != null) {
       field.setJsonType(isObject ? JsonType.OBJECT : JsonType.ARRAY);
     }
-    return isObject ? scanUndeclaredObject(bytes, start, depth) : scanArray(bytes, start, depth);
+    if (!isObject) {
+      return scanArray(bytes, start, depth);
+    }
+    return field != null && field.members != null
+        ? scanDeclaredObject(bytes, start, depth, field.members)
+        : scanUndeclaredObject(bytes, start, depth);
   }
 
   private int scanKeyword(byte[] bytes, int start, @Nullable Field field) {

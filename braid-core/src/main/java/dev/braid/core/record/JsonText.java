@@ -75,6 +75,30 @@ final class JsonText {
   }
 
   static void writeInteger(long number, ByteWriter target) {
+    if (number >= 0 && number < EIGHT_DIGITS) {
+      long digits = splitDigits(number);
+      int zeroCount = Long.numberOfTrailingZeros(digits | 1L << (Long.SIZE - Byte.SIZE)) >>> 3;
+      target.writePrefix(
+          (digits + '0' * LOW_BITS) >>> (Byte.SIZE * zeroCount), Long.BYTES - zeroCount);
+    } else {
+      writeLongInteger(number, target);
+    }
+  }
+
+  /**
+   * Returns the eight decimal digits of {@code number}, with the most significant in the first
+   * byte.
+   */
+  private static long splitDigits(long number) {
+    // Each step divides all lanes at once, by multiplying with a scaled reciprocal.
+    long quadruples = (number / 10_000) | ((number % 10_000) << 32);
+    long hundreds = ((quadruples * 10_486) >>> 20) & 0x0000007F0000007FL;
+    long pairs = hundreds | (quadruples - 100 * hundreds) << 16;
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+    return tens | (pairs - 10 * tens) << 8;
+  }
+
+  private static void writeLongInteger(long number, ByteWriter target) {
     if (number < 0) {
       target.writeByte('-');
     }

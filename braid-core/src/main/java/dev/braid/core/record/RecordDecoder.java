@@ -30,9 +30,7 @@ final class RecordDecoder {
     if (length > RecordLimits.MAX_RECORD_BYTES) {
       return "the record exceeds the limit of " + RecordLimits.MAX_RECORD_BYTES + " bytes";
     }
-    for (Field field : fields) {
-      field.markMissing();
-    }
+
     String reason = scanner.scanRecord(bytes, offset, length);
     for (int index = 0; reason == null && index < fields.length; index++) {
       if (!fields[index].isFinal()) {

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.RowFormatter;
@@ -20,12 +21,18 @@ final class ResultEncoder {
   private final int sink;
   private final int rowWidth;
   private final KeyRouter router;
+
+  /** The partitions of the task. If it has only one, a key needs no hashing. */
+  private final int[] partitions;
+
   private final RowFormatter formatter;
   private final ByteWriter json = new ByteWriter();
 
-  ResultEncoder(JobTopology topology, int sink) {
+  ResultEncoder(JobTopology topology, TaskId task) {
+    this.sink = task.stage();
+    this.partitions = topology.results().get(sink).listPartitions(task.index());
     ViewPlan view = topology.plan().views().get(topology.plan().sinks().get(sink).view());
-    this.sink = sink;
+
     this.rowWidth = view.layout().getWidth();
     this.router = new KeyRouter(topology);
     this.formatter = new RowFormatter(view);
@@ -51,8 +58,11 @@ final class ResultEncoder {
               json.writeByte('{');
               formatter.writeFields(key, offset, length, row, json);
               json.writeByte('}');
-              batch.addRecord(
-                  router.getResultPartition(sink, key, offset, length), key, offset, length, json);
+              int partition =
+                  partitions.length == 1
+                      ? partitions[0]
+                      : router.getResultPartition(sink, key, offset, length);
+              batch.addRecord(partition, key, offset, length, json);
             }
           });
     }

@@ -65,7 +65,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     SinkPlan plan = topology.plan().sinks().get(context.getId().stage());
     this.context = context;
     this.commitIntervalNanos = TimeUnit.MILLISECONDS.toNanos(plan.commitIntervalMillis());
-    this.encoder = new ResultEncoder(topology, context.getId().stage());
+    this.encoder = new ResultEncoder(topology, context.getId());
     this.owners =
         new RowReceiver(
             context, context.getRouter().listSinkSenders(plan.view(), context.getId()), this);

@@ -10,6 +10,8 @@ import java.math.BigInteger;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,6 +156,47 @@ class RecordDecoderTest {
 
   private static String decodeRequiredText(String record) {
     return decodeColumn(ColumnType.VARCHAR, false, false, record.getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    {"a":{"x":1,"b":{"c":"deep"},"d":"near"},"d":"top"} | deep near
+    {"a":{"d":"near"},"c":"top"}                        | NULL near
+    {"a":{"b":null}}                                    | NULL NULL
+    {"other":{"a":{"d":"near"}}}                        | NULL NULL
+    {"a":{"b":{"c":"first"}},"a":{"d":"last"}}          | NULL last
+    {"a":{"b":{"c":"first"}},"a":null}                  | NULL NULL
+    {"a":{"b":7},"a":{}}                                | NULL NULL
+    {"a":[{"d":"near"}]}                                | column a.b.c needs an object in field 'a', but got an array
+    {"a":{"b":"text"}}                                  | column a.b.c needs an object in field 'b', but got a string
+    """)
+  void nestedColumnsFollowTheirPaths(String record, String expected) {
+    List<SourceColumn> columns =
+        Stream.of(List.of("a", "b", "c"), List.of("a", "d"))
+            .map(
+                path ->
+                    new SourceColumn(String.join(".", path), ColumnType.VARCHAR, true, path, 0, 0))
+            .toList();
+    RecordDecoder decoder = new RecordDecoder(new SourcePlan("s", "k", "t", columns, false));
+    List<Value> values = List.of(decoder.getColumnValue(0), decoder.getColumnValue(1));
+    byte[] bytes = (record + " ".repeat(32)).getBytes(UTF_8);
+
+    // The second pass uses the names that the first has learned.
+    for (int pass = 0; pass < 2; pass++) {
+      String reason = decoder.decodeRecord(bytes, 0, bytes.length);
+      Stream<String> texts =
+          values.stream()
+              .map(
+                  value ->
+                      value.isNull
+                          ? "NULL"
+                          : new String(value.bytes, value.offset, value.length, UTF_8));
+      assertThat(reason != null ? reason : texts.collect(Collectors.joining(" ")))
+          .isEqualTo(expected);
+    }
   }
 
   private static String decodeColumn(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.SamplePlans;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +21,20 @@ class RowFormatterTest {
             "{\"seller_id\":\"s\\\"\\u0009\",\"clicks\":850,\"carts\":120,\"payments\":30,"
                 + "\"revenue_cents\":-9223372036854775808,\"version\":1000}");
     assertThat(RowFormatter.parseVersion(row.getBytes(UTF_8))).isEqualTo(1000);
+  }
+
+  @Test
+  void integersAreWrittenAsByTheJdk() {
+    Random random = new Random(1);
+    LongStream.concat(
+            LongStream.range(-10, 20_000),
+            random.longs(100_000).map(bits -> bits >> random.nextInt(64)))
+        .forEach(
+            number -> {
+              ByteWriter json = new ByteWriter();
+              JsonText.writeInteger(number, json);
+              assertThat(json.toByteArray()).asString(UTF_8).isEqualTo(Long.toString(number));
+            });
   }
 
   @Test

@@ -10,6 +10,8 @@ import dev.braid.core.channel.RowFrame;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.SampleTopologies;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.RowLayout;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,7 +29,7 @@ class ResultEncoderTest {
     int maxBytes = frames.stream().mapToInt(frame -> frame.frame().rows().getRemaining()).sum();
 
     ResultEncoder.Transaction transaction =
-        new ResultEncoder(TOPOLOGY, 0).encodeFrames(frames, maxBytes);
+        new ResultEncoder(TOPOLOGY, new TaskId(TaskKind.SINK, 0, 0)).encodeFrames(frames, maxBytes);
 
     int frameCount = transaction.frameCount();
     int sizeBytes = transaction.batch().getSizeBytes();

@@ -49,18 +49,24 @@ final class ResultLogs {
   }
 
   void appendBatch(ResultBatch batch) {
-    for (int index = 0; index < batch.getRecordCount(); index++) {
-      int partitionIndex = Arrays.binarySearch(partitions, batch.getPartition(index));
-      if (partitionIndex < 0) {
-        throw new Violation(
-            SimulatedKafka.class,
-            "the owner of partitions %s wrote to partition %d"
-                .formatted(Arrays.toString(partitions), batch.getPartition(index)));
-      }
-      long offset = endOffsets[partitionIndex]++;
-      openRecords.add(
-          new ResultRecord(partitionIndex, offset, batch.copyKey(index), batch.copyValue(index)));
+    batch.readRecords(this::appendRecord);
+  }
+
+  private void appendRecord(
+      int partition, byte[] bytes, int keyOffset, int keyLength, int valueOffset, int valueLength) {
+    int partitionIndex = Arrays.binarySearch(partitions, partition);
+    if (partitionIndex < 0) {
+      throw new Violation(
+          SimulatedKafka.class,
+          "the owner of partitions %s wrote to partition %d"
+              .formatted(Arrays.toString(partitions), partition));
     }
+    openRecords.add(
+        new ResultRecord(
+            partitionIndex,
+            endOffsets[partitionIndex]++,
+            Arrays.copyOfRange(bytes, keyOffset, keyOffset + keyLength),
+            Arrays.copyOfRange(bytes, valueOffset, valueOffset + valueLength)));
   }
 
   void commitTransaction() {

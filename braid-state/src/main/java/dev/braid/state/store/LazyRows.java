@@ -31,10 +31,20 @@ final class LazyRows implements LazyTable {
   }
 
   @Override
-  public int mergeRow(byte[] key, int offset, int length, long[] delta) {
-    int row = acquireRow(key, offset, length);
+  public int mergeRow(long hash, byte[] key, int offset, int length, long[] delta) {
+    int row = table.acquireRow(hash, key, offset, length);
     table.mergeDelta(row, delta);
     return row;
+  }
+
+  @Override
+  public void prefetchKeys(long[] hashes, int count) {
+    table.rows.prefetchKeys(hashes, count);
+  }
+
+  @Override
+  public void prefetchRows(int[] rows, int from, int to) {
+    table.rows.prefetchRows(rows, from, to);
   }
 
   @Override

@@ -82,7 +82,7 @@ final class LongKeyPool {
     int remaining = length;
     for (int cell = firstCell; cell != NO_CELL; cell = getNextCell(cell)) {
       for (int word = 1; word < CELL_WORDS; word++, remaining -= Long.BYTES) {
-        KeyWords.writeWord(getPage(cell)[getOffset(cell) + word], remaining, target);
+        target.writePrefix(getPage(cell)[getOffset(cell) + word], remaining);
       }
     }
   }

@@ -42,6 +42,12 @@ public final class PagedRowTable {
   /** All rows below this one are in use. */
   private int freeRowFloor;
 
+  /**
+   * Java has no prefetch instruction. Storing a sum here keeps the compiler from removing the
+   * loads.
+   */
+  private long prefetchedSum;
+
   public PagedRowTable(int width) {
     this.rowWords = VALUE_WORD + width;
   }
@@ -84,6 +90,29 @@ public final class PagedRowTable {
       }
     }
     return NO_ROW;
+  }
+
+  /** Loads all buckets and then all rows, so that their cache misses overlap. */
+  public void prefetchKeys(long[] hashes, int count) {
+    long sum = prefetchedSum;
+    for (int key = 0; key < count; key++) {
+      int upperHash = (int) (hashes[key] >>> 32);
+      long[] buckets = index.getBuckets(upperHash);
+      sum += buckets[upperHash & (buckets.length - 1)];
+    }
+    for (int key = 0; key < count; key++) {
+      int row = index.findFirstRow((int) (hashes[key] >>> 32));
+      sum += row == NO_ROW ? 0 : touchRow(row);
+    }
+    prefetchedSum = sum;
+  }
+
+  public void prefetchRows(int[] rows, int from, int to) {
+    long sum = prefetchedSum;
+    for (int position = from; position < to; position++) {
+      sum += touchRow(rows[position]);
+    }
+    prefetchedSum = sum;
   }
 
   /** Adds a key that has no row. */
@@ -158,9 +187,16 @@ public final class PagedRowTable {
     if (tag == LONG_KEY_TAG) {
       longKeys.copyKey((int) page[start + 1], (int) page[start + 2], target);
     } else {
-      KeyWords.writeWord(page[start + 1], tag - 1, target);
-      KeyWords.writeWord(page[start + 2], tag - 1 - Long.BYTES, target);
+      target.writePrefix(page[start + 1], tag - 1);
+      target.writePrefix(page[start + 2], tag - 1 - Long.BYTES);
     }
+  }
+
+  /** Reads from up to three cache lines, which cover a row of 17 words. */
+  private long touchRow(int row) {
+    long[] page = getPage(row);
+    int start = getRowOffset(row);
+    return page[start] + page[start + rowWords / 2] + page[start + rowWords - 1];
   }
 
   private boolean matchesKey(int row, byte[] key, int offset, int length) {

@@ -58,6 +58,17 @@ final class ShardedIndex {
     return directory[getDirectoryIndex(hash)].buckets;
   }
 
+  /** Returns the first row that has {@code hash}, or -1. */
+  int findFirstRow(int hash) {
+    long[] buckets = getBuckets(hash);
+    int mask = buckets.length - 1;
+    int bucket = hash & mask;
+    while (buckets[bucket] != 0 && getHash(buckets[bucket]) != hash) {
+      bucket = (bucket + 1) & mask;
+    }
+    return getRow(buckets[bucket]);
+  }
+
   void addRow(int hash, int row) {
     Shard shard = directory[getDirectoryIndex(hash)];
     while (shard.entryCount >= shard.buckets.length / 4 * 3) {

@@ -1,40 +1,58 @@
 package dev.braid.connectors.kafka.result;
 
+import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.connector.ResultBatch;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.DefaultRecord;
+import java.util.function.IntFunction;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
-import org.jspecify.annotations.Nullable;
 
-/** Encodes one partition's share of a transaction as Kafka record batches of a bounded size. */
+/**
+ * Encodes one partition's share of a transaction as Kafka record batches of a bounded size. Kafka's
+ * own builder writes a record byte by byte through a stream, at five times the cost. Every number
+ * in a record is a zigzag varint:
+ *
+ * <pre>
+ * length | attributes: 0 | timestamp delta: 0 | offset delta |
+ *          key length | key | value length | value | header count: 0
+ * </pre>
+ */
 final class BatchEncoder {
   private static final int MAX_BATCH_BYTES = 1_000_000;
+  private static final byte[] EMPTY_HEADER = new byte[DefaultRecordBatch.RECORD_BATCH_OVERHEAD];
 
-  /** A record's length, attributes, deltas, field lengths and header count, at their longest. */
-  private static final int RECORD_OVERHEAD_BYTES = DefaultRecord.MAX_RECORD_OVERHEAD + 11;
+  /** The attributes, the timestamp delta and the header count. */
+  private static final int ZERO_FIELD_BYTES = 3;
+
+  /** Those fields and the four varints at their longest. */
+  private static final int MAX_RECORD_OVERHEAD_BYTES = ZERO_FIELD_BYTES + 4 * 5;
 
   private final ProducerIdAndEpoch producer;
+  private final long timestampMillis = System.currentTimeMillis();
   private final int maxBatchBytes;
-  private final int initialCapacityBytes;
   private final Queue<MemoryRecords> batches = new ArrayDeque<>();
-  private @Nullable MemoryRecordsBuilder builder;
-  private int batchBytes;
+  private long expectedRemainingBytes;
+  private ByteWriter batch = new ByteWriter(0);
+  private int batchRecordCount;
 
   /** Every transaction has a new producer epoch, so its sequence numbers start at zero. */
-  private int nextSequence;
+  private int baseSequence;
 
-  private BatchEncoder(ProducerIdAndEpoch producer, int maxBatchBytes, int initialCapacityBytes) {
+  private BatchEncoder(ProducerIdAndEpoch producer, int maxBatchBytes, long expectedBytes) {
     this.producer = producer;
     this.maxBatchBytes = maxBatchBytes;
-    this.initialCapacityBytes = initialCapacityBytes;
+    this.expectedRemainingBytes = expectedBytes;
   }
 
   /** Returns the batches of each partition that has a record, in the order of their sequence. */
@@ -42,21 +60,15 @@ final class BatchEncoder {
       ResultBatch records, ProducerIdAndEpoch producer, int partitionCount, int topicBatchBytes) {
     int maxBatchBytes = Math.min(topicBatchBytes, MAX_BATCH_BYTES);
     long totalBytes =
-        records.getSizeBytes() + (long) RECORD_OVERHEAD_BYTES * records.getRecordCount();
-    int capacityBytes =
-        (int)
-            Math.min(
-                maxBatchBytes,
-                DefaultRecordBatch.RECORD_BATCH_OVERHEAD + totalBytes / partitionCount);
-    long timestampMillis = System.currentTimeMillis();
-    Map<Integer, BatchEncoder> encoders = new HashMap<>();
-    for (int index = 0; index < records.getRecordCount(); index++) {
-      encoders
-          .computeIfAbsent(
-              records.getPartition(index),
-              partition -> new BatchEncoder(producer, maxBatchBytes, capacityBytes))
-          .appendRecord(timestampMillis, records.copyKey(index), records.copyValue(index));
-    }
+        records.getSizeBytes() + (long) MAX_RECORD_OVERHEAD_BYTES * records.getRecordCount();
+    Int2ObjectMap<BatchEncoder> encoders = new Int2ObjectOpenHashMap<>();
+    IntFunction<BatchEncoder> createEncoder =
+        partition -> new BatchEncoder(producer, maxBatchBytes, totalBytes / partitionCount);
+    records.readRecords(
+        (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
+            encoders
+                .computeIfAbsent(partition, createEncoder)
+                .appendRecord(bytes, keyOffset, keyLength, valueOffset, valueLength));
     Map<Integer, Queue<MemoryRecords>> batchesByPartition = new HashMap<>();
     encoders.forEach(
         (partition, encoder) -> {
@@ -66,33 +78,56 @@ final class BatchEncoder {
     return batchesByPartition;
   }
 
-  private void appendRecord(long timestampMillis, byte[] key, byte[] value) {
-    int recordBytes = key.length + value.length + RECORD_OVERHEAD_BYTES;
-    if (batchBytes + recordBytes > maxBatchBytes) {
+  private void appendRecord(
+      byte[] bytes, int keyOffset, int keyLength, int valueOffset, int valueLength) {
+    if (batchRecordCount > 0
+        && batch.size() + keyLength + valueLength + MAX_RECORD_OVERHEAD_BYTES > maxBatchBytes) {
       finishBatch();
     }
-    if (builder == null) {
-      builder =
-          MemoryRecords.builder(
-              ByteBuffer.allocate(
-                  Math.max(initialCapacityBytes, DefaultRecordBatch.RECORD_BATCH_OVERHEAD)),
-              Compression.NONE,
-              /* baseOffset= */ 0,
-              producer.producerId,
-              producer.epoch,
-              nextSequence,
-              /* isTransactional= */ true);
-      batchBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    if (batchRecordCount == 0) {
+      long capacityBytes = EMPTY_HEADER.length + Math.max(0, expectedRemainingBytes);
+      batch = new ByteWriter((int) Math.min(maxBatchBytes, capacityBytes));
+      batch.writeBytes(EMPTY_HEADER, 0, EMPTY_HEADER.length);
     }
-    builder.append(timestampMillis, key, value);
-    batchBytes += recordBytes;
-    nextSequence++;
+    batch.writeSignedVarLong(
+        (long) ZERO_FIELD_BYTES
+            + ByteUtils.sizeOfVarint(batchRecordCount)
+            + ByteUtils.sizeOfVarint(keyLength)
+            + keyLength
+            + ByteUtils.sizeOfVarint(valueLength)
+            + valueLength);
+    batch.writePrefix(0, 2);
+    batch.writeSignedVarLong(batchRecordCount++);
+    batch.writeSignedVarLong(keyLength);
+    batch.writeBytes(bytes, keyOffset, keyLength);
+    batch.writeSignedVarLong(valueLength);
+    batch.writeBytes(bytes, valueOffset, valueLength);
+    batch.writeByte(0);
   }
 
   private void finishBatch() {
-    if (builder != null) {
-      batches.add(builder.build());
-      builder = null;
-    }
+    ByteBuffer buffer = ByteBuffer.wrap(batch.getArray(), 0, batch.size());
+    DefaultRecordBatch.writeHeader(
+        buffer,
+        /* baseOffset= */ 0,
+        /* lastOffsetDelta= */ batchRecordCount - 1,
+        batch.size(),
+        RecordBatch.MAGIC_VALUE_V2,
+        CompressionType.NONE,
+        TimestampType.CREATE_TIME,
+        /* baseTimestamp= */ timestampMillis,
+        /* maxTimestamp= */ timestampMillis,
+        producer.producerId,
+        producer.epoch,
+        baseSequence,
+        /* isTransactional= */ true,
+        /* isControlBatch= */ false,
+        /* isDeleteHorizonSet= */ false,
+        RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        batchRecordCount);
+    batches.add(MemoryRecords.readableRecords(buffer.rewind()));
+    expectedRemainingBytes -= batch.size();
+    baseSequence += batchRecordCount;
+    batchRecordCount = 0;
   }
 }
