@@ -27,7 +27,7 @@ public record JobShape(
     int resultPartitionCount,
     int sinkTaskCount) {
 
-  JobSubmission createSubmission(JobPlan plan) {
+  public JobSubmission createSubmission(JobPlan plan) {
     InputTopic input = new InputTopic("events-id", listStartOffsets(partitionCount));
     List<ResultTopic> results =
         plan.sinks().stream()

@@ -6,6 +6,7 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -54,6 +55,7 @@ public final class SimulatedNetwork {
   private final Interceptor<Message> interceptor = new Interceptor<>();
   private final ActiveFaults<LinkFault> faults;
   private final Map<Link, long[]> lastArrivalNanos = new HashMap<>();
+  private Consumer<Message> sendListener = message -> {};
 
   public SimulatedNetwork(SimulationContext context) {
     this.context = context;
@@ -68,6 +70,11 @@ public final class SimulatedNetwork {
     return faults;
   }
 
+  /** Passes every message that is sent from now on to {@code listener}. */
+  public void addSendListener(Consumer<Message> listener) {
+    sendListener = sendListener.andThen(listener);
+  }
+
   /** Runs {@code deliver} for each copy of {@code content} that reaches {@code receiver}. */
   public void sendMessage(
       SimulatedThread sender,
@@ -80,6 +87,7 @@ public final class SimulatedNetwork {
       return;
     }
     Message message = new Message(sender, receiver, traffic, content);
+    sendListener.accept(message);
     context
         .trace()
         .recordDetail(

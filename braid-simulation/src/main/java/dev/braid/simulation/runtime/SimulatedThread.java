@@ -35,6 +35,7 @@ public final class SimulatedThread {
   private boolean isRunning;
   private boolean isInterrupted;
   private int consecutiveStepCount;
+  private long stepCount;
 
   SimulatedThread(SimulationContext context, SimulatedProcess process, String name) {
     this.context = context;
@@ -48,6 +49,10 @@ public final class SimulatedThread {
 
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  public long getStepCount() {
+    return stepCount;
   }
 
   /** Starts to call {@code step}, which returns its next deadline on the process's clock. */
@@ -151,6 +156,7 @@ public final class SimulatedThread {
     }
     long deadlineNanos = process.isAlive() ? stateMachine.getAsLong() : Clock.NEVER;
     isRunning = false;
+    stepCount++;
     scheduleNextStep(deadlineNanos);
   }
 
