@@ -58,7 +58,9 @@ public final class Outbox {
     PacketFormat.writeEntry(packet.bytes, target, payloadBytes);
   }
 
-  public boolean isEmpty() {
+  public Endpoint getOrigin() { return origin; }
+
+public boolean isEmpty() {
     return packets.isEmpty();
   }
 

@@ -127,7 +127,7 @@ public final class RowSender {
   public long sendRows(long nowNanos, long completeThroughMillis) {
     boolean isNoticeDue = nowNanos >= nextNoticeNanos;
     if (isNoticeDue) {
-      nextNoticeNanos = nowNanos + context.getSettings().progressIntervalNanos();
+      nextNoticeNanos = context.getCadence().getNextNoticeNanos(nowNanos);
     }
     boolean isLoadPollDue = nowNanos >= nextLoadPollNanos;
     boolean isWaitingForLoad = false;

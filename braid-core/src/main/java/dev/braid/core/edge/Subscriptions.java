@@ -67,7 +67,7 @@ final class Subscriptions {
     senderEpochs[edge] = context.getPlacement().getEpoch(receiver.getSender(edge));
     receiver.resetEdge(edge);
     unansweredEdges.set(edge);
-    retryIntervalNanos = context.getSettings().retryIntervalNanos();
+    retryIntervalNanos = context.getCadence().getRetryIntervalNanos();
     nextRetryNanos = context.getNanos() + retryIntervalNanos;
     sendStatus(edge);
   }
@@ -98,7 +98,7 @@ final class Subscriptions {
   }
 
   void sendAllStatuses() {
-    nextStatusNanos = context.getNanos() + context.getSettings().statusIntervalNanos();
+    nextStatusNanos = context.getCadence().getNextStatusNanos(context.getNanos());
     for (int edge = 0; edge < ids.length; edge++) {
       sendStatus(edge);
     }
@@ -113,7 +113,7 @@ final class Subscriptions {
     }
     if (nowNanos >= nextRetryNanos) {
       retryIntervalNanos =
-          Math.min(2 * retryIntervalNanos, context.getSettings().getMaxRetryIntervalNanos());
+          Math.min(2 * retryIntervalNanos, context.getCadence().getMaxRetryIntervalNanos());
       nextRetryNanos = nowNanos + retryIntervalNanos;
       unansweredEdges.stream().forEach(this::sendStatus);
     }

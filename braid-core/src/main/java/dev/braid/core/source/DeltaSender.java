@@ -162,7 +162,7 @@ final class DeltaSender {
     }
     boolean hasMoreToReplay = replayBatches();
     if (nowNanos >= nextNoticeNanos) {
-      nextNoticeNanos = nowNanos + context.getSettings().progressIntervalNanos();
+      nextNoticeNanos = context.getCadence().getNextNoticeNanos(nowNanos);
       header = null;
       for (int receiver = 0; receiver < receivers.size(); receiver++) {
         if (receivers.isSubscribed(receiver)) {

@@ -311,7 +311,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   }
 
   private void flushBatch(long nowNanos) {
-    nextFlushNanos = nowNanos + context.getSettings().flushIntervalNanos();
+    nextFlushNanos = context.getCadence().getNextFlushNanos(nowNanos);
     sender.sendBatch(builder.finishBatch());
   }
 

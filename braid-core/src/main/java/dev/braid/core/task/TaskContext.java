@@ -21,6 +21,7 @@ public final class TaskContext {
   private final int epoch;
   private final Consumer<Runnable> eventHandler;
   private final KeyRouter router;
+private final Cadence cadence;
   private JobPlacement placement;
   private long lastSubscriptionId;
   private boolean isClosed;
@@ -46,6 +47,7 @@ public final class TaskContext {
     this.epoch = epoch;
     this.eventHandler = eventHandler;
     this.router = new KeyRouter(placement.getTopology());
+this.cadence = new Cadence(services.settings(), placement.getTopology(), services.outbox().getOrigin().address());
     this.lastSubscriptionId = (2L * epoch + (isLoadedAfterFence ? 1 : 0)) << 32;
   }
 
@@ -73,7 +75,9 @@ public final class TaskContext {
     return services.settings();
   }
 
-  public long getNanos() {
+  public Cadence getCadence() { return cadence; }
+
+public long getNanos() {
     return services.clock().getNanos();
   }
 

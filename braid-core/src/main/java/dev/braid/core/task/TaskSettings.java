@@ -4,9 +4,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The intervals and limits of the data plane. None of them affects routing or results, so workers
- * may differ in them.
+ * may differ in them. {@link Cadence} stretches some intervals for a large job.
  *
- * @param flushIntervalNanos the shortest time between two batches of a source, or frames of a
+ * @param flushIntervalNanos the period of the batches of a busy source, and of the frames of a
  *     partial task
  * @param maxBatchDeltas a batch with this many combined deltas is sent at once
  * @param maxFrameBytes the size at which a replayed frame or a row frame ends
