@@ -3,9 +3,11 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
+import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.RowFrame;
+import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.TaskId;
@@ -109,6 +111,11 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
     if (!frame.isNotice()) {
       partials.confirmFrame(edge, frame);
     }
+  }
+
+  @Override
+  public void handleNotice(int partition, DeltaFrame notice, SourceProgress progress) {
+    deltas.handleFrame(partition, notice, progress);
   }
 
   @Override

@@ -2,8 +2,10 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
+import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.Message;
+import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
@@ -70,6 +72,11 @@ public final class PartialTask implements Task, UnconfirmedRows.Table {
           throw new FormatException(
               "a partial task got a message of type " + message.header().type());
     }
+  }
+
+  @Override
+  public void handleNotice(int partition, DeltaFrame notice, SourceProgress progress) {
+    deltas.handleFrame(partition, notice, progress);
   }
 
   @Override

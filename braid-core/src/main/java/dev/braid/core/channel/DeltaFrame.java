@@ -14,7 +14,7 @@ public record DeltaFrame(
     long subscription, long fromOffset, long toOffset, int leaderEpoch, ByteReader deltas)
     implements Payload {
   public static DeltaFrame readFrom(ByteReader reader) {
-    long subscription = reader.readVarLong();
+    long subscription = Subscription.readId(reader);
     long fromOffset = reader.readVarLong();
     long toOffset = fromOffset + reader.readVarLong();
     return new DeltaFrame(
@@ -23,7 +23,7 @@ public record DeltaFrame(
 
   @Override
   public void writeTo(ByteWriter writer) {
-    writer.writeVarLong(subscription);
+    Subscription.writeId(writer, subscription);
     writer.writeVarLong(fromOffset);
     writer.writeVarLong(toOffset - fromOffset);
     writer.writeSignedVarLong(leaderEpoch);

@@ -9,18 +9,18 @@ import dev.braid.base.bytes.ByteWriter;
  * @param cursor the first offset that the receiver has not applied
  * @param leaderEpoch the Kafka leader epoch of {@code cursor - 1}, or -1 if it is unknown
  * @param creditBytes the source may start a frame while it has sent fewer delta bytes on the
- *     subscription
+ *     subscription; both counts wrap around, so only their difference has a meaning
  * @param retainedCursor no later epoch of the receiver will ask for an earlier offset (R3, R11)
  */
 public record DeltaStatus(
-    Subscription subscription, long cursor, int leaderEpoch, long creditBytes, long retainedCursor)
+    Subscription subscription, long cursor, int leaderEpoch, int creditBytes, long retainedCursor)
     implements Payload {
   public static DeltaStatus readFrom(ByteReader reader) {
     return new DeltaStatus(
         Subscription.readFrom(reader),
         reader.readVarLong(),
         (int) reader.readSignedVarLong(),
-        reader.readVarLong(),
+        (int) reader.readVarLong(),
         reader.readVarLong());
   }
 
@@ -29,7 +29,7 @@ public record DeltaStatus(
     subscription.writeTo(writer);
     writer.writeVarLong(cursor);
     writer.writeSignedVarLong(leaderEpoch);
-    writer.writeVarLong(creditBytes);
+    writer.writeVarLong(Integer.toUnsignedLong(creditBytes));
     writer.writeVarLong(retainedCursor);
   }
 }

@@ -17,7 +17,9 @@ public enum MessageType {
   /** Any event loop to an owner: keys to read. */
   READ_QUERY(6),
   /** An owner to the event loop that asked. */
-  READ_REPLY(7);
+  READ_REPLY(7),
+  /** Source to event loop: a {@link NoticeBatch}, under a header with {@link SourceProgress}. */
+  DELTA_NOTICES(8);
 
   private static final MessageType[] TYPES = values();
 

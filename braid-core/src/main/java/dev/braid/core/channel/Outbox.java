@@ -3,6 +3,7 @@ package dev.braid.core.channel;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.TaskId;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outbox {
   private static final int TARGET_PACKET_BYTES = 1 << 20;
+  private static final int MAX_KNOWN_ENDPOINT_COUNT = 1 << 16;
 
   private static final class Packet {
     final Endpoint destination;
@@ -29,6 +31,7 @@ public final class Outbox {
   private final Endpoint origin;
   private final List<Packet> packets = new ArrayList<>();
   private final Map<Endpoint, Packet> openPackets = new HashMap<>();
+  private final ObjectOpenHashSet<Endpoint> knownEndpoints = new ObjectOpenHashSet<>();
   private final ByteWriter payloadBytes = new ByteWriter();
 
   public Outbox(Endpoint origin) {
@@ -58,9 +61,19 @@ public final class Outbox {
     PacketFormat.writeEntry(packet.bytes, target, payloadBytes);
   }
 
-  public Endpoint getOrigin() { return origin; }
+  public Endpoint getOrigin() {
+    return origin;
+  }
 
-public boolean isEmpty() {
+  /** Returns an equal endpoint that this loop's edges share, since each packet has its own copy. */
+  public Endpoint internEndpoint(Endpoint endpoint) {
+    if (knownEndpoints.size() == MAX_KNOWN_ENDPOINT_COUNT) {
+      knownEndpoints.clear();
+    }
+    return knownEndpoints.addOrGet(endpoint);
+  }
+
+  public boolean isEmpty() {
     return packets.isEmpty();
   }
 

@@ -12,11 +12,21 @@ import dev.braid.base.bytes.ByteWriter;
  */
 public record Subscription(int senderEpoch, long id) {
   static Subscription readFrom(ByteReader reader) {
-    return new Subscription(reader.readVarInt(), reader.readVarLong());
+    return new Subscription(reader.readVarInt(), readId(reader));
+  }
+
+  static long readId(ByteReader reader) {
+    return reader.readVarLong() << Integer.SIZE | reader.readVarLong();
+  }
+
+  /** Both halves of an id are small numbers, so each is a varint of its own. */
+  static void writeId(ByteWriter writer, long id) {
+    writer.writeVarLong(id >>> Integer.SIZE);
+    writer.writeVarLong(Integer.toUnsignedLong((int) id));
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(senderEpoch);
-    writer.writeVarLong(id);
+    writeId(writer, id);
   }
 }

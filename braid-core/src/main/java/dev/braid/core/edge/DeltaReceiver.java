@@ -42,8 +42,10 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
    */
   private final BitSet laggingPartitions = new BitSet();
 
-  private long[] consumedBytes = new long[0];
-  private long[] creditBytes = new long[0];
+  // These two wrap around, and are only subtracted.
+  private int[] consumedBytes = new int[0];
+  private int[] creditBytes = new int[0];
+
   private long[] completeThroughMillis = new long[0];
   private @Nullable Barrier barrier;
   private long deltaCount;
@@ -103,8 +105,13 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   }
 
   public void handleFrame(Message message) {
-    int partition = message.header().sender().index();
-    DeltaFrame frame = DeltaFrame.readFrom(message.payload());
+    handleFrame(
+        message.header().sender().index(),
+        DeltaFrame.readFrom(message.payload()),
+        SourceProgress.decode(message.header().fields()));
+  }
+
+  public void handleFrame(int partition, DeltaFrame frame, SourceProgress progress) {
     if (!subscriptions.acceptMessage(partition, frame.subscription())) {
       return;
     }
@@ -119,7 +126,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       deltaCount += deltaApplier.applyAsInt(frame.deltas());
       cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
     }
-    SourceProgress progress = SourceProgress.decode(message.header().fields());
+
     recordProgress(partition, progress);
     boolean isSourceWaiting = isNotice && cursors.get(partition) < progress.head();
     if (isSourceWaiting
@@ -217,7 +224,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     }
   }
 
-  private long getWindowBytes() {
+  private int getWindowBytes() {
     return Math.max(2, context.getSettings().creditBytes() / cursors.size());
   }
 }

@@ -37,7 +37,7 @@ public final class Subscribers {
       return Match.CURRENT;
     }
     ids[edge] = subscription.id();
-    endpoints[edge] = origin;
+    endpoints[edge] = context.getServices().outbox().internEndpoint(origin);
     return Match.NEW;
   }
 
@@ -54,7 +54,12 @@ public final class Subscribers {
     return ids[edge];
   }
 
+  /** Returns where the receiver of a subscribed edge runs. */
+  public Endpoint getEndpoint(int edge) {
+    return Objects.requireNonNull(endpoints[edge]);
+  }
+
   public void sendMessage(int edge, MessageHeader header, TaskId receiver, Payload payload) {
-    context.sendMessage(Objects.requireNonNull(endpoints[edge]), header, receiver, payload);
+    context.sendMessage(getEndpoint(edge), header, receiver, payload);
   }
 }

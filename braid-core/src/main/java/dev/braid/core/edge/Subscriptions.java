@@ -5,10 +5,12 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Payload;
 import dev.braid.core.channel.Subscription;
 import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.task.TaskContext;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A receiver's subscriptions, one for each edge. Sending a status opens a subscription, and
@@ -29,8 +31,16 @@ final class Subscriptions {
   private final MessageHeader header;
   private final Receiver receiver;
   private final BitSet unansweredEdges = new BitSet();
-  private long[] ids = new long[0];
-  private int[] senderEpochs = new int[0];
+
+  /** The edges whose new subscription the next step sends. Only the last of several is sent. */
+  private final BitSet unsentEdges = new BitSet();
+
+  /** How many subscriptions each edge has had. */
+  private int[] serialNumbers = new int[0];
+
+  /** The placement whose epochs of the senders the subscriptions are for. */
+  private @Nullable JobPlacement followedPlacement;
+
   private long retryIntervalNanos;
   private long nextRetryNanos;
   private long nextStatusNanos;
@@ -45,31 +55,34 @@ final class Subscriptions {
    * Subscribes to each edge below {@code edgeCount} that is new or whose sender has a new epoch.
    */
   void followPlacement(int edgeCount) {
-    if (edgeCount > ids.length) {
-      ids = Arrays.copyOf(ids, edgeCount);
-      senderEpochs = Arrays.copyOf(senderEpochs, edgeCount);
+    JobPlacement previous = followedPlacement;
+    JobPlacement current = context.getPlacement();
+    int knownCount = serialNumbers.length;
+    if (edgeCount > knownCount) {
+      serialNumbers = Arrays.copyOf(serialNumbers, edgeCount);
     }
+    followedPlacement = current;
     for (int edge = 0; edge < edgeCount; edge++) {
-      if (senderEpochs[edge] < context.getPlacement().getEpoch(receiver.getSender(edge))) {
+      TaskId sender = receiver.getSender(edge);
+      int followedEpoch = previous == null || edge >= knownCount ? 0 : previous.getEpoch(sender);
+      if (followedEpoch < current.getEpoch(sender)) {
         subscribe(edge);
       }
     }
   }
 
   void subscribeAll(int edgeCount) {
-    Arrays.fill(senderEpochs, 0);
-    Arrays.fill(ids, 0);
+    followedPlacement = null;
     followPlacement(edgeCount);
   }
 
   void subscribe(int edge) {
-    ids[edge] = context.issueSubscriptionId();
-    senderEpochs[edge] = context.getPlacement().getEpoch(receiver.getSender(edge));
+    serialNumbers[edge]++;
     receiver.resetEdge(edge);
     unansweredEdges.set(edge);
+    unsentEdges.set(edge);
     retryIntervalNanos = context.getCadence().getRetryIntervalNanos();
     nextRetryNanos = context.getNanos() + retryIntervalNanos;
-    sendStatus(edge);
   }
 
   /**
@@ -78,35 +91,41 @@ final class Subscriptions {
    */
   boolean acceptMessage(int edge, long subscriptionId) {
     boolean isCurrent = isCurrent(edge, subscriptionId);
-    if (isCurrent) {
+    if (isCurrent && unansweredEdges.get(edge)) {
       unansweredEdges.clear(edge);
     }
     return isCurrent;
   }
 
   boolean isCurrent(int edge, long subscriptionId) {
-    return edge >= 0 && edge < ids.length && ids[edge] == subscriptionId;
+    return edge >= 0 && edge < serialNumbers.length && getId(edge) == subscriptionId;
   }
 
   void sendStatus(int edge) {
     TaskId sender = receiver.getSender(edge);
     Endpoint endpoint = context.getPlacement().getEndpoint(sender);
     if (endpoint != null) {
-      Subscription subscription = new Subscription(senderEpochs[edge], ids[edge]);
+      Subscription subscription =
+          new Subscription(context.getPlacement().getEpoch(sender), getId(edge));
       context.sendMessage(endpoint, header, sender, receiver.createStatus(edge, subscription));
     }
   }
 
   void sendAllStatuses() {
     nextStatusNanos = context.getCadence().getNextStatusNanos(context.getNanos());
-    for (int edge = 0; edge < ids.length; edge++) {
+    for (int edge = 0; edge < serialNumbers.length; edge++) {
       sendStatus(edge);
     }
+    unsentEdges.clear();
   }
 
   long step(long nowNanos) {
     if (nowNanos >= nextStatusNanos) {
       sendAllStatuses();
+    }
+    if (!unsentEdges.isEmpty()) {
+      unsentEdges.stream().forEach(this::sendStatus);
+      unsentEdges.clear();
     }
     if (unansweredEdges.isEmpty()) {
       return nextStatusNanos;
@@ -118,5 +137,9 @@ final class Subscriptions {
       unansweredEdges.stream().forEach(this::sendStatus);
     }
     return Math.min(nextStatusNanos, nextRetryNanos);
+  }
+
+  private long getId(int edge) {
+    return context.getBaseSubscriptionId() + Integer.toUnsignedLong(serialNumbers[edge]);
   }
 }

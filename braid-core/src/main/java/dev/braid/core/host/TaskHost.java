@@ -2,9 +2,12 @@ package dev.braid.core.host;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.NoticeBatch;
 import dev.braid.core.channel.Outbox;
 import dev.braid.core.channel.PacketFormat;
+import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
@@ -193,13 +196,28 @@ public final class TaskHost {
   private void handleMessage(Message message) {
     MessageType type = message.header().type();
     TaskRunner runner = runners.get(packKey(message.header().jobId(), message.target()));
-    if (type == MessageType.READ_REPLY) {
+    if (type == MessageType.DELTA_NOTICES) {
+      handleNotices(message);
+    } else if (type == MessageType.READ_REPLY) {
       reads.handleReply(message);
     } else if (type == MessageType.READ_QUERY && (runner == null || !runner.isRestored())) {
       ReadServer.answerQuery(outbox, message, key -> ReadResult.UNAVAILABLE);
     } else if (runner != null) {
       runner.handleMessage(message);
     }
+  }
+
+  private void handleNotices(Message message) {
+    MessageHeader header = message.header();
+    SourceProgress progress = SourceProgress.decode(header.fields());
+    NoticeBatch.readNotices(
+        message,
+        (task, notice) -> {
+          TaskRunner runner = runners.get(packKey(header.jobId(), task));
+          if (runner != null) {
+            runner.handleNotice(header.sender().index(), notice, progress);
+          }
+        });
   }
 
   /** Also drops their unsent messages, which a later session's lease must not cover. */

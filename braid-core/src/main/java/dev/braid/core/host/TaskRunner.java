@@ -2,7 +2,9 @@ package dev.braid.core.host;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
+import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -78,6 +80,14 @@ final class TaskRunner {
       handleEvent(this::maybeLoadCheckpoint);
     }
     handleLoadedEvent(current -> current.handleMessage(message));
+  }
+
+  /** A task that is not restored yet has no subscription that a notice could belong to. */
+  void handleNotice(int partition, DeltaFrame notice, SourceProgress progress) {
+    Task task = loaded == null ? null : loaded.getTask();
+    if (task != null) {
+      handleEvent(() -> task.handleNotice(partition, notice, progress));
+    }
   }
 
   /** Steps the task if it is due and {@code hasLease}, and returns the time of the next call. */

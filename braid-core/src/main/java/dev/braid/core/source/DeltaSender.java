@@ -164,11 +164,7 @@ final class DeltaSender {
     if (nowNanos >= nextNoticeNanos) {
       nextNoticeNanos = context.getCadence().getNextNoticeNanos(nowNanos);
       header = null;
-      for (int receiver = 0; receiver < receivers.size(); receiver++) {
-        if (receivers.isSubscribed(receiver)) {
-          sendNotice(receiver);
-        }
-      }
+      sendNotices();
       trimOffset = Math.max(trimOffset, Math.min(endOffset, receivers.findLowestNeededOffset()));
       buffer.discardBefore(trimOffset);
     }
@@ -229,6 +225,22 @@ final class DeltaSender {
     return batchCount;
   }
 
+  private void sendNotices() {
+    receivers.sendNoticeBatches(createHeader(MessageType.DELTA_NOTICES), endOffset, this::isLive);
+    for (int receiver = 0; receiver < receivers.size(); receiver++) {
+      if (receivers.isSubscribed(receiver) && !isLive(receiver)) {
+        sendNotice(receiver);
+      }
+    }
+  }
+
+  /** Returns whether the receiver has no deltas between its cursor and {@link #endOffset}. */
+  private boolean isLive(int receiver) {
+    return receivers.isSubscribed(receiver)
+        && !receivers.isBehind(receiver)
+        && receivers.getCursor(receiver) <= endOffset;
+  }
+
   /**
    * A notice needs no credit. To a receiver that is behind it covers no offset, but reveals a lost
    * frame.
@@ -244,13 +256,13 @@ final class DeltaSender {
 
   private MessageHeader getHeader() {
     if (header == null) {
-      header =
-          new MessageHeader(
-              MessageType.DELTA_FRAME,
-              context.getTopology().id(),
-              context.getId(),
-              progress.get().encode());
+      header = createHeader(MessageType.DELTA_FRAME);
     }
     return header;
+  }
+
+  private MessageHeader createHeader(MessageType type) {
+    return new MessageHeader(
+        type, context.getTopology().id(), context.getId(), progress.get().encode());
   }
 }

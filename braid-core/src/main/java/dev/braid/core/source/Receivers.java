@@ -6,10 +6,17 @@ import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.NoticeBatch;
 import dev.braid.core.channel.ReplayRefusal;
 import dev.braid.core.edge.Subscribers;
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.task.TaskContext;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /**
  * What a source knows of each receiver, in parallel arrays.
@@ -31,9 +38,12 @@ final class Receivers {
   private final int[] cursorLeaderEpochs;
 
   private final long[] retainedCursors;
-  private final long[] sentBytes;
-  private final long[] creditBytes;
-  private final long[] heardNanos;
+
+  // These three wrap around, and are only subtracted.
+  private final int[] sentBytes;
+  private final int[] creditBytes;
+  private final int[] heardMillis;
+
   private int subscribedAggregateCount;
 
   Receivers(TaskContext context, LeaderEpochHistory leaderEpochs) {
@@ -44,9 +54,9 @@ final class Receivers {
     this.cursors = new long[index.size()];
     this.cursorLeaderEpochs = new int[index.size()];
     this.retainedCursors = new long[index.size()];
-    this.sentBytes = new long[index.size()];
-    this.creditBytes = new long[index.size()];
-    this.heardNanos = new long[index.size()];
+    this.sentBytes = new int[index.size()];
+    this.creditBytes = new int[index.size()];
+    this.heardMillis = new int[index.size()];
   }
 
   int size() {
@@ -68,11 +78,12 @@ final class Receivers {
       cursors[receiver] = status.cursor();
       cursorLeaderEpochs[receiver] = status.leaderEpoch();
       sentBytes[receiver] = 0;
-      creditBytes[receiver] = 0;
     }
-    creditBytes[receiver] = Math.max(creditBytes[receiver], status.creditBytes());
+    if (match == Subscribers.Match.NEW || status.creditBytes() - creditBytes[receiver] > 0) {
+      creditBytes[receiver] = status.creditBytes();
+    }
     retainedCursors[receiver] = Math.max(retainedCursors[receiver], status.retainedCursor());
-    heardNanos[receiver] = context.getNanos();
+    heardMillis[receiver] = toWrappingMillis(context.getNanos());
     return match == Subscribers.Match.NEW ? receiver : -1;
   }
 
@@ -107,29 +118,49 @@ final class Receivers {
     return getRemainingCreditBytes(receiver) > 0;
   }
 
-  long getRemainingCreditBytes(int receiver) {
+  int getRemainingCreditBytes(int receiver) {
     return creditBytes[receiver] - sentBytes[receiver];
   }
 
-  /**
-   * Sends all of the receiver's deltas from its cursor up to {@code toOffset}. Stops the source if
-   * the receiver has applied records that the partition has since lost.
-   */
+  /** Sends all of the receiver's deltas from its cursor up to {@code toOffset}. */
   void sendFrame(int receiver, MessageHeader header, long toOffset, ByteReader deltas) {
-    leaderEpochs.checkCursor(cursors[receiver], cursorLeaderEpochs[receiver]);
-    if (toOffset > cursors[receiver]) {
-      cursorLeaderEpochs[receiver] = leaderEpochs.findEpochBefore(toOffset);
-    }
+    long fromOffset = advanceCursor(receiver, toOffset);
     DeltaFrame frame =
         new DeltaFrame(
             subscribers.getSubscriptionId(receiver),
-            cursors[receiver],
+            fromOffset,
             toOffset,
             cursorLeaderEpochs[receiver],
             deltas);
     subscribers.sendMessage(receiver, header, index.getTask(receiver), frame);
-    cursors[receiver] = toOffset;
     sentBytes[receiver] += deltas.getRemaining();
+  }
+
+  /**
+   * Advances the receivers that match {@code hasNoDeltas} to {@code toOffset}, with one message for
+   * each stage and event loop.
+   */
+  void sendNoticeBatches(MessageHeader header, long toOffset, IntPredicate hasNoDeltas) {
+    int leaderEpoch = leaderEpochs.findEpochBefore(toOffset);
+    Map<Endpoint, NoticeBatch> batches = new LinkedHashMap<>();
+    int receiver = 0;
+    while (receiver < size()) {
+      TaskId firstTask = index.getTask(receiver);
+      int taskCount = index.isAggregate(receiver) ? index.aggregateCount() : index.partialCount();
+      for (int taskIndex = 0; taskIndex < taskCount; taskIndex++, receiver++) {
+        if (hasNoDeltas.test(receiver)) {
+          batches
+              .computeIfAbsent(
+                  subscribers.getEndpoint(receiver), key -> new NoticeBatch(toOffset, leaderEpoch))
+              .addNotice(
+                  taskIndex,
+                  subscribers.getSubscriptionId(receiver),
+                  advanceCursor(receiver, toOffset));
+        }
+      }
+      batches.forEach((endpoint, batch) -> context.sendMessage(endpoint, header, firstTask, batch));
+      batches.clear();
+    }
   }
 
   void sendRefusal(int receiver, String cause) {
@@ -162,12 +193,30 @@ final class Receivers {
     int silentCount = 0;
     for (int receiver = findNextBehind(0); receiver >= 0; receiver = findNextBehind(receiver + 1)) {
       if (index.isAggregate(receiver)) {
+        long silentMillis =
+            Integer.toUnsignedLong(toWrappingMillis(nowNanos) - heardMillis[receiver]);
         boolean isActive =
-            nowNanos - heardNanos[receiver] < context.getSettings().activityTimeoutNanos();
+            TimeUnit.MILLISECONDS.toNanos(silentMillis)
+                < context.getSettings().activityTimeoutNanos();
         activeCount += isActive ? 1 : 0;
         silentCount += isActive ? 0 : 1;
       }
     }
     return 2 * activeCount > subscribedAggregateCount - silentCount;
+  }
+
+  /** Returns where the receiver was before. Stops the source if the partition has lost records. */
+  private long advanceCursor(int receiver, long toOffset) {
+    long fromOffset = cursors[receiver];
+    leaderEpochs.checkCursor(fromOffset, cursorLeaderEpochs[receiver]);
+    if (toOffset > fromOffset) {
+      cursorLeaderEpochs[receiver] = leaderEpochs.findEpochBefore(toOffset);
+    }
+    cursors[receiver] = toOffset;
+    return fromOffset;
+  }
+
+  private static int toWrappingMillis(long nanos) {
+    return (int) TimeUnit.NANOSECONDS.toMillis(nanos);
   }
 }

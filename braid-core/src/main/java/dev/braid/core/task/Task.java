@@ -1,6 +1,10 @@
 package dev.braid.core.task;
 
+import dev.braid.base.bytes.FormatException;
+import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
+import dev.braid.core.channel.NoticeBatch;
+import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.job.TaskStatistics;
 
 /**
@@ -16,6 +20,11 @@ public interface Task {
   void start();
 
   void handleMessage(Message message);
+
+  /** Takes an entry of a source's {@link NoticeBatch}. Only a receiver of deltas gets one. */
+  default void handleNotice(int partition, DeltaFrame notice, SourceProgress progress) {
+    throw new FormatException("a task without delta edges got a notice of partition " + partition);
+  }
 
   /** Called after {@link TaskContext#getPlacement} has changed. */
   void handlePlacement();

@@ -21,9 +21,9 @@ public final class TaskContext {
   private final int epoch;
   private final Consumer<Runnable> eventHandler;
   private final KeyRouter router;
-private final Cadence cadence;
+  private final Cadence cadence;
   private JobPlacement placement;
-  private long lastSubscriptionId;
+  private final long baseSubscriptionId;
   private boolean isClosed;
 
   /**
@@ -47,8 +47,10 @@ private final Cadence cadence;
     this.epoch = epoch;
     this.eventHandler = eventHandler;
     this.router = new KeyRouter(placement.getTopology());
-this.cadence = new Cadence(services.settings(), placement.getTopology(), services.outbox().getOrigin().address());
-    this.lastSubscriptionId = (2L * epoch + (isLoadedAfterFence ? 1 : 0)) << 32;
+    this.cadence =
+        new Cadence(
+            services.settings(), placement.getTopology(), services.outbox().getOrigin().address());
+    this.baseSubscriptionId = (2L * epoch + (isLoadedAfterFence ? 1 : 0)) << 32;
   }
 
   public TaskId getId() {
@@ -75,9 +77,11 @@ this.cadence = new Cadence(services.settings(), placement.getTopology(), service
     return services.settings();
   }
 
-  public Cadence getCadence() { return cadence; }
+  public Cadence getCadence() {
+    return cadence;
+  }
 
-public long getNanos() {
+  public long getNanos() {
     return services.clock().getNanos();
   }
 
@@ -102,10 +106,11 @@ public long getNanos() {
   }
 
   /**
-   * Returns an id above all that this task has issued, in any epoch. It also serves as R7's nonce.
+   * Returns an id above all that this task has used before this load, in any epoch. An edge numbers
+   * its subscriptions from there, so an id also serves as R7's nonce.
    */
-  public long issueSubscriptionId() {
-    return ++lastSubscriptionId;
+  public long getBaseSubscriptionId() {
+    return baseSubscriptionId;
   }
 
   public MessageHeader createHeader(MessageType type) {

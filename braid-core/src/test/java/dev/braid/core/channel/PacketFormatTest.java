@@ -23,7 +23,7 @@ class PacketFormatTest {
   @Test
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
-        .isEqualTo("0203613a310201078006052805120401000607090a0a06016b020081d80404080f0506");
+        .isEqualTo("0203613a31020107800605280512040100060800090a0a06016b020081d8040500080f0506");
   }
 
   @Test
@@ -37,6 +37,40 @@ class PacketFormatTest {
     assertThat(SourceProgress.decode(messages.get(1).header().fields()))
         .isEqualTo(new SourceProgress(20, 5, 18, 4, true));
     assertThat(DeltaFrame.readFrom(messages.get(1).payload()).toOffset()).isEqualTo(20);
+  }
+
+  @Test
+  void noticeBatchYieldsEachTasksSubscriptionAndRange() {
+    NoticeBatch batch = new NoticeBatch(20, 3);
+    batch.addNotice(2, 3L << 32 | 1, 10);
+    batch.addNotice(300, 5L << 32 | 0xFFFF_FFFFL, 20);
+    Outbox outbox = new Outbox(ORIGIN);
+    outbox.addMessage(
+        DESTINATION,
+        new MessageHeader(MessageType.DELTA_NOTICES, 7, TaskId.ofSource(3)),
+        FIRST_TARGET,
+        batch);
+    List<List<Object>> notices = new ArrayList<>();
+
+    outbox.flush(
+        (destination, packet) ->
+            PacketFormat.readMessages(
+                packet,
+                message ->
+                    NoticeBatch.readNotices(
+                        message,
+                        (task, frame) ->
+                            notices.add(
+                                List.of(
+                                    task,
+                                    frame.subscription(),
+                                    frame.fromOffset(),
+                                    frame.toOffset())))));
+
+    assertThat(notices)
+        .containsExactly(
+            List.of(new TaskId(TaskKind.AGGREGATE, 1, 2), 3L << 32 | 1, 10L, 20L),
+            List.of(new TaskId(TaskKind.AGGREGATE, 1, 300), 5L << 32 | 0xFFFF_FFFFL, 20L, 20L));
   }
 
   @Test

@@ -47,6 +47,9 @@ public final class ScaleCommand implements Callable<Integer> {
   @Option(names = "--help", usageHelp = true, description = "Print this help.")
   boolean isHelpRequested;
 
+  @CommandLine.Spec
+  private CommandLine.Model.CommandSpec specification = CommandLine.Model.CommandSpec.create();
+
   private final PrintWriter output;
 
   ScaleCommand(PrintWriter output) {
@@ -89,7 +92,7 @@ public final class ScaleCommand implements Callable<Integer> {
     try {
       return new ScaleShape(workerCount, sourceCount, taskCount, eventsPerSecond);
     } catch (IllegalArgumentException invalid) {
-      throw new CommandLine.ParameterException(new CommandLine(this), invalid.getMessage());
+      throw new CommandLine.ParameterException(specification.commandLine(), invalid.getMessage());
     }
   }
 
@@ -98,7 +101,8 @@ public final class ScaleCommand implements Callable<Integer> {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     phase.run();
     long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
-    output.printf(Locale.ROOT, "  CPU time of the simulation: %.1f s%n", (double) cpuNanos / SECOND);
+    output.printf(
+        Locale.ROOT, "  CPU time of the simulation: %.1f s%n", (double) cpuNanos / SECOND);
   }
 
   private static long measureHeapBytes() {

@@ -27,7 +27,6 @@ import dev.braid.state.store.StoreSettings;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -134,7 +133,8 @@ final class ScaleSimulation {
     TaskId task = new TaskId(kind, 0, 0);
     String machine = tasks.getMachine(task);
     cluster.closeConnections(machine);
-    crashMachines("kill of the worker of " + tasks.getTopology().getTaskName(task), List.of(machine));
+    crashMachines(
+        "kill of the worker of " + tasks.getTopology().getTaskName(task), List.of(machine));
   }
 
   /** Crashes all workers in the rack of a source, without closing their connections. */

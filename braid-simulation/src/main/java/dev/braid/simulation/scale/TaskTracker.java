@@ -1,7 +1,5 @@
 package dev.braid.simulation.scale;
 
-import dev.braid.state.StoreSpecification;
-
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
@@ -12,6 +10,7 @@ import dev.braid.simulation.cluster.TaskObserver;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.Violation;
+import dev.braid.state.StoreSpecification;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -60,7 +60,8 @@ final class TrafficMeter {
     nodes.clear();
     cluster
         .listProcesses()
-        .forEach(process -> nodes.put(process, new NodeCounters(nodes.size(), countSteps(process))));
+        .forEach(
+            process -> nodes.put(process, new NodeCounters(nodes.size(), countSteps(process))));
   }
 
   /** Prints the window's totals, and the mean rates of each kind of node. */
