@@ -43,7 +43,7 @@ public final class Cadence {
 
   /** A repeated status only repairs a loss that no notice reveals, so it can be much rarer. */
   public long getNextStatusNanos(long nowNanos) {
-    return findNextTick(nowNanos, noticeFactor * noticeFactor * settings.statusIntervalNanos());
+    return findNextTick(nowNanos, settings.statusIntervalNanos() * noticeFactor * noticeFactor);
   }
 
   /** Returns the first delay before an unanswered subscription is repeated. */
