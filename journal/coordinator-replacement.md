@@ -77,4 +77,5 @@ Random search missed five of the eight, which is why those schedules are scripte
 for the takeover delay missed it too: the new coordinators took 5 s to suspect a worker that they had
 never heard, which hid the missing 3 s. It now starts a second process with the worker's id.
 
-The takeover has not been model-checked.
+`specs/takeover.pml` now checks the takeover. The delay used to start too early; see
+[model-checking.md](model-checking.md#the-takeover-the-hot-set-history-and-spilling).

@@ -93,6 +93,23 @@ class SourceLimitTest {
     job.assertConverges();
   }
 
+  @Test
+  void restartedSourceKeepsTheMarginThatAFallbackToItsOlderCheckpointNeeds() {
+    ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 5 * SECOND);
+    TaskMetric margin = TaskMetric.RETENTION_MARGIN_OFFSETS;
+    job.produceKeyEvents(2 * ScriptedJob.BLOCK_SIZE + 4);
+    job.simulation.runUntil("the source trims", () -> job.getMetric(SOURCE, margin) > 0);
+    job.runUntilCheckpoint(SOURCE);
+    assertThat(job.getMetric(SOURCE, margin)).isEqualTo(ScriptedJob.BLOCK_SIZE);
+
+    job.restartTasks(SOURCE);
+    job.runUntilRunning(SOURCE);
+    job.simulation.runFor(SECOND);
+
+    assertThat(job.getMetric(SOURCE, margin)).isEqualTo(ScriptedJob.BLOCK_SIZE);
+    job.assertConverges();
+  }
+
   private static void produceEvents(ScriptedJob job, String keyName, int eventCount) {
     KeyHistory key = job.simulation.getProducer().getKey(0, keyName);
     for (int index = 0; index < eventCount; index++) {

@@ -39,7 +39,7 @@ final class Membership {
   private int generation;
   private List<Integer> generations = List.of();
   private long registrationVersion;
-  private long registrationNanos;
+  private long takeoverNanos = Clock.NEVER;
   private long admissionNanos = Clock.NEVER;
 
   Membership(
@@ -102,6 +102,9 @@ final class Membership {
           "coordinator " + node.id() + " was replaced by the process at " + own.node().address());
     } else if (own.isAdmitted() && admissionNanos == Clock.NEVER) {
       admissionNanos = environment.clock().getNanos();
+    } else if (own.admission() == Admission.TAKEOVER && takeoverNanos == Clock.NEVER) {
+      // Until now the predecessor was allowed to run without the store, so the delay starts here.
+      takeoverNanos = environment.clock().getNanos();
     }
   }
 
@@ -139,7 +142,6 @@ final class Membership {
       slot = index;
       generation = own.generation();
       registrationVersion = state.getVersion();
-      registrationNanos = environment.clock().getNanos();
       LOG.info(
           "Coordinator {} holds slot {} in generation {} ({})",
           node.id(),
@@ -195,7 +197,7 @@ final class Membership {
         informedCount++;
       }
     }
-    long waitedNanos = environment.clock().getNanos() - registrationNanos;
+    long waitedNanos = environment.clock().getNanos() - takeoverNanos;
     return informedCount >= state.getMajorityCount()
         || (records.get(slot).admission() == Admission.TAKEOVER
             && waitedNanos >= environment.settings().takeoverDelayNanos());

@@ -96,9 +96,10 @@ public final class SourceTask implements Task, Checkpointer.Subject {
             .orElse(EmitLimit.NONE);
     this.observer = new PartitionObserver(topology, partition, startOffset, metadata);
     this.leaderEpochs = new LeaderEpochHistory(topology.plan().source().topic(), partition);
-    if (Checkpointer.getMetadataVersion(store) >= Checkpointer.LEADER_EPOCHS_VERSION) {
-      metadata.ifPresent(leaderEpochs::restoreFrom);
-    }
+    Optional<ByteReader> version2Fields =
+        metadata.filter(
+            unused -> Checkpointer.getMetadataVersion(store) >= Checkpointer.LEADER_EPOCHS_VERSION);
+    version2Fields.ifPresent(leaderEpochs::restoreFrom);
     this.builder = new BatchBuilder(topology, partition, observer, observer.getHistory(), position);
     this.capturedPosition = position;
     this.confirmedPosition = position;
@@ -117,7 +118,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         new Backfill(
             context, input, receivers, sender, buffer, observer.getHistory(), leaderEpochs);
     this.confirmedTrimBlock = getTrimBlock();
-    this.retainedTrimBlock = confirmedTrimBlock;
+    this.retainedTrimBlock = version2Fields.map(ByteReader::readVarLong).orElse(confirmedTrimBlock);
   }
 
   @Override
@@ -246,6 +247,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     observer.captureMetadata(metadata);
     leaderEpochs.discardBefore(sender.getTrimOffset());
     leaderEpochs.writeTo(metadata);
+    metadata.writeVarLong(confirmedTrimBlock);
   }
 
   @Override

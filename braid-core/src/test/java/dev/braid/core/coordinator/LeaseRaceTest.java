@@ -94,6 +94,23 @@ class LeaseRaceTest {
   }
 
   @Test
+  void takeoverDelayStartsWhenAMajorityIsReplacedAndNotAtTheFirstReplacement() {
+    cluster.store.isUnreachable = process -> process == first || process == second;
+    cluster.network.isolateProcesses(first, second, victim);
+    cluster.replaceCoordinator(0);
+    cluster.runFor(20_000);
+
+    cluster.replaceCoordinator(1);
+    cluster.runFor(800);
+    assertThat(victim.agent.isReady()).isTrue();
+    cluster.store.isUnreachable = process -> false;
+
+    cluster.runFor(5000);
+    cluster.awaitRunningJob(3000);
+    assertThat(first.fatalError).contains("was replaced");
+  }
+
+  @Test
   void pausedMajorityThatWasReplacedGrantsNothingWhenItWakes() {
     List<TestProcess> oldSide = List.of(first, second, third, victim);
     oldSide.forEach(process -> process.pauseProcess(10_000));

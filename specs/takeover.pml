@@ -1,0 +1,212 @@
+/*
+ * The timed takeover, which replaces R12's admission when a majority of the coordinators is
+ * replaced at once. Once a majority has confirmed a revocation, the worker has no lease.
+ *
+ * One worker and three slots. The first REPLACED_COUNT slots get a replacement, each at any time,
+ * while their old processes 0 to 2 keep running. The replacements are processes 3 to 5. Any process
+ * may pause for any time or lose the store. A tick is a third of the takeover delay. Late grants,
+ * restarts and clock drift are left to leases.pml.
+ *
+ * The assumption, from the moment that a slot's takeover is stored: a read of its old process takes
+ * at most a tick, unless a pause of over a tick interrupts it. SLOW_READS removes the assumption.
+ *
+ * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
+ * CHECK REPLACED_COUNT=2 SHORT_DELAY DELAY_FROM_REGISTRATION TAKEOVER_OF_MINORITY COUNT_UNADMITTED_PEER
+ * CHECK REPLACED_COUNT=2 CONFIRM_AT_ADMISSION GRANT_AFTER_PAUSE READ_FROM_BEFORE_PAUSE SLOW_READS
+ * CHECK REPLACED_COUNT=3
+ */
+
+#define LEASE_TICKS 1
+#define POLL_TICKS 2 /* The poll interval, and a pause that is too short to be noticed. */
+#ifdef SLOW_READS
+#define READ_TICKS 2
+#else
+#define READ_TICKS 1
+#endif
+#ifdef SHORT_DELAY
+#define DELAY_TICKS 2
+#else
+#define DELAY_TICKS 3
+#endif
+
+#define bit(element) (1 << (element))
+#define hasMajority(slots) (((slots) & ((slots) - 1)) != 0)
+#define decrement(timer) timer = (timer > 0 -> timer - 1 : 0)
+
+/* A version of the stored state has a bit for each replaced slot, and one for the revocation. */
+#define REVOKED 8
+byte stored, unadmittedSlots, takeoverSlots;
+
+/* The slots of which the assumption holds. It differs from takeoverSlots only in a mutation. */
+byte assumedSlots;
+
+/* Each process. */
+byte known[6], expiryTicks[6];
+
+/* Each old process. When a takeover is stored, it has a read in flight that does not show it. */
+#define NO_READ 0
+#define STALE_READ 1
+#define CURRENT_READ 2
+byte read[3], pollTicks[3], readTicks[3];
+bool isPaused[3], needsRead[3], isReadOutdated[3];
+#define isOldRunning(slot) (!(known[slot] & bit(slot)))
+
+/* Each replacement. */
+byte delayTicks[3];
+
+/* The worker. */
+byte workerKnown, slotTicks[3], leaseTicks;
+
+hidden byte element, slots;
+
+inline grantLease(process) {
+  expiryTicks[process] = LEASE_TICKS;
+  slots = 0;
+  for (element : 0 .. 2) {
+    slotTicks[element] = (known[process] & ~workerKnown & bit(element) -> 0 : slotTicks[element]);
+    if
+    :: element == slot && (process >= 3 || !(workerKnown & bit(slot))) -> slotTicks[slot] = LEASE_TICKS
+    :: else
+    fi;
+    slots = slots | (slotTicks[element] > 0 -> bit(element) : 0)
+  }
+  workerKnown = workerKnown | known[process];
+  leaseTicks = (hasMajority(slots) -> LEASE_TICKS : leaseTicks)
+}
+
+/* A process that can confirm stays so, and is taken to have confirmed. */
+#define canConfirm(process) ((known[process] & REVOKED) && expiryTicks[process] == 0)
+#define hasConfirmed(slot) (canConfirm(slot) || (canConfirm(slot + 3) && !(unadmittedSlots & bit(slot))))
+
+inline endRead(seesReplacement) {
+  if
+  :: seesReplacement -> /* The process exits. */
+     known[slot] = (known[slot] & REVOKED) | bit(slot);
+     needsRead[slot] = false;
+     pollTicks[slot] = 0
+  :: else -> needsRead[slot] = needsRead[slot] && isReadOutdated[slot]
+  fi;
+  read[slot] = NO_READ;
+  isReadOutdated[slot] = false;
+  readTicks[slot] = 0
+}
+
+proctype OldProcess(byte slot) {
+end:
+  do
+  :: d_step {
+       isOldRunning(slot) && !isPaused[slot] && !needsRead[slot] && !(known[slot] & REVOKED);
+       grantLease(slot)
+     }
+  :: d_step { !(stored & bit(slot)); known[slot] = stored }
+  :: d_step { /* Starts a read that will show the replacement. */
+       (assumedSlots & bit(slot)) && isOldRunning(slot) && !isPaused[slot] && read[slot] == NO_READ;
+       read[slot] = CURRENT_READ;
+       pollTicks[slot] = 0;
+       readTicks[slot] = READ_TICKS
+     }
+  :: d_step { read[slot] != NO_READ && !isPaused[slot]; endRead(read[slot] == CURRENT_READ) }
+  :: d_step { /* A pause that will be noticed. Without the assumption, no step is ever due. */
+       (assumedSlots & bit(slot)) && isOldRunning(slot) && !isPaused[slot];
+       isPaused[slot] = true;
+#ifndef GRANT_AFTER_PAUSE
+       needsRead[slot] = true;
+#endif
+#ifndef READ_FROM_BEFORE_PAUSE
+       isReadOutdated[slot] = read[slot] != NO_READ;
+#endif
+       pollTicks[slot] = 0;
+       readTicks[slot] = 0
+     }
+  :: d_step { isPaused[slot]; isPaused[slot] = false }
+  od
+}
+
+/* Whether the process that now holds `peer` is admitted and knows of this replacement. */
+#ifdef COUNT_UNADMITTED_PEER
+#define isAdmittedPeer(peer) true
+#else
+#define isAdmittedPeer(peer) (!(unadmittedSlots & bit(peer)))
+#endif
+#define isInformed(peer) \
+  (isAdmittedPeer(peer) && (known[(peer) + (stored & bit(peer) -> 3 : 0)] & bit(slot)))
+
+proctype Replacement(byte slot) {
+end:
+  d_step { /* Registers, by compare-and-swap. The slots are symmetric, so they do so in order. */
+    (stored & (bit(slot) - 1)) == bit(slot) - 1;
+    stored = stored | bit(slot);
+    known[slot + 3] = stored;
+    unadmittedSlots = unadmittedSlots | bit(slot);
+    delayTicks[slot] = DELAY_TICKS;
+    for (element : 0 .. 2) {
+      if
+      :: hasMajority(unadmittedSlots) && (unadmittedSlots & ~assumedSlots & bit(element)) ->
+         assumedSlots = assumedSlots | bit(element);
+         read[element] = STALE_READ;
+         pollTicks[element] = POLL_TICKS;
+         readTicks[element] = READ_TICKS
+      :: else
+      fi
+    }
+#ifdef TAKEOVER_OF_MINORITY
+    takeoverSlots = takeoverSlots | unadmittedSlots
+#else
+    takeoverSlots = assumedSlots
+#endif
+  }
+endLoop:
+  do
+  :: d_step { known[slot + 3] = stored }
+  :: d_step { !(known[slot + 3] & REVOKED); grantLease(slot + 3) }
+  :: d_step { /* Is admitted. */
+       (unadmittedSlots & bit(slot)) &&
+           ((isInformed((slot + 1) % 3) && isInformed((slot + 2) % 3)) ||
+            ((takeoverSlots & bit(slot)) && delayTicks[slot] == 0));
+       unadmittedSlots = unadmittedSlots & ~bit(slot);
+       known[slot + 3] = stored;
+       delayTicks[slot] = 0;
+#ifndef CONFIRM_AT_ADMISSION
+       expiryTicks[slot + 3] = LEASE_TICKS
+#endif
+     }
+  od
+}
+
+/* No time passes while an old process has a poll or a read that is due. */
+#define isDue(slot) \
+  ((assumedSlots & bit(slot)) && isOldRunning(slot) && !isPaused[slot] && \
+   (read[slot] != NO_READ -> readTicks[slot] : pollTicks[slot]) == 0)
+
+init {
+  atomic {
+    run OldProcess(0); run OldProcess(1); run OldProcess(2); run Replacement(0); run Replacement(1);
+#if REPLACED_COUNT == 3
+    run Replacement(2)
+#endif
+  }
+end:
+  do
+  :: stored = stored | REVOKED
+  :: d_step { /* A tick. */
+       !isDue(0) && !isDue(1) && !isDue(2);
+       decrement(leaseTicks);
+       for (element : 0 .. 2) {
+         decrement(expiryTicks[element]);
+         decrement(expiryTicks[element + 3]);
+         decrement(slotTicks[element]);
+         decrement(pollTicks[element]);
+         decrement(readTicks[element]);
+#ifdef DELAY_FROM_REGISTRATION
+         decrement(delayTicks[element])
+#else
+         if
+         :: takeoverSlots & bit(element) -> decrement(delayTicks[element])
+         :: else
+         fi
+#endif
+       }
+     }
+  :: assert(hasConfirmed(0) + hasConfirmed(1) + hasConfirmed(2) < 2 || leaseTicks == 0)
+  od
+}
