@@ -58,4 +58,5 @@ Spilling had no violation.
 | `spill.pml` | Over 28M states with one failure | No saved checkpoint. The owner restarts from its present state, after the old epoch has written any later versions: 2.3M |
 | `hot-sets.pml` | The violation after 20M states | Offsets are released at once, and the pattern of hot sets is a parameter: 3.1M. A third checkpoint passed once, with 24.7M. |
 
-`specs/check` now runs four searches at once, without state compression.
+With all three slots replaced, the takeover model was stopped after four minutes without a violation, so that size is not
+verified. `specs/check` now runs four searches at once, without state compression.
