@@ -9,9 +9,12 @@ public enum TaskMetric {
   LAG_OFFSETS(false, "Input offsets between the source's position and the partition's end."),
   RETENTION_MARGIN_OFFSETS(
       false, "Offsets between the partition's start and the first that a replay may need."),
+  CHECKPOINTED_OFFSET(
+      false, "Offset below which checkpoints cover the input, so no replay needs it."),
   RECORDS_READ(true, "Input records that the source has read, without backfill."),
   REJECTED_RECORDS(true, "Rejected records of the partition since the job's start, across epochs."),
   BUFFER_BYTES(false, "Size of the source's output buffer."),
+  BUFFER_LIMIT_BYTES(false, "Budget that the output buffers of all the worker's sources share."),
   REPLAYED_BUFFER_BYTES(true, "Delta bytes replayed from the output buffer."),
   BACKFILLED_RECORDS(true, "Input records read from Kafka again for a waiting receiver."),
   DELTAS_APPLIED(true, "Combined deltas applied to the task's state."),

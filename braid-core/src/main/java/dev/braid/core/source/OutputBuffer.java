@@ -88,6 +88,10 @@ final class OutputBuffer {
     return hasEvicted;
   }
 
+  long getLimitBytes() {
+    return budget.getLimitBytes();
+  }
+
   long getSizeBytes() {
     return sizeBytes;
   }

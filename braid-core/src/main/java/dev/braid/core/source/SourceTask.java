@@ -192,15 +192,16 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     values.put(TaskMetric.POSITION, builder.getPosition());
     values.put(TaskMetric.RECORDS_READ, builder.getRecordCount());
     values.put(TaskMetric.BUFFER_BYTES, buffer.getSizeBytes());
+    values.put(TaskMetric.BUFFER_LIMIT_BYTES, buffer.getLimitBytes());
     values.put(TaskMetric.REPLAYED_BUFFER_BYTES, sender.getReplayedByteCount());
     values.put(TaskMetric.BACKFILLED_RECORDS, backfill.getBackfilledRecordCount());
+    long checkpointedOffset = Math.min(findFirstNeededOffset(), retainedPosition);
+    values.put(TaskMetric.CHECKPOINTED_OFFSET, checkpointedOffset);
     PartitionOffsets offsets = monitor.getOffsets();
     if (offsets != null) {
       values.put(
           TaskMetric.LAG_OFFSETS, Math.max(0, offsets.stableOffset() - builder.getPosition()));
-      values.put(
-          TaskMetric.RETENTION_MARGIN_OFFSETS,
-          Math.min(findFirstNeededOffset(), retainedPosition) - offsets.startOffset());
+      values.put(TaskMetric.RETENTION_MARGIN_OFFSETS, checkpointedOffset - offsets.startOffset());
     }
     if (isPublishing()) {
       observer.collectStatistics(statistics);

@@ -70,7 +70,7 @@ public final class TaskMetrics {
   private static BinaryOperator<Long> selectCombiner(TaskMetric metric) {
     return switch (metric) {
       case RETENTION_MARGIN_OFFSETS, COMPLETE_THROUGH_MILLIS -> Math::min;
-      case CHECKPOINT_AGE_MILLIS -> Math::max;
+      case CHECKPOINT_AGE_MILLIS, BUFFER_LIMIT_BYTES -> Math::max;
       default -> Long::sum;
     };
   }
