@@ -40,6 +40,12 @@ public final class RowSender {
   /** The edges whose snapshot also includes spilled rows that are not queued yet. */
   private final BitSet edgesWithSpilledSnapshot = new BitSet();
 
+  /**
+   * For each edge, how many rows at the front of its queue belong to the current round. A round's
+   * frames follow each other at once, and rows that change meanwhile wait for the next round.
+   */
+  private final int[] roundRowCounts;
+
   private final long[] readyNanos;
   private final BitSet edgesAwaitingConfirmation = new BitSet();
   private final BitSet edgesWithLaggingReceiver = new BitSet();
@@ -55,6 +61,7 @@ public final class RowSender {
     this.header = context.createHeader(MessageType.ROW_FRAME);
     this.sentSequences = new long[receivers.size()];
     this.snapshotRowCounts = new int[receivers.size()];
+    this.roundRowCounts = new int[receivers.size()];
     this.readyNanos = new long[receivers.size()];
     Arrays.fill(readyNanos, context.getNanos());
   }
@@ -171,6 +178,10 @@ public final class RowSender {
       scanOffsets = rows.computeScanOffsets(edge);
       edgesWithSpilledSnapshot.set(edge, rows.getSpilledEdges().get(edge));
     }
+    int queuedRowCount = rows.countQueuedRows(edge);
+    if (isFirstFrame || roundRowCounts[edge] <= 0) {
+      roundRowCounts[edge] = queuedRowCount;
+    }
     ByteWriter entries = new ByteWriter();
     UnconfirmedRows.Taken taken =
         rows.takeRows(
@@ -182,7 +193,11 @@ public final class RowSender {
     snapshotRowCounts[edge] -= taken.leadingTakenCount();
     sentSequences[edge]++;
     edgesAwaitingConfirmation.set(edge);
-    boolean hasMoreRows = taken.isTruncated() || rows.getSpilledEdges().get(edge);
+    roundRowCounts[edge] =
+        taken.isTruncated()
+            ? roundRowCounts[edge] - queuedRowCount + rows.countQueuedRows(edge)
+            : 0;
+    boolean hasMoreRows = roundRowCounts[edge] > 0 || rows.getSpilledEdges().get(edge);
     send(
         edge,
         false,

@@ -129,7 +129,22 @@ public final class RecordCursor {
     return (int) Math.max(0, length);
   }
 
+  /** Nearly all varints of a record have one or two bytes. */
   private long readVarint() {
+    if (batchEnd - position >= 2) {
+      int first = array[position];
+      int second = array[position + 1];
+      if ((first & second) >= 0) {
+        int secondMask = first >> 7;
+        int bits = (first & 0x7F) | ((second << 7) & secondMask);
+        position += 1 - secondMask;
+        return (bits >>> 1) ^ -(bits & 1);
+      }
+    }
+    return readLongVarint();
+  }
+
+  private long readLongVarint() {
     long bits = 0;
     for (int shift = 0; position < batchEnd; shift += 7) {
       byte next = array[position++];
