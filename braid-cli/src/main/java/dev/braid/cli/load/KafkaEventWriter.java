@@ -24,11 +24,17 @@ public final class KafkaEventWriter implements EventWriter {
     /** The record key is {@code seller_id}, and Kafka's default partitioner applies. */
     SELLER,
     /** No record key. Every event goes to partition 0. */
-    FIRST_PARTITION
+    FIRST_PARTITION,
+    /**
+     * No record key. The events of one call share a partition and a batch, which LZ4 compresses.
+     * That keeps the brokers' work low with many partitions and producers.
+     */
+    COMPRESSED_RANGES
   }
 
   private static final int BATCH_BYTES = 256 << 10;
   private static final int LINGER_MILLIS = 5;
+  private static final int SYSTEM_BUFFER_SIZE = -1;
   private static final int MAX_BLOCK_MILLIS = 30_000;
 
   private final KafkaProducer<byte[], byte[]> producer;
@@ -44,7 +50,7 @@ public final class KafkaEventWriter implements EventWriter {
     this.encoder = encoder;
     this.topic = topic;
     this.partitioning = partitioning;
-    producer = createProducer(bootstrapServers);
+    producer = createProducer(bootstrapServers, partitioning == Partitioning.COMPRESSED_RANGES);
     try {
       partitionCount = producer.partitionsFor(topic).size();
     } catch (KafkaException exception) {
@@ -84,6 +90,9 @@ public final class KafkaEventWriter implements EventWriter {
             case ROUND_ROBIN ->
                 new ProducerRecord<>(topic, (int) (index % partitionCount), null, value);
             case SELLER -> new ProducerRecord<>(topic, encodeSellerKey(event), value);
+            case COMPRESSED_RANGES ->
+                new ProducerRecord<>(
+                    topic, Math.floorMod(events.get(0).id(), partitionCount), null, value);
             case FIRST_PARTITION -> new ProducerRecord<>(topic, 0, null, value);
           };
       var unused = producer.send(record, failureRecorder);
@@ -130,16 +139,28 @@ public final class KafkaEventWriter implements EventWriter {
     return (Event.SELLER_PREFIX + event.seller()).getBytes(StandardCharsets.UTF_8);
   }
 
-  private static KafkaProducer<byte[], byte[]> createProducer(String bootstrapServers) {
+  private static KafkaProducer<byte[], byte[]> createProducer(
+      String bootstrapServers, boolean isCompressed) {
     Map<String, Object> configuration =
         Map.of(
-            ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers,
-            ProducerConfig.ACKS_CONFIG, "all",
-            ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true,
-            ProducerConfig.BATCH_SIZE_CONFIG, BATCH_BYTES,
-            ProducerConfig.LINGER_MS_CONFIG, LINGER_MILLIS,
-            ProducerConfig.MAX_BLOCK_MS_CONFIG, MAX_BLOCK_MILLIS,
-            ProducerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
+            ProducerConfig.BOOTSTRAP_SERVERS_CONFIG,
+            bootstrapServers,
+            ProducerConfig.ACKS_CONFIG,
+            "all",
+            ProducerConfig.COMPRESSION_TYPE_CONFIG,
+            isCompressed ? "lz4" : "none",
+            ProducerConfig.SEND_BUFFER_CONFIG,
+            SYSTEM_BUFFER_SIZE,
+            ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG,
+            true,
+            ProducerConfig.BATCH_SIZE_CONFIG,
+            BATCH_BYTES,
+            ProducerConfig.LINGER_MS_CONFIG,
+            LINGER_MILLIS,
+            ProducerConfig.MAX_BLOCK_MS_CONFIG,
+            MAX_BLOCK_MILLIS,
+            ProducerConfig.ENABLE_METRICS_PUSH_CONFIG,
+            false);
     return new KafkaProducer<>(configuration, new ByteArraySerializer(), new ByteArraySerializer());
   }
 }

@@ -1,0 +1,165 @@
+package dev.braid.benchmarks.scale;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.client.ApiException;
+import dev.braid.cli.client.BraidClient;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+
+/** Prints one line for each interval, with the rates and sizes in all nodes' {@code /metrics}. */
+final class ClusterSampler implements AutoCloseable {
+  private static final int THREAD_COUNT = 64;
+  private static final double MEGABYTE = 1e6;
+  private static final String CPU = "process_cpu_seconds_total";
+
+  /** One node's metrics, each summed over its labels. */
+  private record Sample(long nanos, Map<String, Double> values) {
+    double getValue(String metric) {
+      return values.getOrDefault(metric, 0.0);
+    }
+  }
+
+  private record Interval(Sample first, Sample last) {
+    double getRate(String counter) {
+      double increase = Math.max(0, last.getValue(counter) - first.getValue(counter));
+      return increase * 1e9 / (last.nanos() - first.nanos());
+    }
+  }
+
+  private final BraidClient client;
+  private final long startMillis;
+  private final PrintWriter output;
+  private final List<URI> workers;
+  private final List<URI> coordinators;
+  private final ExecutorService requests = Executors.newFixedThreadPool(THREAD_COUNT);
+  private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
+  private final Map<URI, Sample> lastSamples = new ConcurrentHashMap<>();
+  private final Map<URI, Interval> intervals = new ConcurrentHashMap<>();
+  private final Map<URI, Boolean> requestedNodes = new ConcurrentHashMap<>();
+
+  /** Samples the nodes that are live now. Times are printed relative to {@code startMillis}. */
+  ClusterSampler(BraidClient client, long startMillis, PrintWriter output) {
+    JsonNode cluster = client.getCluster();
+    this.client = client;
+    this.startMillis = startMillis;
+    this.output = output;
+    workers = listLiveUrls(cluster.path("workers"));
+    coordinators = listLiveUrls(cluster.path("coordinators"));
+  }
+
+  static List<URI> listLiveUrls(JsonNode nodes) {
+    return nodes
+        .valueStream()
+        .filter(node -> node.path("state").asText().equals("live"))
+        .map(node -> URI.create(node.path("url").asText()))
+        .toList();
+  }
+
+  void startSampling(Duration interval) {
+    output.println(
+        "second workers  events/s       lag  cores mean/max  RSS MB  packets/s  buffer MB max"
+            + "  store requests/s  coordinator cores");
+    long intervalMillis = interval.toMillis();
+    var unusedRequests =
+        scheduler.scheduleAtFixedRate(
+            this::requestSamples, 0, intervalMillis, TimeUnit.MILLISECONDS);
+    var unusedLines =
+        scheduler.scheduleAtFixedRate(
+            () -> printInterval(intervalMillis / 2),
+            intervalMillis * 3 / 2,
+            intervalMillis,
+            TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    scheduler.shutdownNow();
+    requests.shutdownNow();
+  }
+
+  /** A silent node keeps one request open until its timeout, and gets no other meanwhile. */
+  private void requestSamples() {
+    for (Collection<URI> nodes : List.of(coordinators, workers)) {
+      nodes.stream()
+          .filter(node -> requestedNodes.putIfAbsent(node, true) == null)
+          .forEach(node -> requests.execute(() -> readSample(node)));
+    }
+  }
+
+  private void readSample(URI node) {
+    try {
+      Sample sample = parseSample(client.getMetrics(node));
+      Sample previous = lastSamples.put(node, sample);
+      if (previous != null) {
+        intervals.put(node, new Interval(previous, sample));
+      }
+    } catch (ApiException unreachable) {
+      lastSamples.remove(node);
+    } finally {
+      requestedNodes.remove(node);
+    }
+  }
+
+  private static Sample parseSample(String text) {
+    long nanos = System.nanoTime();
+    Map<String, Double> values = new HashMap<>();
+    text.lines()
+        .filter(line -> line.startsWith("braid_") || line.startsWith("process_"))
+        .forEach(
+            line ->
+                values.merge(
+                    line.split("[{ ]", 2)[0],
+                    Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
+                    Double::sum));
+    return new Sample(nanos, values);
+  }
+
+  private void printInterval(long sampleAgeMillis) {
+    List<Interval> workerIntervals = takeIntervals(workers);
+    DoubleSummaryStatistics cores = summarize(workerIntervals, node -> node.getRate(CPU));
+    output.printf(
+        Locale.ROOT,
+        "%6d %7d %9.0f %9.0f %9.3f/%.3f %7.0f %10.0f %14.1f %17.0f %18.3f%n",
+        Math.round((System.currentTimeMillis() - sampleAgeMillis - startMillis) / 1e3),
+        workerIntervals.size(),
+        summarizeRate(workerIntervals, "braid_task_records_read_total").getSum(),
+        summarizeGauge(workerIntervals, "braid_task_lag_offsets").getSum(),
+        cores.getAverage(),
+        cores.getMax(),
+        summarizeGauge(workerIntervals, "process_resident_memory_bytes").getAverage() / MEGABYTE,
+        summarizeRate(workerIntervals, "braid_transport_sent_packets_total").getAverage(),
+        summarizeGauge(workerIntervals, "braid_task_buffer_bytes").getMax() / MEGABYTE,
+        summarizeRate(workerIntervals, "braid_object_store_requests_total").getSum(),
+        summarizeRate(takeIntervals(coordinators), CPU).getMax());
+  }
+
+  private List<Interval> takeIntervals(List<URI> nodes) {
+    return nodes.stream().filter(intervals::containsKey).map(intervals::remove).toList();
+  }
+
+  private static DoubleSummaryStatistics summarizeRate(List<Interval> nodes, String counter) {
+    return summarize(nodes, node -> node.getRate(counter));
+  }
+
+  private static DoubleSummaryStatistics summarizeGauge(List<Interval> nodes, String gauge) {
+    return summarize(nodes, node -> node.last().getValue(gauge));
+  }
+
+  private static DoubleSummaryStatistics summarize(
+      List<Interval> nodes, ToDoubleFunction<Interval> value) {
+    return nodes.stream().mapToDouble(value).summaryStatistics();
+  }
+}

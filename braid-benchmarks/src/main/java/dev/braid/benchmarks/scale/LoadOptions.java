@@ -1,0 +1,110 @@
+package dev.braid.benchmarks.scale;
+
+import dev.braid.cli.load.EventGenerator;
+import dev.braid.cli.load.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.errors.TopicExistsException;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** The options that determine the input. All commands of a run must get the same ones. */
+final class LoadOptions {
+  static final class PeriodConverter implements ITypeConverter<LoadPeriod> {
+    @Override
+    public LoadPeriod convert(String text) {
+      return LoadPeriod.parsePeriod(text);
+    }
+  }
+
+  @Option(
+      names = "--kafka",
+      required = true,
+      paramLabel = "HOST:PORT,...",
+      description = "The brokers.")
+  String kafka = "";
+
+  @Option(
+      names = "--topic",
+      required = true,
+      description = "The input topic, which is created if it is missing.")
+  String topic = "";
+
+  @Option(names = "--partitions", required = true, description = "Its number of partitions.")
+  int partitionCount;
+
+  @Option(
+      names = "--load",
+      required = true,
+      split = ",",
+      paramLabel = "START:SECONDS:RATE",
+      converter = PeriodConverter.class,
+      description = "Periods of load of all producers together, in seconds after --start-at.")
+  List<LoadPeriod> periods = List.of();
+
+  @Option(
+      names = "--start-at",
+      required = true,
+      paramLabel = "EPOCH_SECONDS",
+      description = "When the load starts.")
+  long startEpochSeconds;
+
+  @Option(names = "--sellers", description = "The number of sellers. Each has 20 items.")
+  int sellerCount = Workload.DEFAULT_SELLER_COUNT;
+
+  @Option(names = "--seed", description = "Determines the events.")
+  long seed = 1;
+
+  EventGenerator createGenerator() {
+    return new EventGenerator(
+        new Workload(
+            seed,
+            sellerCount,
+            Workload.DEFAULT_CELEBRITY_SHARE,
+            Workload.CONSTANT_CELEBRITY,
+            getStartMillis(),
+            periods.get(0).eventsPerSecond()));
+  }
+
+  long getStartMillis() {
+    return TimeUnit.SECONDS.toMillis(startEpochSeconds);
+  }
+
+  long countEvents() {
+    return periods.stream().mapToLong(LoadPeriod::countEvents).sum();
+  }
+
+  int getDurationSeconds() {
+    return periods.stream()
+        .mapToInt(period -> period.startSeconds() + period.durationSeconds())
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns at {@code offset} after the start, on this machine's wall clock. */
+  void sleepUntil(Duration offset) throws InterruptedException {
+    TimeUnit.MILLISECONDS.sleep(getStartMillis() + offset.toMillis() - System.currentTimeMillis());
+  }
+
+  Admin createAdmin() {
+    return Admin.create(Map.of(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, kafka));
+  }
+
+  void createMissingTopic() throws InterruptedException, ExecutionException {
+    try (Admin admin = createAdmin()) {
+      NewTopic input = new NewTopic(topic, Optional.of(partitionCount), Optional.empty());
+      admin.createTopics(List.of(input)).all().get();
+    } catch (ExecutionException failure) {
+      if (!(failure.getCause() instanceof TopicExistsException)) {
+        throw failure;
+      }
+    }
+  }
+}

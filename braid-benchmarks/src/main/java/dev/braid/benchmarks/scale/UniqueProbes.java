@@ -1,0 +1,122 @@
+package dev.braid.benchmarks.scale;
+
+import dev.braid.cli.load.Event;
+import dev.braid.cli.load.EventType;
+import dev.braid.cli.load.EventWriter;
+import dev.braid.cli.load.KafkaEventWriter;
+import dev.braid.cli.pollenfeed.Row;
+import dev.braid.cli.pollenfeed.RowListener;
+import dev.braid.cli.pollenfeed.View;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Events that each have a seller and an item of their own, so that the first row of a key times its
+ * event, and the probes sample all pairs of a source and an owner. Thread-safe.
+ */
+final class UniqueProbes {
+  static final int PROBES_PER_SECOND = 1000;
+
+  /** The time of what has not happened. All other times are epoch milliseconds. */
+  static final long NEVER = 0;
+
+  /** A way to read a probe's row. HTTP is asked only for sellers. */
+  enum Channel {
+    HTTP(View.SELLERS),
+    SELLER_TOPIC(View.SELLERS),
+    ITEM_TOPIC(View.ITEMS);
+
+    final View view;
+
+    Channel(View view) {
+      this.view = view;
+    }
+  }
+
+  private final int firstSeller;
+  private final int partitionCount;
+  private final AtomicLongArray acknowledgementMillis;
+  private final AtomicLongArray arrivalMillis;
+
+  /** {@code firstSeller} is above every seller of the load. */
+  UniqueProbes(int firstSeller, int probeCount, int partitionCount) {
+    this.firstSeller = firstSeller;
+    this.partitionCount = partitionCount;
+    acknowledgementMillis = new AtomicLongArray(probeCount);
+    arrivalMillis = new AtomicLongArray(probeCount * Channel.values().length);
+  }
+
+  int size() {
+    return acknowledgementMillis.length();
+  }
+
+  int getSellerLimit() {
+    return firstSeller + size();
+  }
+
+  Event createEvent(long probe) {
+    int seller = firstSeller + (int) probe;
+    return new Event(probe, 0, EventType.CLICK, seller, seller * Event.ITEMS_PER_SELLER, 0, 0);
+  }
+
+  int getPartition(int probe) {
+    return probe % partitionCount;
+  }
+
+  String formatKey(int probe, View view) {
+    return view.formatKey(view.getKey(createEvent(probe)));
+  }
+
+  long getAcknowledgementMillis(int probe) {
+    return acknowledgementMillis.get(probe);
+  }
+
+  long getArrivalMillis(int probe, Channel channel) {
+    return arrivalMillis.get(getSlot(probe, channel));
+  }
+
+  void recordAcknowledgement(int probe, long nowMillis) {
+    acknowledgementMillis.set(probe, nowMillis);
+  }
+
+  void recordArrival(int probe, Channel channel, long nowMillis) {
+    arrivalMillis.compareAndSet(getSlot(probe, channel), NEVER, nowMillis);
+  }
+
+  RowListener createTopicListener() {
+    return (View view, int key, Row row, long arrivalNanos) -> {
+      int seller = view == View.SELLERS ? key : key / Event.ITEMS_PER_SELLER;
+      if (seller >= firstSeller) {
+        Channel channel = view == View.SELLERS ? Channel.SELLER_TOPIC : Channel.ITEM_TOPIC;
+        recordArrival(seller - firstSeller, channel, System.currentTimeMillis());
+      }
+    };
+  }
+
+  /** Returns a writer of the events of {@link #createEvent}, which owns {@code kafka}. */
+  EventWriter createWriter(KafkaEventWriter kafka) {
+    return new EventWriter() {
+      @Override
+      public void writeEvents(long firstIndex, List<Event> events) throws IOException {
+        for (Event event : events) {
+          int probe = (int) event.id();
+          kafka.writeEvent(
+              event,
+              getPartition(probe),
+              () -> recordAcknowledgement(probe, System.currentTimeMillis()));
+        }
+      }
+
+      @Override
+      public void close() throws IOException {
+        kafka.close();
+      }
+    };
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private int getSlot(int probe, Channel channel) {
+    return channel.ordinal() * size() + probe;
+  }
+}
