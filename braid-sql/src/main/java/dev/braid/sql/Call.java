@@ -3,50 +3,67 @@ package dev.braid.sql;
 import static dev.braid.sql.JobFileException.quoteText;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.AnalyticExpression;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
+import net.sf.jsqlparser.expression.TrimFunction;
 import net.sf.jsqlparser.parser.Node;
 import net.sf.jsqlparser.parser.Token;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A call of the form {@code name(arguments) [FILTER (WHERE filter)]}.
+ * A call of the form {@code name(arguments) [FILTER (WHERE filter)]}, {@code SUBSTRING(text FROM
+ * start [FOR length])} or {@code POSITION(substring IN text)}, whose arguments are then swapped.
  *
- * @param name COUNT, SUM or COALESCE
+ * @param name in upper case
  */
-record Call(String name, List<Syntax> arguments, @Nullable Syntax filter) {
-  private static final List<String> FUNCTION_NAMES = List.of("COUNT", "SUM", "COALESCE");
-
+record Call(Syntax syntax, String name, List<Syntax> arguments, @Nullable Syntax filter) {
   /** Returns null if {@code syntax} is no call, and refuses a call of any other form. */
   static @Nullable Call parseCall(Syntax syntax) throws JobFileException {
     List<Expression> arguments = new ArrayList<>();
     Expression filter = null;
+    boolean hasKeywords = false;
     if (syntax.tree() instanceof Function function) {
-      if (function.getParameters() != null) {
-        arguments.addAll(function.getParameters());
+      hasKeywords = function.getNamedParameters() != null;
+      var parameters = hasKeywords ? function.getNamedParameters() : function.getParameters();
+      if (parameters != null) {
+        arguments.addAll(parameters);
       }
     } else if (syntax.tree() instanceof AnalyticExpression analytic) {
-      if (analytic.getExpression() != null) {
-        arguments.add(analytic.getExpression());
-      }
+      Stream.of(analytic.getExpression(), analytic.getOffset(), analytic.getDefaultValue())
+          .filter(Objects::nonNull)
+          .forEach(arguments::add);
       filter = analytic.getFilterExpression();
+    } else if (syntax.tree() instanceof TrimFunction trim) {
+      Stream.ofNullable(trim.getExpression()).forEach(arguments::add);
     } else {
       return null;
     }
     FormCheck form = new FormCheck(syntax);
-    form.checkTokens(arguments, filter);
+    form.checkTokens(arguments, hasKeywords, filter);
     List<Syntax> children = new ArrayList<>();
     for (Expression argument : arguments) {
       children.add(syntax.enterChild(argument));
     }
-    return new Call(form.name, children, filter == null ? null : syntax.enterChild(filter));
+    if (form.name.equals("POSITION")) {
+      Collections.reverse(children);
+    }
+    return new Call(syntax, form.name, children, filter == null ? null : syntax.enterChild(filter));
   }
 
-  boolean isAggregate() {
-    return !name.equals("COALESCE");
+  void checkArgumentCount(int minimum, int maximum) throws JobFileException {
+    if (arguments.size() < minimum || arguments.size() > maximum) {
+      String expected =
+          maximum == minimum
+              ? (minimum == 1 ? "one argument" : minimum + " arguments")
+              : minimum + " or " + (maximum == minimum + 1 ? maximum : "more") + " arguments";
+      throw syntax.createError(name + " takes " + expected + ", but got " + arguments.size());
+    }
   }
 
   /**
@@ -62,19 +79,14 @@ record Call(String name, List<Syntax> arguments, @Nullable Syntax filter) {
       this.call = call;
       current = getNode(call.tree()).jjtGetFirstToken();
       name = current.image.toUpperCase(Locale.ROOT);
-      if (!FUNCTION_NAMES.contains(name)) {
-        throw call.createError(
-            "function %s is not supported; the functions are %s"
-                .formatted(quoteText(current.image), String.join(", ", FUNCTION_NAMES)));
-      }
     }
 
-    void checkTokens(List<Expression> arguments, @Nullable Expression filter)
+    void checkTokens(List<Expression> arguments, boolean hasKeywords, @Nullable Expression filter)
         throws JobFileException {
       skipKeywords("(");
       for (int index = 0; index < arguments.size(); index++) {
         if (index > 0) {
-          skipKeywords(",");
+          skipKeywords(getSeparator(index, hasKeywords));
         }
         skipExpression(arguments.get(index));
       }
@@ -85,6 +97,13 @@ record Call(String name, List<Syntax> arguments, @Nullable Syntax filter) {
         skipKeywords(")");
       }
       checkNextToken(current.equals(getNode(call.tree()).jjtGetLastToken()));
+    }
+
+    private String getSeparator(int nextIndex, boolean hasKeywords) {
+      if (name.equals("SUBSTRING") && hasKeywords) {
+        return nextIndex == 1 ? "FROM" : "FOR";
+      }
+      return name.equals("POSITION") ? "IN" : ",";
     }
 
     private void skipKeywords(String... keywords) throws JobFileException {

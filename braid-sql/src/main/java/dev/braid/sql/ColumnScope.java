@@ -5,14 +5,18 @@ import static dev.braid.sql.JobFileException.quoteText;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.sf.jsqlparser.parser.Node;
 import net.sf.jsqlparser.parser.Token;
 import net.sf.jsqlparser.schema.Column;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The columns that a view's expressions can refer to, as {@code column} or {@code table.column}.
+ * The columns that a view's expressions can refer to, as {@code column} or {@code row.field}, with
+ * or without the table's name before it.
  */
 record ColumnScope(SourcePlan source, Name qualifier) {
   private static final int MAX_LISTED_COLUMN_COUNT = 20;
@@ -29,61 +33,65 @@ record ColumnScope(SourcePlan source, Name qualifier) {
 
   /** Resolves a column reference from its tokens, so that no suffix goes unnoticed. */
   TypedExpression resolveColumn(Syntax syntax) throws JobFileException {
-    Name name = findBareName(syntax);
-    if (name == null) {
-      name = parseQualifiedName(syntax);
+    List<Name> path = parsePath(syntax);
+    boolean isQualified = path.size() > 1 && path.get(0).matchesText(qualifier.text());
+    int index = isQualified ? findColumn(path.subList(1, path.size())) : -1;
+    if (index < 0) {
+      index = findColumn(path);
     }
-    int index = findColumn(name);
     if (index < 0) {
       String columnNames =
           source.columns().stream()
               .limit(MAX_LISTED_COLUMN_COUNT)
               .map(SourceColumn::name)
               .collect(Collectors.joining(", "));
-      throw new JobFileException(
-          name.position(),
+      throw syntax.createError(
           "source %s has no column %s; its columns include %s"
-              .formatted(source.name(), quoteText(name.text()), columnNames));
+              .formatted(
+                  source.name(),
+                  quoteText(path.stream().map(Name::text).collect(Collectors.joining("."))),
+                  columnNames));
     }
+    SourceColumn column = source.columns().get(index);
     return new TypedExpression(
-        new Expression.ColumnReference(index), source.columns().get(index).type(), syntax);
+        new Expression.ColumnReference(index), column.type(), column.scale(), syntax);
   }
 
-  /** Returns the column's index, or -1. */
-  int findColumn(Name name) {
+  /** Returns the index of the column with {@code path}, or -1. */
+  int findColumn(List<Name> path) {
     for (int index = 0; index < source.columns().size(); index++) {
-      if (name.matchesText(source.columns().get(index).name())) {
+      List<String> fieldNames = source.columns().get(index).listFieldNames();
+      if (fieldNames.size() == path.size()
+          && IntStream.range(0, path.size())
+              .allMatch(level -> path.get(level).matchesText(fieldNames.get(level)))) {
         return index;
       }
     }
     return -1;
   }
 
-  /** Returns false only if {@code expression} is certain to have a value in every record. */
+  /** Returns false only if {@code expression} has a value in every record, and cannot fail. */
   boolean isNullable(Expression expression) {
     if (expression instanceof Expression.ColumnReference column) {
       return source.columns().get(column.index()).nullable();
     }
     if (expression instanceof Expression.Coalesce coalesce) {
-      return coalesce.operands().stream().allMatch(this::isNullable);
+      return coalesce.operands().stream().allMatch(this::isNullable)
+          || Expression.containsPart(coalesce, Expression.Call.class::isInstance);
     }
     return !(expression instanceof Expression.NumberLiteral
         || expression instanceof Expression.TextLiteral);
   }
 
-  private Name parseQualifiedName(Syntax syntax) throws JobFileException {
-    Node node = syntax.tree().getASTNode();
-    Token first = syntax.position();
-    if (node == null
-        || !first.next.image.equals(".")
-        || !first.next.next.equals(node.jjtGetLastToken())) {
-      throw syntax.createUnsupportedError();
+  private static List<Name> parsePath(Syntax syntax) throws JobFileException {
+    List<Token> tokens = syntax.listTokens();
+    List<Name> path = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index += 2) {
+      if (index + 1 < tokens.size() && !tokens.get(index + 1).image.equals(".")) {
+        throw syntax.createUnsupportedError();
+      }
+      path.add(Name.parseName(tokens.get(index)));
     }
-    if (!Name.parseName(first).matchesText(qualifier.text())) {
-      throw syntax.createError(
-          "expected the table %s, but found %s; nested fields are not supported"
-              .formatted(quoteText(qualifier.text()), quoteText(first.image)));
-    }
-    return Name.parseName(node.jjtGetLastToken());
+    return path;
   }
 }

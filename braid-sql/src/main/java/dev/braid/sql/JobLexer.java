@@ -16,7 +16,7 @@ final class JobLexer {
   static final int MAX_TEXT_LENGTH = 1 << 20;
 
   /** The parser's time doubles with each level around a syntax error. */
-  static final int MAX_PARENTHESIS_DEPTH = 16;
+  static final int MAX_NESTING_DEPTH = 16;
 
   /** Stands in for a backslash, which the lexer would take as an escape before a quote. */
   private static final char BACKSLASH_SUBSTITUTE = '\0';
@@ -40,13 +40,16 @@ final class JobLexer {
     CCJSqlParserTokenManager lexer = new CCJSqlParserTokenManager(characters);
     List<Token> tokens = new ArrayList<>();
     int depth = 0;
+    int caseDepth = 0;
     while (true) {
       Token token = readToken(lexer, characters, text);
       checkToken(token);
-      depth += token.image.equals("(") ? 1 : token.image.equals(")") && depth > 0 ? -1 : 0;
-      if (depth > MAX_PARENTHESIS_DEPTH) {
+      depth = Math.max(0, depth + (token.image.equals("(") ? 1 : token.image.equals(")") ? -1 : 0));
+
+      caseDepth = Math.max(0, caseDepth + getCaseDepthChange(token));
+      if (depth + caseDepth > MAX_NESTING_DEPTH) {
         throw new JobFileException(
-            token, "parentheses are nested deeper than " + MAX_PARENTHESIS_DEPTH + " levels");
+            token, "parentheses and CASE are nested deeper than " + MAX_NESTING_DEPTH + " levels");
       }
       // The lexer takes two empty lines as the end of a statement.
       if (token.kind != ST_SEMICOLON || !token.image.isBlank()) {
@@ -56,6 +59,10 @@ final class JobLexer {
         return tokens;
       }
     }
+  }
+
+  private static int getCaseDepthChange(Token token) {
+    return token.image.equalsIgnoreCase("CASE") ? 1 : token.image.equalsIgnoreCase("END") ? -1 : 0;
   }
 
   private static Token readToken(
@@ -91,11 +98,7 @@ final class JobLexer {
     if (token.image.equals("$")) {
       throw new JobFileException(token, "a parameter must be inside quotes, as in '${name}'");
     }
-    // These two nest without parentheses, so the depth limit would not bound the parser's time.
-    if (token.image.equalsIgnoreCase("CASE")) {
-      throw new JobFileException(
-          token, "CASE is not supported; use FILTER (WHERE condition) after the aggregate");
-    }
+    // A subscript nests without parentheses, so the depth limit would not bound the parser's time.
     if (token.image.equals("[")) {
       throw new JobFileException(token, "arrays and subscripts are not supported");
     }

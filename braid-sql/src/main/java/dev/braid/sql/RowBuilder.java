@@ -1,81 +1,128 @@
 package dev.braid.sql;
 
 import dev.braid.core.plan.Aggregate;
+import dev.braid.core.plan.Aggregate.Function;
+import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.ComparisonOperator;
 import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.Expression.RowValue;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.RowLayout;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns the words of a view's row to its output columns. Equal aggregates share their words. */
+/**
+ * Assigns the words of a view's row to its aggregates. Equal aggregates share their words. Each
+ * {@code add} method returns the expression that reads the aggregate's result.
+ */
 final class RowBuilder {
-  private record Input(Expression argument, Expression filter) {}
+  private record Input(
+      Function function, Expression argument, @Nullable Expression time, Expression filter) {}
+
+  private record SumResult(int sum, int countWord, @Nullable Long emptyValue) {}
 
   /** The first counter is the version, which is {@code COUNT(*)}. */
   private final List<Input> counters =
-      new ArrayList<>(List.of(new Input(Expression.TRUE, Expression.TRUE)));
+      new ArrayList<>(List.of(new Input(Function.COUNT, Expression.TRUE, null, Expression.TRUE)));
 
   private final List<Input> sums = new ArrayList<>();
-
-  /** Deferred, because a sum's word depends on the final number of counters. */
-  private final List<Supplier<OutputColumn>> outputColumns = new ArrayList<>();
-
+  private final List<Input> extrema = new ArrayList<>();
+  private final List<Input> latestValues = new ArrayList<>();
+  private final Map<Expression, SumResult> sumResults = new HashMap<>();
   private final ColumnScope scope;
 
   RowBuilder(ColumnScope scope) {
     this.scope = scope;
   }
 
-  void addKey(String name, int index) {
-    outputColumns.add(() -> new OutputColumn.Key(name, index));
+  RowValue addCount(Expression argument, Expression filter) {
+    Expression counted = scope.isNullable(argument) ? argument : Expression.TRUE;
+    return new RowValue(
+        RowValue.Part.COUNT,
+        addDistinct(counters, new Input(Function.COUNT, counted, null, filter)));
   }
 
-  void addCount(String name, Expression argument, Expression filter) {
-    int word = addCounter(argument, filter);
-    outputColumns.add(() -> new OutputColumn.Count(name, word));
+  /** The sum of no values is {@code emptyValue}, where null stands for NULL. */
+  Expression addSum(Expression argument, Expression filter, @Nullable Long emptyValue) {
+    int sum = addDistinct(sums, new Input(Function.SUM, argument, null, filter));
+    Expression result = new RowValue(RowValue.Part.SUM, sum);
+    int countWord = RowLayout.VERSION;
+    if (emptyValue == null || emptyValue != 0) {
+      RowValue count = addCount(argument, filter);
+      countWord = count.index();
+      Expression hasValues =
+          new Expression.Comparison(
+              ComparisonOperator.GREATER,
+              ColumnType.BIGINT,
+              count,
+              new Expression.NumberLiteral(0));
+      Expression empty =
+          emptyValue == null
+              ? new Expression.NullLiteral()
+              : new Expression.NumberLiteral(emptyValue);
+      result = new Expression.Case(List.of(hasValues, result, empty));
+    }
+    sumResults.put(result, new SumResult(sum, countWord, emptyValue));
+    return result;
   }
 
-  void addSum(String name, Expression argument, Expression filter, @Nullable Long emptyValue) {
-    int sum = addDistinct(sums, new Input(argument, filter));
-    boolean isEmptyValueZero = emptyValue != null && emptyValue == 0;
-    int countWord = isEmptyValueZero ? RowLayout.VERSION : addCounter(argument, filter);
-    outputColumns.add(() -> new OutputColumn.Sum(name, getSumWord(sum), countWord, emptyValue));
+  /** Adds MIN, MAX or, with a {@code time}, LATEST. */
+  Expression addSelection(
+      Function function, Expression argument, @Nullable Expression time, Expression filter) {
+    Input input = new Input(function, argument, time, filter);
+    return new RowValue(
+        RowValue.Part.valueOf(function.name()),
+        addDistinct(function == Function.LATEST ? latestValues : extrema, input));
   }
 
   RowLayout buildLayout() {
-    return new RowLayout(counters.size(), sums.size());
+    return new RowLayout(counters.size(), sums.size(), extrema.size(), latestValues.size());
   }
 
   List<Aggregate> buildAggregates() {
+    RowLayout layout = buildLayout();
     List<Aggregate> aggregates = new ArrayList<>();
-    for (int word = RowLayout.VERSION + 1; word < counters.size(); word++) {
-      Input input = counters.get(word);
-      aggregates.add(new Aggregate(Aggregate.Function.COUNT, input.argument, input.filter, word));
-    }
-    for (int sum = 0; sum < sums.size(); sum++) {
-      Input input = sums.get(sum);
-      aggregates.add(
-          new Aggregate(Aggregate.Function.SUM, input.argument, input.filter, getSumWord(sum)));
-    }
+    appendAggregates(counters.subList(1, counters.size()), counter -> counter + 1, aggregates);
+    appendAggregates(sums, layout::getSumWord, aggregates);
+    appendAggregates(extrema, layout::getExtremumWord, aggregates);
+    appendAggregates(latestValues, layout::getLatestWord, aggregates);
     return aggregates;
   }
 
-  List<OutputColumn> buildOutputColumns() {
-    return outputColumns.stream().map(Supplier::get).toList();
+  /** Returns the cheapest kind of column for {@code value}. All aggregates must have been added. */
+  OutputColumn buildOutputColumn(String name, TypedExpression value) {
+    if (value.type() == ColumnType.BIGINT) {
+      if (value.expression() instanceof RowValue count && count.part() == RowValue.Part.COUNT) {
+        return new OutputColumn.Count(name, count.index());
+      }
+      SumResult sum = sumResults.get(value.expression());
+      if (sum != null) {
+        return new OutputColumn.Sum(
+            name, buildLayout().getSumWord(sum.sum), sum.countWord, sum.emptyValue);
+      }
+    }
+    return new OutputColumn.Computed(name, value.resolveType(), value.scale(), value.expression());
   }
 
-  private int addCounter(Expression argument, Expression filter) {
-    return addDistinct(
-        counters, new Input(scope.isNullable(argument) ? argument : Expression.TRUE, filter));
+  private static void appendAggregates(
+      List<Input> inputs, IntUnaryOperator wordFinder, List<Aggregate> target) {
+    for (int index = 0; index < inputs.size(); index++) {
+      Input input = inputs.get(index);
+      target.add(
+          new Aggregate(
+              input.function,
+              input.argument,
+              input.filter,
+              wordFinder.applyAsInt(index),
+              input.time));
+    }
   }
 
-  private int getSumWord(int sum) {
-    return counters.size() + 2 * sum;
-  }
-
-  private static int addDistinct(List<Input> inputs, Input input) {
+  private static <T> int addDistinct(List<T> inputs, T input) {
     if (!inputs.contains(input)) {
       inputs.add(input);
     }

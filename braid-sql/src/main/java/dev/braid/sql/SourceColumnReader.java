@@ -2,57 +2,67 @@ package dev.braid.sql;
 
 import static dev.braid.sql.JobFileException.quoteText;
 
-import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.SourceColumn;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
-/** Reads the column list of CREATE SOURCE. */
+/** Reads the column list of CREATE SOURCE. Each field of a ROW becomes a column. */
 final class SourceColumnReader {
   private static final int MAX_COLUMN_COUNT = 1024;
 
-  private SourceColumnReader() {}
+  private final TokenCursor tokens;
+  private final List<SourceColumn> columns = new ArrayList<>();
+
+  private SourceColumnReader(TokenCursor tokens) {
+    this.tokens = tokens;
+  }
 
   static List<SourceColumn> readColumns(TokenCursor tokens) throws JobFileException {
-    List<SourceColumn> columns = new ArrayList<>();
+    SourceColumnReader reader = new SourceColumnReader(tokens);
+    reader.readFields(List.of());
+    return reader.columns;
+  }
+
+  /** The lexer's limit on parentheses bounds the recursion. */
+  private void readFields(List<String> parentPath) throws JobFileException {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     tokens.expectKeyword("(");
     do {
       if (columns.size() == MAX_COLUMN_COUNT) {
         throw tokens.createError("a source has at most " + MAX_COLUMN_COUNT + " columns");
       }
       Name name = tokens.readName("a column name");
-      if (columns.stream().anyMatch(column -> name.matchesText(column.name()))) {
+      if (!names.add(name.text())) {
         throw new JobFileException(
             name.position(), "column " + quoteText(name.text()) + " is declared twice");
       }
-      columns.add(new SourceColumn(name.text(), readType(tokens), readNullability(tokens)));
+      List<String> path = new ArrayList<>(parentPath);
+      path.add(name.text());
+      if (tokens.acceptKeyword("ROW")) {
+        readFields(path);
+      } else {
+        readColumn(path);
+      }
     } while (tokens.readListSeparator());
-    return columns;
   }
 
-  private static ColumnType readType(TokenCursor tokens) throws JobFileException {
-    ColumnType type =
-        switch (tokens.peekKeyword()) {
-          case "VARCHAR", "TEXT", "STRING" -> ColumnType.VARCHAR;
-          case "BIGINT", "INTEGER", "INT" -> ColumnType.BIGINT;
-          case "TIMESTAMP" -> ColumnType.TIMESTAMP;
-          case "BOOLEAN" -> ColumnType.BOOLEAN;
-          default ->
-              throw tokens.createExpectationError("a type (VARCHAR, BIGINT, TIMESTAMP, BOOLEAN)");
-        };
-    tokens.readToken();
-    if (tokens.peekKeyword().equals("(")) {
-      throw tokens.createError(type + " takes no length or precision");
-    }
-    return type;
-  }
-
-  private static boolean readNullability(TokenCursor tokens) throws JobFileException {
-    if (tokens.acceptKeyword("NOT")) {
+  private void readColumn(List<String> path) throws JobFileException {
+    DeclaredType type = DeclaredType.readType(tokens);
+    boolean isNullable = !tokens.acceptKeyword("NOT");
+    if (isNullable) {
+      tokens.acceptKeyword("NULL");
+    } else {
       tokens.expectKeyword("NULL");
-      return false;
     }
-    tokens.acceptKeyword("NULL");
-    return true;
+    columns.add(
+        new SourceColumn(
+            String.join(".", path),
+            type.type(),
+            isNullable,
+            path.size() == 1 ? List.of() : List.copyOf(path),
+            type.precision(),
+            type.scale()));
   }
 }

@@ -1,5 +1,9 @@
 package dev.braid.sql;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
 import net.sf.jsqlparser.parser.Node;
@@ -25,6 +29,38 @@ record Syntax(Expression tree, Token position, int depth) {
     }
     Node node = inner.getASTNode();
     return new Syntax(inner, node == null ? position : node.jjtGetFirstToken(), depth + 1);
+  }
+
+  /** Returns the operands of {@code a AND b AND c}, whose tree is as deep as the chain is long. */
+  List<Syntax> flattenChain() throws JobFileException {
+    List<Syntax> operands = new ArrayList<>();
+    Expression remainder = tree;
+    while (remainder instanceof BinaryExpression link && link.getClass() == tree.getClass()) {
+      operands.add(enterChild(link.getRightExpression()));
+      remainder = link.getLeftExpression();
+    }
+    operands.add(enterChild(remainder));
+    Collections.reverse(operands);
+    return operands;
+  }
+
+  List<Token> listTokens() throws JobFileException {
+    Node node = tree.getASTNode();
+    if (node == null) {
+      throw createUnsupportedError();
+    }
+    List<Token> tokens = new ArrayList<>(List.of(node.jjtGetFirstToken()));
+    for (Token token = tokens.get(0); !token.equals(node.jjtGetLastToken()); token = token.next) {
+      tokens.add(token.next);
+    }
+    return tokens;
+  }
+
+  /** Refuses the expression if the parser has taken more, or something else, than {@code text}. */
+  void checkForm(String text) throws JobFileException {
+    if (!tree.toString().equalsIgnoreCase(text)) {
+      throw createUnsupportedError();
+    }
   }
 
   JobFileException createError(String reason) {

@@ -2,9 +2,10 @@ package dev.braid.sql;
 
 import static dev.braid.sql.JobFileException.quoteText;
 
-import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.KeyColumn;
+import dev.braid.core.plan.OutputColumn;
+import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.ViewPlan;
 import java.util.ArrayList;
@@ -21,9 +22,15 @@ final class ViewPlanner {
   /** The fields that Braid adds to published rows. */
   private static final List<String> RESERVED_NAMES = List.of("version", "complete_through", "view");
 
+  private static final int MAX_ROW_WIDTH = 1024;
+
   private final Query query;
   private final ColumnScope scope;
   private final ExpressionTranslator translator;
+
+  /** Also accepts aggregates. */
+  private final ExpressionTranslator outputTranslator;
+
   private final RowBuilder row;
   private final List<KeyColumn> keyColumns = new ArrayList<>();
   private final Set<String> outputNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -31,8 +38,12 @@ final class ViewPlanner {
   private ViewPlanner(Query query, SourcePlan source, JobParameters parameters) {
     this.query = query;
     scope = new ColumnScope(source, query.qualifier());
-    translator = new ExpressionTranslator(scope, parameters);
     row = new RowBuilder(scope);
+    RepetitionBudget repetitions = new RepetitionBudget();
+    translator = new ExpressionTranslator(scope, parameters, repetitions, null);
+    outputTranslator =
+        new ExpressionTranslator(
+            scope, parameters, repetitions, new AggregateTranslator(translator, row));
   }
 
   static ViewPlan planView(String name, Query query, SourcePlan source, JobParameters parameters)
@@ -51,16 +62,20 @@ final class ViewPlanner {
     for (Syntax entry : query.groupBy()) {
       addKeyColumn(entry);
     }
-    for (Query.Item item : query.items()) {
-      addOutputColumn(item);
+    List<TypedExpression> values =
+        outputTranslator.translateValues(query.items().stream().map(Query.Item::value).toList());
+    RowLayout layout = row.buildLayout();
+    if (layout.getWidth() > MAX_ROW_WIDTH) {
+      throw new JobFileException(
+          query.table().position(),
+          "the aggregates of view %s need %s words, and the limit is %s"
+              .formatted(name, layout.getWidth(), MAX_ROW_WIDTH));
     }
-    return new ViewPlan(
-        name,
-        row.buildLayout(),
-        filter,
-        keyColumns,
-        row.buildAggregates(),
-        row.buildOutputColumns());
+    List<OutputColumn> outputColumns = new ArrayList<>();
+    for (int index = 0; index < values.size(); index++) {
+      outputColumns.add(planOutputColumn(query.items().get(index), values.get(index)));
+    }
+    return new ViewPlan(name, layout, filter, keyColumns, row.buildAggregates(), outputColumns);
   }
 
   private void addKeyColumn(Syntax entry) throws JobFileException {
@@ -72,21 +87,22 @@ final class ViewPlanner {
     keyColumns.add(
         new KeyColumn(
             columnName != null ? columnName : "#" + (keyColumns.size() + 1),
-            TypedExpression.findCommonType(List.of(key)),
-            key.expression()));
+            key.resolveType(),
+            key.expression(),
+            key.scale()));
   }
 
   /** Replaces a position in the select list, or an alias that is no source column, by its value. */
   private Syntax resolveGroupingEntry(Syntax entry) throws JobFileException {
     if (entry.tree() instanceof LongValue) {
-      long position = translateInteger(entry);
+      long position = translator.translateValue(entry).requireIntegerLiteral();
       if (position < 1 || position > query.items().size()) {
         throw entry.createError("GROUP BY position " + position + " is not in the select list");
       }
       return query.items().get((int) position - 1).value();
     }
     Name name = ColumnScope.findBareName(entry);
-    if (name != null && scope.findColumn(name) < 0) {
+    if (name != null && scope.findColumn(List.of(name)) < 0) {
       for (Query.Item item : query.items()) {
         if (item.alias() != null && item.alias().matchesText(name.text())) {
           return item.value();
@@ -96,52 +112,43 @@ final class ViewPlanner {
     return entry;
   }
 
-  private void addOutputColumn(Query.Item item) throws JobFileException {
-    Call call = Call.parseCall(item.value());
-    if (call != null && call.isAggregate()) {
-      addAggregate(item, call, null);
+  private OutputColumn planOutputColumn(Query.Item item, TypedExpression value)
+      throws JobFileException {
+    checkGrouping(value.expression(), item.value());
+    String name = declareOutputName(item, findDefaultName(value));
+    int index = findKeyColumn(value.expression());
+    // A CAST can change the type or the scale of an expression and nothing else.
+    boolean isKey =
+        index >= 0
+            && keyColumns.get(index).type() == value.resolveType()
+            && keyColumns.get(index).scale() == value.scale();
+    return isKey ? new OutputColumn.Key(name, index) : row.buildOutputColumn(name, value);
+  }
+
+  /** Refuses an output that the key and the aggregates do not determine. */
+  private void checkGrouping(Expression expression, Syntax output) throws JobFileException {
+    if (findKeyColumn(expression) >= 0) {
       return;
     }
-    if (call != null && call.arguments().size() == 2 && call.filter() == null) {
-      Call aggregate = Call.parseCall(call.arguments().get(0));
-      if (aggregate != null && aggregate.isAggregate()) {
-        addAggregate(item, aggregate, translateInteger(call.arguments().get(1)));
-        return;
-      }
+    if (expression instanceof Expression.ColumnReference column) {
+      throw output.createError(
+          quoteText(scope.source().columns().get(column.index()).name())
+              + " must be in GROUP BY or inside an aggregate");
     }
-    Expression value = translator.translateValue(item.value()).expression();
-    int index = findKeyColumn(value);
-    if (index < 0) {
-      throw item.value()
-          .createError(item.value().quoteText() + " must be in GROUP BY or inside an aggregate");
-    }
-    row.addKey(declareOutputName(item, findColumnName(value)), index);
-  }
-
-  private void addAggregate(Query.Item item, Call call, @Nullable Long emptyValue)
-      throws JobFileException {
-    if (call.arguments().size() != 1) {
-      throw item.value().createError(call.name() + " takes one argument");
-    }
-    Syntax argument = call.arguments().get(0);
-    Expression filter = translator.translateCondition(call.filter());
-    String name = declareOutputName(item, call.name().toLowerCase(Locale.ROOT));
-    if (call.name().equals("SUM")) {
-      Expression addend = translator.translateValue(argument).convertTo(ColumnType.BIGINT);
-      row.addSum(name, addend, filter, emptyValue);
-    } else if (argument.tree().toString().equals("*")) {
-      row.addCount(name, Expression.TRUE, filter);
-    } else {
-      row.addCount(name, translator.translateValue(argument).expression(), filter);
+    for (Expression operand : expression.listOperands()) {
+      checkGrouping(operand, output);
     }
   }
 
-  private long translateInteger(Syntax syntax) throws JobFileException {
-    if (translator.translateValue(syntax).convertTo(ColumnType.BIGINT)
-        instanceof Expression.NumberLiteral literal) {
-      return literal.value();
+  /** An output is named after its column, or after its aggregate, which COALESCE may enclose. */
+  private @Nullable String findDefaultName(TypedExpression value) throws JobFileException {
+    Call call = Call.parseCall(value.syntax());
+    if (call != null && call.name().equals("COALESCE")) {
+      call = Call.parseCall(call.arguments().get(0));
     }
-    throw syntax.createError("expected an integer literal, but found " + syntax.quoteText());
+    return call != null && AggregateTranslator.NAMES.contains(call.name())
+        ? call.name().toLowerCase(Locale.ROOT)
+        : findColumnName(value.expression());
   }
 
   private String declareOutputName(Query.Item item, @Nullable String defaultName)
@@ -167,8 +174,10 @@ final class ViewPlanner {
   }
 
   private @Nullable String findColumnName(Expression value) {
-    return value instanceof Expression.ColumnReference column
-        ? scope.source().columns().get(column.index()).name()
-        : null;
+    if (!(value instanceof Expression.ColumnReference column)) {
+      return null;
+    }
+    List<String> fieldNames = scope.source().columns().get(column.index()).listFieldNames();
+    return fieldNames.get(fieldNames.size() - 1);
   }
 }

@@ -48,15 +48,19 @@ class JobFileErrorTest {
           SELECT k, SUM(n ^ORDER BY t) FROM s GROUP BY k | 'ORDER' is not supported
           SELECT k, SUM(n) ^OVER () FROM s GROUP BY k | 'OVER' is not supported
           SELECT k, SUM(n) FILTER (WHERE b) ^OVER () FROM s GROUP BY k | 'OVER' is not supported
-          SELECT k, SUM(n^, n) FILTER (WHERE b) FROM s GROUP BY k | ',' is not supported
+          SELECT k, ^SUM(n, n) FILTER (WHERE b) FROM s GROUP BY k | SUM takes one argument
           SELECT k, ^SUM(n, n) FROM s GROUP BY k | SUM takes one argument
           SELECT k, ^COUNT() FROM s GROUP BY k | COUNT takes one argument
-          SELECT k, ^AVG(n) FROM s GROUP BY k | function 'AVG' is not supported
-          SELECT k, SUM(^k) FROM s GROUP BY k | expected a value of type BIGINT, but 'k' is VARCHAR
-          SELECT k, SUM(^n + 1) FROM s GROUP BY k | 'n + 1' is not supported
-          SELECT k, SUM(^SUM(n)) FROM s GROUP BY k | SUM is allowed only as a whole output column
-          SELECT k, SUM(^CASE WHEN b THEN 1 END) FROM s GROUP BY k | use FILTER
-          SELECT k, COALESCE(SUM(n), ^n) FROM s GROUP BY k | expected an integer literal
+          SELECT k, ^MEDIAN(n) FROM s GROUP BY k | function 'MEDIAN' is not supported
+          SELECT k, SUM(^k) FROM s GROUP BY k | expected a value of type BIGINT or DECIMAL, but 'k' is VARCHAR
+          SELECT k, SUM(^n & 1) FROM s GROUP BY k | 'n & 1' is not supported
+          SELECT k, SUM(^SUM(n)) FROM s GROUP BY k | SUM is allowed only in an output column
+          SELECT k FROM s WHERE ^MAX(n) > 1 GROUP BY k | MAX is allowed only in an output column
+          SELECT k, LATEST(n, ^k) FROM s GROUP BY k | expected a value of type TIMESTAMP
+          SELECT k, ^LATEST(n) FROM s GROUP BY k | LATEST takes 2 arguments, but got 1
+          SELECT k, ^ABS(1) FILTER (WHERE b) AS a FROM s GROUP BY k | takes no FILTER
+          SELECT k, ^SUM(n) + 1 FROM s GROUP BY k | needs a name
+          SELECT k, ^COALESCE(SUM(n), n) FROM s GROUP BY k | 'n' must be in GROUP BY
           SELECT k, COUNT(*) AS ^version FROM s GROUP BY k | 'version' is reserved
           SELECT k, COUNT(*) AS ^"view" FROM s GROUP BY k | 'view' is reserved
           SELECT k ^complete_through FROM s GROUP BY k | 'complete_through' is reserved
@@ -75,17 +79,37 @@ class JobFileErrorTest {
           """
           ^missing = 1 | source s has no column 'missing'
           k = ^"click" | source s has no column 'click'
-          ^k.field = 1 | nested fields are not supported
+          ^k.field = 1 | source s has no column 'k.field'
           k^[1] = 1 | subscripts are not supported
           ^n | expected a value of type BOOLEAN
           k = ^1 | expected a value of type VARCHAR
           n = ^'x' | 'x' is not a 64-bit integer
           n = ^9223372036854775808 | is not a 64-bit integer
-          n = ^1.5 | '1.5' is not supported
+          n = ^1.0000000000000000001 | has more than 18 digits
+          n = ^1e30 | has more than 18 digits
+          n = ^~1 | is not a number
+          n / ^0 = 1 | division by zero
+          ^0.0000000001 * 0.000000001 = n | has 19 digits after the point
+          ROUND(n, ^n) = 1 | expected an integer literal
+          ^t - t = 1 | expected a value of type BIGINT or DECIMAL, but 't' is TIMESTAMP
+          t + ^INTERVAL '1' MONTH > t | no fixed length
+          t > ^NOW() | function 'NOW' is not supported
+          ^t AT TIME ZONE 'CET' > t | is not supported
+          DATE_TRUNC(^'century', t) = t | expected a unit
+          ^EXTRACT(TIMEZONE FROM t) = 1 | expected a field
+          ^CAST(n AS FLOAT) = 1 | a floating-point sum depends on the order
+          ^CAST(t AS BOOLEAN) | no CAST from TIMESTAMP to BOOLEAN
+          ^TRY_CAST(k AS BIGINT) = 1 | is not supported
+          ^CAST(k AS TIMESTAMP FORMAT 'YYYY') = t | is not supported
+          TRIM(^LEADING 'x' FROM k) = k | 'LEADING' is not supported
+          STRPOS(k, ^k) = 1 | expected a string literal
+          CASE WHEN b THEN k ELSE ^n END = k | expected a value of type VARCHAR
           t > ^'yesterday' | is not an ISO 8601 timestamp
           t > ^CURRENT_TIMESTAMP | is not supported
           k = ^E'x' | expected a string in single quotes
-          ^k LIKE 'x%' | is not supported
+          ^k REGEXP 'x' | is not supported
+          k LIKE ^k | expected a string literal
+          k LIKE ^'x!' ESCAPE '!' | ends with its escape character
           ^n = PRIOR n | is not supported
           ^b && b | is not supported
           ^n IN (SELECT 1) | IN takes a list
@@ -117,6 +141,10 @@ class JobFileErrorTest {
           CREATE ^TABLE s (k VARCHAR) | expected SOURCE, MATERIALIZED VIEW or SINK
           ^CREATE SINK o FROM v | the first statement must be CREATE SOURCE
           CREATE SOURCE s (k ^DOUBLE) | expected a type
+          CREATE SOURCE s (k DECIMAL^) | needs a precision and a scale
+          CREATE SOURCE s (k DECIMAL(^19, 2)) | expected a precision from 1 to 18
+          CREATE SOURCE s (k DECIMAL(4, ^5)) | expected a scale from 0 to 4
+          CREATE SOURCE s (r ROW(k VARCHAR, ^K BIGINT)) | declared twice
           CREATE SOURCE s (k VARCHAR^(5)) | takes no length
           CREATE SOURCE s (k VARCHAR ^n BIGINT) | expected ',' or ')'
           CREATE SOURCE s (k VARCHAR, ^K BIGINT) | declared twice
@@ -164,11 +192,16 @@ class JobFileErrorTest {
   void inputBeyondTheLimitsIsRefused() {
     assertError("^" + " ".repeat(JobLexer.MAX_TEXT_LENGTH + 1), "exceeds the limit");
     assertError(createJobWithCondition("(".repeat(16) + "^(b"), "deeper than 16 levels");
+    assertError(createJobWithCondition("CASE WHEN ".repeat(16) + "^CASE"), "deeper than 16 levels");
+    assertError(
+        createJobWithCondition(
+            "NULLIF(".repeat(4) + "^" + "NULLIF(".repeat(12) + "b" + ", b)".repeat(16)),
+        "too complex");
     assertThatExceptionOfType(JobFileException.class)
         .isThrownBy(
             () ->
                 JobCompiler.compileJob(
-                    createJobWithCondition("n + ".repeat(100_000) + "n = 1"), Map.of()))
+                    createJobWithCondition("n & ".repeat(100_000) + "n = 1"), Map.of()))
         .withMessageContaining("too complex");
   }
 

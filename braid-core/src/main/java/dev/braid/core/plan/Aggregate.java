@@ -1,15 +1,31 @@
 package dev.braid.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A part of a view's row, which covers the records for which {@code filter} is true and {@code
- * argument} is not NULL. {@code COUNT(*)} has a constant argument.
+ * Some words of a view's row, which cover the records for which {@code filter} is true and neither
+ * {@code argument} nor {@code time} is NULL. {@code COUNT(*)} has a constant argument.
  *
  * @param word the index of the aggregate's first word in the {@link RowLayout}
+ * @param time what orders the arguments of LATEST; null for the other functions
  */
-public record Aggregate(Function function, Expression argument, Expression filter, int word) {
+public record Aggregate(
+    Function function,
+    Expression argument,
+    Expression filter,
+    int word,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expression time) {
   /** How the arguments are accumulated. */
   public enum Function {
     COUNT,
-    SUM
+    SUM,
+    MIN,
+    MAX,
+    LATEST
+  }
+
+  public Aggregate(Function function, Expression argument, Expression filter, int word) {
+    this(function, argument, filter, word, null);
   }
 }

@@ -3,8 +3,14 @@ package dev.braid.core.plan;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** A type-checked function of one record. Conditions follow SQL's three-valued logic. */
+/**
+ * A type-checked function of one record or, in an {@link OutputColumn.Computed}, of one row.
+ * Conditions follow SQL's three-valued logic. Every number is an integer: the compiler keeps track
+ * of a DECIMAL's scale, and inserts the multiplications and divisions that change it.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Expression.ColumnReference.class, name = "column"),
@@ -17,36 +23,137 @@ import java.util.List;
   @JsonSubTypes.Type(value = Expression.Or.class, name = "or"),
   @JsonSubTypes.Type(value = Expression.Not.class, name = "not"),
   @JsonSubTypes.Type(value = Expression.IsNull.class, name = "is_null"),
-  @JsonSubTypes.Type(value = Expression.Coalesce.class, name = "coalesce")
+  @JsonSubTypes.Type(value = Expression.Coalesce.class, name = "coalesce"),
+  @JsonSubTypes.Type(value = Expression.Case.class, name = "case"),
+  @JsonSubTypes.Type(value = Expression.Extremum.class, name = "extremum"),
+  @JsonSubTypes.Type(value = Expression.Call.class, name = "call"),
+  @JsonSubTypes.Type(value = Expression.RowValue.class, name = "row_value")
 })
 public sealed interface Expression {
   Expression TRUE = new NumberLiteral(1);
   Expression FALSE = new NumberLiteral(0);
 
+  /** Returns the direct sub-expressions. */
+  List<Expression> listOperands();
+
+  /** Returns whether {@code expression} or any part of it satisfies {@code predicate}. */
+  static boolean containsPart(Expression expression, Predicate<Expression> predicate) {
+    return predicate.test(expression)
+        || expression.listOperands().stream().anyMatch(operand -> containsPart(operand, predicate));
+  }
+
+  /** An expression without operands. */
+  sealed interface Leaf extends Expression {
+    @Override
+    default List<Expression> listOperands() {
+      return List.of();
+    }
+  }
+
   /** The value of the source column at {@code index} in {@link SourcePlan#columns}. */
-  record ColumnReference(int index) implements Expression {}
+  record ColumnReference(int index) implements Leaf {}
 
-  record TextLiteral(String value) implements Expression {}
+  record TextLiteral(String value) implements Leaf {}
 
-  /** A BIGINT, a TIMESTAMP in epoch milliseconds, or a BOOLEAN as 0 or 1. */
-  record NumberLiteral(long value) implements Expression {}
+  /** A BIGINT, an unscaled DECIMAL, a TIMESTAMP in epoch milliseconds, or a BOOLEAN as 0 or 1. */
+  record NumberLiteral(long value) implements Leaf {}
 
-  record NullLiteral() implements Expression {}
+  record NullLiteral() implements Leaf {}
 
   record Comparison(
       ComparisonOperator operator, ColumnType operandType, Expression left, Expression right)
-      implements Expression {}
+      implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return List.of(left, right);
+    }
+  }
 
   record In(ColumnType operandType, Expression operand, List<Expression> candidates)
-      implements Expression {}
+      implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return Stream.concat(Stream.of(operand), candidates.stream()).toList();
+    }
+  }
 
-  record And(List<Expression> operands) implements Expression {}
+  record And(List<Expression> operands) implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return operands;
+    }
+  }
 
-  record Or(List<Expression> operands) implements Expression {}
+  record Or(List<Expression> operands) implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return operands;
+    }
+  }
 
-  record Not(Expression operand) implements Expression {}
+  record Not(Expression operand) implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return List.of(operand);
+    }
+  }
 
-  record IsNull(Expression operand) implements Expression {}
+  record IsNull(Expression operand) implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return List.of(operand);
+    }
+  }
 
-  record Coalesce(List<Expression> operands) implements Expression {}
+  record Coalesce(List<Expression> operands) implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return operands;
+    }
+  }
+
+  /** Pairs of a condition and its result, then the result if no condition is true. */
+  record Case(List<Expression> operands) implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return operands;
+    }
+  }
+
+  /** GREATEST for the operator GREATER, and LEAST for LESS. Both ignore NULL. */
+  record Extremum(ComparisonOperator operator, ColumnType operandType, List<Expression> operands)
+      implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return operands;
+    }
+  }
+
+  /** A built-in function, which is NULL if any argument is. */
+  record Call(Operation operation, List<Expression> arguments) implements Expression {
+    public static Call of(Operation operation, Expression... arguments) {
+      return new Call(operation, List.of(arguments));
+    }
+
+    @Override
+    public List<Expression> listOperands() {
+      return arguments;
+    }
+  }
+
+  /**
+   * The result of one of a view's aggregates.
+   *
+   * @param index counts from zero within the aggregate's group in the {@link RowLayout}
+   */
+  record RowValue(Part part, int index) implements Leaf {
+    /** What is read. A SUM of no values is zero, and the later ones are NULL. */
+    public enum Part {
+      COUNT,
+      SUM,
+      MIN,
+      MAX,
+      LATEST
+    }
+  }
 }

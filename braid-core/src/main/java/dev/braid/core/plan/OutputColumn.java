@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = OutputColumn.Key.class, name = "key"),
   @JsonSubTypes.Type(value = OutputColumn.Count.class, name = "count"),
-  @JsonSubTypes.Type(value = OutputColumn.Sum.class, name = "sum")
+  @JsonSubTypes.Type(value = OutputColumn.Sum.class, name = "sum"),
+  @JsonSubTypes.Type(value = OutputColumn.Computed.class, name = "computed")
 })
 public sealed interface OutputColumn {
   String name();
@@ -28,5 +29,14 @@ public sealed interface OutputColumn {
    * @param emptyValue null for SQL's NULL
    */
   record Sum(String name, int word, int countWord, @Nullable Long emptyValue)
+      implements OutputColumn {}
+
+  /**
+   * An expression over {@link Expression.RowValue}s and the expressions of the view's key columns.
+   * An operation that fails in it yields NULL.
+   *
+   * @param scale the number of a DECIMAL's digits that follow the point
+   */
+  record Computed(String name, ColumnType type, int scale, Expression value)
       implements OutputColumn {}
 }

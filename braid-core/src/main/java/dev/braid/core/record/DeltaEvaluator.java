@@ -1,27 +1,41 @@
 package dev.braid.core.record;
 
 import dev.braid.core.plan.Aggregate;
+import dev.braid.core.plan.Aggregate.Function;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Builds a record's delta from the results of an {@link ExpressionProgram}. */
 final class DeltaEvaluator {
-  private record Input(Value argument, Value filter, int word, boolean isSum) {}
+  /** The input of a counter or a sum. */
+  private record Addend(Value argument, Value filter, int word, boolean isSum) {}
 
-  private final Input[] inputs;
+  /** The input of an extremum or a latest value. */
+  private record Candidate(Value argument, Value time, Value filter, int word, Function function) {}
+
+  private final Addend[] addends;
+  private final Candidate[] candidates;
   private final long[] delta;
 
   DeltaEvaluator(ViewPlan view, ExpressionProgram program) {
-    inputs =
-        view.aggregates().stream()
-            .map(
-                aggregate ->
-                    new Input(
-                        program.addExpression(aggregate.argument()),
-                        program.addExpression(aggregate.filter()),
-                        aggregate.word(),
-                        aggregate.function() == Aggregate.Function.SUM))
-            .toArray(Input[]::new);
+    List<Addend> addendList = new ArrayList<>();
+    List<Candidate> candidateList = new ArrayList<>();
+    for (Aggregate aggregate : view.aggregates()) {
+      Function function = aggregate.function();
+      Value argument = program.addStoredValue(aggregate.argument()).value;
+      Value filter = program.addExpression(aggregate.filter()).value;
+      if (function == Function.COUNT || function == Function.SUM) {
+        addendList.add(new Addend(argument, filter, aggregate.word(), function == Function.SUM));
+      } else {
+        Value time =
+            aggregate.time() == null ? argument : program.addStoredValue(aggregate.time()).value;
+        candidateList.add(new Candidate(argument, time, filter, aggregate.word(), function));
+      }
+    }
+    addends = addendList.toArray(Addend[]::new);
+    candidates = candidateList.toArray(Candidate[]::new);
     delta = new long[view.layout().getWidth()];
     delta[RowLayout.VERSION] = 1;
   }
@@ -32,11 +46,26 @@ final class DeltaEvaluator {
   }
 
   void evaluateDelta() {
-    for (Input input : inputs) {
-      long amount = input.isSum ? input.argument.number : 1;
+    for (Addend addend : addends) {
+      long amount = addend.isSum ? addend.argument.number : 1;
       // A BOOLEAN is 0 or 1, and a product spares a branch that the processor could not predict.
-      delta[input.word] =
-          input.filter.isNull || input.argument.isNull ? 0 : amount * input.filter.number;
+      delta[addend.word] =
+          addend.filter.isNull || addend.argument.isNull ? 0 : amount * addend.filter.number;
     }
+    for (Candidate candidate : candidates) {
+      writeCandidate(candidate);
+    }
+  }
+
+  private void writeCandidate(Candidate candidate) {
+    boolean isPresent =
+        candidate.filter.isTrue() && !candidate.argument.isNull && !candidate.time.isNull;
+    long number = candidate.argument.number;
+    int word = candidate.word;
+    delta[word++] = isPresent ? 1 : 0;
+    if (candidate.function == Function.LATEST) {
+      delta[word++] = isPresent ? candidate.time.number : 0;
+    }
+    delta[word] = !isPresent ? 0 : candidate.function == Function.MIN ? ~number : number;
   }
 }

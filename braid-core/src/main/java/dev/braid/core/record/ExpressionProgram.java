@@ -4,93 +4,151 @@ import dev.braid.base.bytes.ByteWords;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.ComparisonOperator;
 import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates all expressions of a job as a flat list of steps, operands first. Equal expressions
- * share one step, also across views. Columns and literals need no step.
+ * Evaluates expressions as a flat list of steps, operands first. Equal expressions share one step,
+ * also across views. Inputs and literals need no step.
  */
 final class ExpressionProgram {
-  private final RecordDecoder decoder;
-  private final Map<Expression, Value> results = new HashMap<>();
+  private final Map<Expression, Node> nodes = new HashMap<>();
+  private final List<Node> failedNodes = new ArrayList<>();
   private final List<Runnable> steps = new ArrayList<>();
 
-  ExpressionProgram(RecordDecoder decoder) {
-    this.decoder = decoder;
+  private final Function<Expression, @Nullable Value> inputFinder;
+
+  /**
+   * Creates an empty program.
+   *
+   * @param inputFinder returns the holder in which the caller stores an expression's value, or null
+   *     if the program has to compute it; it is called once for each distinct expression
+   */
+  ExpressionProgram(Function<Expression, @Nullable Value> inputFinder) {
+    this.inputFinder = inputFinder;
   }
 
-  /** Returns the holder in which {@link #evaluateExpressions} leaves the expression's value. */
-  Value addExpression(Expression expression) {
-    Value result = results.get(expression);
-    if (result == null) {
-      result = compileExpression(expression);
-      results.put(expression, result);
+  /** Returns the node in which {@link #evaluateExpressions} leaves the expression's value. */
+  Node addExpression(Expression expression) {
+    Node node = nodes.get(expression);
+    if (node == null) {
+      node = compileExpression(expression);
+      nodes.put(expression, node);
     }
-    return result;
+    return node;
   }
 
-  /** Evaluates every added expression on the decoder's current record. */
-  void evaluateExpressions() {
+  /** Adds an expression whose value goes into a key or a row, where a number has 64 bits. */
+  Node addStoredValue(Expression expression) {
+    boolean mayBeWide =
+        Expression.containsPart(
+            expression,
+            part ->
+                part instanceof Expression.Call call
+                    && call.operation().getGroup() == Operation.Group.ARITHMETIC);
+    return addExpression(
+        mayBeWide ? Expression.Call.of(Operation.CHECK_64_BITS, expression) : expression);
+  }
+
+  /** Evaluates every added expression on the current inputs, and returns whether any has failed. */
+  boolean evaluateExpressions() {
+    while (!failedNodes.isEmpty()) {
+      failedNodes.remove(failedNodes.size() - 1).failure = null;
+    }
     for (int index = 0; index < steps.size(); index++) {
       steps.get(index).run();
     }
+    return !failedNodes.isEmpty();
   }
 
-  private Value compileExpression(Expression expression) {
-    if (expression instanceof Expression.ColumnReference column) {
-      return decoder.getColumnValue(column.index());
+  private Node compileExpression(Expression expression) {
+    Value input = inputFinder.apply(expression);
+    if (input != null) {
+      return new Node(expression, input);
     }
-    Value result = new Value();
+    Node[] operands =
+        expression.listOperands().stream().map(this::addExpression).toArray(Node[]::new);
+    Node node = new Node(expression, new Value(), operands);
     if (expression instanceof Expression.TextLiteral text) {
-      result.setText(text.value());
+      node.value.setText(text.value());
     } else if (expression instanceof Expression.NumberLiteral number) {
-      result.setNumber(number.value());
+      node.value.setNumber(number.value());
     } else if (!(expression instanceof Expression.NullLiteral)) {
-      steps.add(compileOperator(expression, result));
+      Value[] values = Arrays.stream(operands).map(operand -> operand.value).toArray(Value[]::new);
+      steps.add(compileStep(expression, values, node));
     }
-    return result;
+    return node;
   }
 
-  private Runnable compileOperator(Expression expression, Value result) {
+  private Runnable compileStep(Expression expression, Value[] operands, Node node) {
+    Value result = node.value;
+    if (expression instanceof Expression.Call call) {
+      return compileCall(bindOperation(call, operands, result), operands, node);
+    }
     if (expression instanceof Expression.Comparison comparison) {
-      return compileComparison(comparison, result);
+      return compileComparison(comparison, operands[0], operands[1], result);
     }
     if (expression instanceof Expression.In in) {
-      return compileIn(in, result);
+      return compileIn(in.operandType(), operands, result);
     }
-    if (expression instanceof Expression.And and) {
-      return compileConnective(addExpressions(and.operands()), false, result);
+    if (expression instanceof Expression.And || expression instanceof Expression.Or) {
+      return compileConnective(operands, expression instanceof Expression.Or, result);
     }
-    if (expression instanceof Expression.Or or) {
-      return compileConnective(addExpressions(or.operands()), true, result);
-    }
-    if (expression instanceof Expression.Not not) {
-      Value operand = addExpression(not.operand());
+    if (expression instanceof Expression.Not) {
       return () -> {
-        result.setBoolean(operand.number == 0);
-        result.isNull = operand.isNull;
+        result.setBoolean(operands[0].number == 0);
+        result.isNull = operands[0].isNull;
       };
     }
-    if (expression instanceof Expression.IsNull isNull) {
-      Value operand = addExpression(isNull.operand());
-      return () -> result.setBoolean(operand.isNull);
+    if (expression instanceof Expression.IsNull) {
+      return () -> result.setBoolean(operands[0].isNull);
     }
-    Value[] operands = addExpressions(((Expression.Coalesce) expression).operands());
+    if (expression instanceof Expression.Case) {
+      return compileCase(operands, result);
+    }
+    if (expression instanceof Expression.Extremum extremum) {
+      return compileExtremum(extremum, operands, result);
+    }
+    if (expression instanceof Expression.Coalesce) {
+      return compileCoalesce(operands, result);
+    }
+    throw new IllegalArgumentException(expression + " is not an input of this program");
+  }
+
+  private static Operator bindOperation(Expression.Call call, Value[] arguments, Value result) {
+    return switch (call.operation().getGroup()) {
+      case ARITHMETIC -> new ArithmeticOperator(call.operation(), arguments, result);
+      case CONVERSION -> new ConversionOperator(call.operation(), arguments, result);
+      case TEXT -> new TextOperator(call.operation(), arguments, result);
+      case CALENDAR -> new CalendarOperator(call.operation(), arguments, result);
+    };
+  }
+
+  private Runnable compileCall(Operator operator, Value[] arguments, Node node) {
     return () -> {
-      result.isNull = true;
-      for (int index = 0; result.isNull && index < operands.length; index++) {
-        result.copyFrom(operands[index]);
+      for (Value argument : arguments) {
+        if (argument.isNull) {
+          node.value.isNull = true;
+          return;
+        }
+      }
+      String failure = operator.computeResult();
+      if (failure != null) {
+        node.value.isNull = true;
+        node.failure = failure;
+        failedNodes.add(node);
       }
     };
   }
 
-  private Runnable compileComparison(Expression.Comparison comparison, Value result) {
-    Value left = addExpression(comparison.left());
-    Value right = addExpression(comparison.right());
+  private static Runnable compileComparison(
+      Expression.Comparison comparison, Value left, Value right, Value result) {
     ComparisonOperator operator = comparison.operator();
     ColumnType type = comparison.operandType();
     if (operator == ComparisonOperator.EQUAL
@@ -121,15 +179,13 @@ final class ExpressionProgram {
     };
   }
 
-  private Runnable compileIn(Expression.In in, Value result) {
-    Value operand = addExpression(in.operand());
-    Value[] candidates = addExpressions(in.candidates());
+  private static Runnable compileIn(ColumnType type, Value[] operands, Value result) {
     return () -> {
       result.setBoolean(false);
-      for (Value candidate : candidates) {
-        if (operand.isNull || candidate.isNull) {
+      for (int index = 1; index < operands.length; index++) {
+        if (operands[0].isNull || operands[index].isNull) {
           result.isNull = true;
-        } else if (compareValues(in.operandType(), operand, candidate) == 0) {
+        } else if (compareValues(type, operands[0], operands[index]) == 0) {
           result.setBoolean(true);
           return;
         }
@@ -152,24 +208,49 @@ final class ExpressionProgram {
     };
   }
 
-  private Value[] addExpressions(List<Expression> expressions) {
-    List<Value> values = new ArrayList<>();
-    for (Expression expression : expressions) {
-      values.add(addExpression(expression));
-    }
-    return values.toArray(Value[]::new);
+  private static Runnable compileCoalesce(Value[] operands, Value result) {
+    return () -> {
+      int index = 0;
+      while (index + 1 < operands.length && operands[index].isNull) {
+        index++;
+      }
+      result.copyFrom(operands[index]);
+    };
+  }
+
+  private static Runnable compileCase(Value[] operands, Value result) {
+    return () -> {
+      int index = 0;
+      while (index + 1 < operands.length && !operands[index].isTrue()) {
+        index += 2;
+      }
+      result.copyFrom(operands[Math.min(index + 1, operands.length - 1)]);
+    };
+  }
+
+  private static Runnable compileExtremum(
+      Expression.Extremum extremum, Value[] operands, Value result) {
+    ComparisonOperator operator = extremum.operator();
+    ColumnType type = extremum.operandType();
+    return () -> {
+      Value best = operands[0];
+      for (Value operand : operands) {
+        if (best.isNull
+            || (!operand.isNull && operator.acceptsOrder(compareValues(type, operand, best)))) {
+          best = operand;
+        }
+      }
+      result.copyFrom(best);
+    };
   }
 
   private static int compareValues(ColumnType type, Value left, Value right) {
     if (type != ColumnType.VARCHAR) {
-      return Long.compare(left.number, right.number);
+      return left.wide == null && right.wide == null
+          ? Long.compare(left.number, right.number)
+          : left.toBigInteger().compareTo(right.toBigInteger());
     }
     return Arrays.compareUnsigned(
-        left.bytes,
-        left.offset,
-        left.offset + left.length,
-        right.bytes,
-        right.offset,
-        right.offset + right.length);
+        left.bytes, left.offset, left.getEnd(), right.bytes, right.offset, right.getEnd());
   }
 }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>One VARCHAR column is its UTF-8, and NULL is the byte 0xFF, which UTF-8 never contains.
- *   <li>One column of another type is its JSON: {@code 42}, {@code true} or {@code null}.
+ *   <li>One column of another type is its JSON: {@code 42}, {@code 19.90}, {@code true} or {@code
+ *       null}.
  *   <li>Several columns are a JSON array without spaces: {@code ["s-42",7,null]}.
  * </ul>
  */
@@ -91,6 +92,14 @@ public final class KeyCodec {
     return isPlainText && !firstValue.isNull && firstValue.length <= RecordLimits.MAX_KEY_BYTES;
   }
 
+  /** Stores the columns of an encoded key in {@code values}. */
+  void readValues(byte[] key, Value[] values) {
+    List<@Nullable String> columnTexts = decodeKey(key);
+    for (int index = 0; index < values.length; index++) {
+      values[index].copyFrom(parseColumn(columns[index], columnTexts.get(index)));
+    }
+  }
+
   /** Writes the key to the empty {@code target}. Returns false if it exceeds the limit. */
   boolean writeKey(Value[] values, ByteWriter target) {
     for (int index = 0; index < columns.length; index++) {
@@ -101,7 +110,7 @@ public final class KeyCodec {
       if (value.isNull) {
         writeNull(target);
       } else if (columns[index].type() != ColumnType.VARCHAR) {
-        writeNumber(columns[index].type(), value.number, target);
+        writeNumber(columns[index].type(), columns[index].scale(), value, target);
       } else if (value.length > RecordLimits.MAX_KEY_BYTES) {
         return false;
       } else if (isPlainText) {
@@ -148,11 +157,12 @@ public final class KeyCodec {
     }
   }
 
-  private static void writeNumber(ColumnType type, long number, ByteWriter target) {
+  /** Writes the JSON of a value that is neither NULL nor a VARCHAR. */
+  static void writeNumber(ColumnType type, int scale, Value value, ByteWriter target) {
     if (type == ColumnType.BOOLEAN) {
-      JsonText.writeRaw(number != 0 ? JsonText.TRUE : JsonText.FALSE, target);
+      JsonText.writeRaw(value.isTrue() ? JsonText.TRUE : JsonText.FALSE, target);
     } else {
-      JsonText.writeInteger(number, target);
+      DecimalText.writeDecimal(value, scale, target);
     }
   }
 
@@ -177,7 +187,8 @@ public final class KeyCodec {
           // Encoding replaces an unpaired surrogate, which would select another key.
           case VARCHAR ->
               !hasSurrogate(text) || StandardCharsets.UTF_8.newEncoder().canEncode(text);
-          case BIGINT, DECIMAL -> JsonText.parseInteger(value);
+          case BIGINT -> JsonText.parseInteger(value);
+          case DECIMAL -> DecimalText.parseExact(value, column.scale());
           case TIMESTAMP -> JsonText.parseInteger(value) || TimestampParser.parseTimestamp(value);
           case BOOLEAN -> {
             value.setBoolean(text.equals("true"));

@@ -1,6 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ final class RecordDecoder {
     if (expected == ColumnType.VARCHAR || expected == ColumnType.BOOLEAN) {
       return null;
     }
+    if (expected == ColumnType.DECIMAL) {
+      return convertDecimal(field);
+    }
     if (expected == ColumnType.TIMESTAMP && actual == JsonType.STRING) {
       return TimestampParser.parseTimestamp(value)
           ? null
@@ -66,7 +70,23 @@ final class RecordDecoder {
         : describeRejection(field, "is " + expected + ", but its value is not a 64-bit integer");
   }
 
+  private static @Nullable String convertDecimal(Field field) {
+    SourceColumn column = field.column;
+    return DecimalText.parseExact(field.value, column.scale())
+            && DecimalText.fitsPrecision(field.value.number, column.precision())
+        ? null
+        : describeRejection(
+            field,
+            "is DECIMAL(%s, %s), but its value is not a number with at most these digits"
+                .formatted(column.precision(), column.scale()));
+  }
+
   private boolean isConvertible(JsonType actual, ColumnType expected) {
+    if (expected == ColumnType.DECIMAL) {
+      return actual == JsonType.INTEGER
+          || actual == JsonType.DECIMAL
+          || (actual == JsonType.STRING && !strictTypes);
+    }
     if (actual == JsonType.STRING) {
       return expected == ColumnType.BIGINT ? !strictTypes : expected != ColumnType.BOOLEAN;
     }

@@ -1,6 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.core.plan.Aggregate;
+import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
 import java.util.LinkedHashMap;
@@ -17,10 +18,11 @@ public final class RecordEvaluator {
   private final ExpressionProgram program;
   private final ViewEvaluator[] views;
   private final DeltaEvaluator[] deltaEvaluators;
+  private final FailureCheck[] failureChecks;
 
   public RecordEvaluator(JobPlan plan) {
     decoder = new RecordDecoder(plan.source());
-    program = new ExpressionProgram(decoder);
+    program = new ExpressionProgram(this::findColumnValue);
     views = new ViewEvaluator[plan.views().size()];
     // Views that differ only in their keys and filters share a delta.
     Map<List<Aggregate>, DeltaEvaluator> deltasByAggregates = new LinkedHashMap<>();
@@ -32,6 +34,10 @@ public final class RecordEvaluator {
       views[index] = new ViewEvaluator(index, view, program, delta.getDelta());
     }
     deltaEvaluators = deltasByAggregates.values().toArray(DeltaEvaluator[]::new);
+    failureChecks =
+        plan.views().stream()
+            .map(view -> new FailureCheck(view, program))
+            .toArray(FailureCheck[]::new);
   }
 
   /**
@@ -46,7 +52,14 @@ public final class RecordEvaluator {
     if (reason != null) {
       return reason;
     }
-    program.evaluateExpressions();
+    if (program.evaluateExpressions()) {
+      for (FailureCheck check : failureChecks) {
+        reason = check.findFailure();
+        if (reason != null) {
+          return reason;
+        }
+      }
+    }
     for (ViewEvaluator view : views) {
       reason = view.prepareKey();
       if (reason != null) {
@@ -60,5 +73,11 @@ public final class RecordEvaluator {
       view.emitDelta(deltas);
     }
     return null;
+  }
+
+  private @Nullable Value findColumnValue(Expression expression) {
+    return expression instanceof Expression.ColumnReference column
+        ? decoder.getColumnValue(column.index())
+        : null;
   }
 }

@@ -10,5 +10,8 @@ public final class RecordLimits {
   /** The limit on a key as {@link KeyCodec} encodes it. */
   public static final int MAX_KEY_BYTES = 16 << 10;
 
+  /** The limit on text that a function builds, as opposed to a range that it selects. */
+  public static final int MAX_COMPUTED_TEXT_BYTES = 1 << 20;
+
   private RecordLimits() {}
 }

@@ -4,15 +4,20 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
-import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Writes a view's rows as JSON. Only a sum beyond 64 bits allocates. */
+/** Writes a view's rows as JSON. An instance is not thread-safe. */
 public final class RowFormatter {
   private static final byte[] VERSION_PREFIX = JsonText.encodeUtf8("\"version\":");
 
   private final KeyCodec keyCodec;
   private final OutputColumn[] columns;
+  private final Value sumValue = new Value();
+
+  /** Null if the view has no computed column. */
+  private final @Nullable OutputProgram program;
 
   /** For each column, its quoted name and a colon. */
   private final byte[][] prefixes;
@@ -21,18 +26,26 @@ public final class RowFormatter {
     keyCodec = new KeyCodec(view);
     columns = view.outputColumns().toArray(OutputColumn[]::new);
     prefixes = Arrays.stream(columns).map(RowFormatter::encodePrefix).toArray(byte[][]::new);
+    boolean hasComputed = Arrays.stream(columns).anyMatch(OutputColumn.Computed.class::isInstance);
+    program = hasComputed ? new OutputProgram(view, keyCodec) : null;
   }
 
   /** Appends the row's fields without braces, with {@code version} last. */
   public void writeFields(byte[] key, int offset, int length, long[] row, ByteWriter json) {
+    if (program != null) {
+      program.evaluateRow(key, offset, length, row);
+    }
     for (int index = 0; index < columns.length; index++) {
       JsonText.writeRaw(prefixes[index], json);
       if (columns[index] instanceof OutputColumn.Key column) {
         keyCodec.writeColumnJson(key, offset, length, column.index(), json);
       } else if (columns[index] instanceof OutputColumn.Count count) {
         JsonText.writeInteger(row[count.word()], json);
+      } else if (columns[index] instanceof OutputColumn.Sum sum) {
+        writeSum(sum, row, json);
       } else {
-        writeSum((OutputColumn.Sum) columns[index], row, json);
+        Objects.requireNonNull(program)
+            .writeColumn(index, (OutputColumn.Computed) columns[index], json);
       }
       json.writeByte(',');
     }
@@ -61,9 +74,7 @@ public final class RowFormatter {
     return isValid ? version.number : -1;
   }
 
-  private static void writeSum(OutputColumn.Sum sum, long[] row, ByteWriter json) {
-    long low = row[sum.word()];
-    long high = row[sum.word() + 1];
+  private void writeSum(OutputColumn.Sum sum, long[] row, ByteWriter json) {
     if (row[sum.countWord()] == 0) {
       Long emptyValue = sum.emptyValue();
       if (emptyValue == null) {
@@ -71,11 +82,9 @@ public final class RowFormatter {
       } else {
         JsonText.writeInteger(emptyValue, json);
       }
-    } else if (high == 0) {
-      JsonText.writeInteger(low, json);
     } else {
-      BigInteger value = BigInteger.valueOf(high).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low));
-      JsonText.writeRaw(JsonText.encodeUtf8(value.toString()), json);
+      sumValue.setSum(row[sum.word()], row[sum.word() + 1]);
+      DecimalText.writeDecimal(sumValue, 0, json);
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.braid.core.record;
 
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable holder of one SQL value, whose type the plan knows. A VARCHAR is a range of UTF-8
@@ -11,6 +13,10 @@ final class Value {
 
   boolean isNull = true;
   long number;
+
+  /** The exact result of arithmetic beyond 64 bits, in which case {@link #number} is saturated. */
+  @Nullable BigInteger wide;
+
   byte[] bytes = NO_BYTES;
   int offset;
   int length;
@@ -22,6 +28,39 @@ final class Value {
   void setNumber(long number) {
     this.isNull = false;
     this.number = number;
+  }
+
+  /** Sets the number of a holder that may have been {@link #wide}. */
+  void setInteger(long integer) {
+    setNumber(integer);
+    if (wide != null) {
+      wide = null;
+    }
+  }
+
+  void setInteger(BigInteger integer) {
+    boolean isWide = integer.bitLength() >= Long.SIZE;
+    long saturated = integer.signum() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    setNumber(isWide ? saturated : integer.longValue());
+    wide = isWide ? integer : null;
+  }
+
+  /** Sets the number from the two words of a sum in a row. */
+  void setSum(long low, long high) {
+    if (high == 0) {
+      setInteger(low);
+    } else {
+      setInteger(BigInteger.valueOf(high).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)));
+    }
+  }
+
+  BigInteger toBigInteger() {
+    return wide != null ? wide : BigInteger.valueOf(number);
+  }
+
+  /** Returns the index in {@link #bytes} after the text. */
+  int getEnd() {
+    return offset + length;
   }
 
   void setBoolean(boolean value) {
@@ -46,6 +85,7 @@ final class Value {
   void copyFrom(Value other) {
     setText(other.bytes, other.offset, other.length);
     number = other.number;
+    wide = other.wide;
     isNull = other.isNull;
   }
 }

@@ -20,10 +20,10 @@ final class ViewEvaluator {
     this.viewIndex = viewIndex;
     this.delta = delta;
     keyCodec = new KeyCodec(view);
-    filter = program.addExpression(view.filter());
+    filter = program.addExpression(view.filter()).value;
     keyValues =
         view.keyColumns().stream()
-            .map(column -> program.addExpression(column.value()))
+            .map(column -> program.addStoredValue(column.value()).value)
             .toArray(Value[]::new);
   }
 

@@ -38,7 +38,7 @@ public final class SamplePlans {
         name,
         new RowLayout(4, 1),
         Expression.TRUE,
-        List.of(new KeyColumn(keyName, VARCHAR, new ColumnReference(keyColumn))),
+        List.of(new KeyColumn(keyName, VARCHAR, new ColumnReference(keyColumn), 0)),
         List.of(
             new Aggregate(Function.COUNT, Expression.TRUE, createTypeFilter("click"), 1),
             new Aggregate(Function.COUNT, Expression.TRUE, createTypeFilter("cart"), 2),

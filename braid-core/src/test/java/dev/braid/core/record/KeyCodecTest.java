@@ -69,7 +69,7 @@ class KeyCodecTest {
 
   private static KeyCodec createCodec(ColumnType... types) {
     List<KeyColumn> columns =
-        Arrays.stream(types).map(type -> new KeyColumn("c", type, Expression.TRUE)).toList();
+        Arrays.stream(types).map(type -> new KeyColumn("c", type, Expression.TRUE, 0)).toList();
     return new KeyCodec(
         new ViewPlan("v", new RowLayout(1, 0), Expression.TRUE, columns, List.of(), List.of()));
   }

@@ -1,0 +1,78 @@
+package dev.braid.core.plan;
+
+/**
+ * The function of an {@link Expression.Call}. Arithmetic is exact beyond 64 bits. Positions and
+ * lengths in text count code points from 1, and calendar fields are those of UTC.
+ */
+public enum Operation {
+  ADD(Group.ARITHMETIC),
+  SUBTRACT(Group.ARITHMETIC),
+  MULTIPLY(Group.ARITHMETIC),
+  /** Rounds toward zero. */
+  DIVIDE(Group.ARITHMETIC),
+  DIVIDE_FLOOR(Group.ARITHMETIC),
+  DIVIDE_CEILING(Group.ARITHMETIC),
+  /** Rounds to the nearest integer, and a half away from zero. */
+  DIVIDE_HALF_UP(Group.ARITHMETIC),
+  /** Has the sign of the dividend. */
+  REMAINDER(Group.ARITHMETIC),
+  /** Has the sign of the divisor. */
+  MODULO(Group.ARITHMETIC),
+  ABS(Group.ARITHMETIC),
+
+  /** Returns its argument, and fails if that exceeds 64 bits. */
+  CHECK_64_BITS(Group.CONVERSION),
+  /** (number, precision): returns the number, and fails if it has more digits. */
+  CHECK_PRECISION(Group.CONVERSION),
+  /** (number, scale) */
+  FORMAT_NUMBER(Group.CONVERSION),
+  FORMAT_TIMESTAMP(Group.CONVERSION),
+  PARSE_INTEGER(Group.CONVERSION),
+  /** (text, scale): rounds a half away from zero. */
+  PARSE_DECIMAL(Group.CONVERSION),
+  PARSE_TIMESTAMP(Group.CONVERSION),
+  PARSE_BOOLEAN(Group.CONVERSION),
+
+  CONCAT(Group.TEXT),
+  LOWER(Group.TEXT),
+  UPPER(Group.TEXT),
+  LENGTH(Group.TEXT),
+  LTRIM(Group.TEXT),
+  RTRIM(Group.TEXT),
+  /** (text, start, optional length) */
+  SUBSTRING(Group.TEXT),
+  LEFT(Group.TEXT),
+  RIGHT(Group.TEXT),
+  /** (text, substring) */
+  STRPOS(Group.TEXT),
+  STARTS_WITH(Group.TEXT),
+  REPLACE(Group.TEXT),
+  SPLIT_PART(Group.TEXT),
+  /** (text, pattern): a backslash in the pattern escapes the next character. */
+  LIKE(Group.TEXT),
+
+  YEAR(Group.CALENDAR),
+  MONTH(Group.CALENDAR),
+  DAY_OF_MONTH(Group.CALENDAR),
+  DAY_OF_YEAR(Group.CALENDAR),
+  /** (timestamp, monthCount): the start of the month, quarter or year, for 1, 3 or 12. */
+  TRUNCATE_MONTHS(Group.CALENDAR);
+
+  /** The operations that one class implements. */
+  public enum Group {
+    ARITHMETIC,
+    CONVERSION,
+    TEXT,
+    CALENDAR
+  }
+
+  private final Group group;
+
+  Operation(Group group) {
+    this.group = group;
+  }
+
+  public Group getGroup() {
+    return group;
+  }
+}

@@ -1,0 +1,115 @@
+package dev.braid.sql;
+
+import static dev.braid.core.plan.ColumnType.BIGINT;
+import static dev.braid.core.plan.ColumnType.BOOLEAN;
+import static dev.braid.core.plan.ColumnType.DECIMAL;
+import static dev.braid.core.plan.ColumnType.TIMESTAMP;
+import static dev.braid.core.plan.ColumnType.VARCHAR;
+
+import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.ComparisonOperator;
+import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.Expression.NumberLiteral;
+import dev.braid.core.plan.Operation;
+import java.util.List;
+import net.sf.jsqlparser.expression.CastExpression;
+
+/** {@code CAST(value AS type)} and {@code value::type}. */
+final class Casts {
+  private Casts() {}
+
+  static TypedExpression translateCast(Syntax syntax, CastExpression cast, TypedExpression value)
+      throws JobFileException {
+    String typeText = String.valueOf(cast.getColDataType());
+    syntax.checkForm(
+        (cast.keyword == null ? "%s::%s" : "CAST(%s AS %s)")
+            .formatted(cast.getLeftExpression(), typeText));
+    DeclaredType target = parseType(typeText, syntax);
+    Expression converted = convertValue(value, target, syntax);
+    return new TypedExpression(converted, target.type(), target.scale(), syntax);
+  }
+
+  /** Returns any value as a VARCHAR. */
+  static Expression formatValue(TypedExpression value) {
+    Expression source = value.expression();
+    return switch (value.resolveType()) {
+      case VARCHAR -> source;
+      case TIMESTAMP -> Expression.Call.of(Operation.FORMAT_TIMESTAMP, source);
+      case BIGINT, DECIMAL ->
+          Expression.Call.of(Operation.FORMAT_NUMBER, source, new NumberLiteral(value.scale()));
+      // Selects from one text, because a CASE would repeat the operand.
+      case BOOLEAN ->
+          Expression.Call.of(
+              Operation.SPLIT_PART,
+              new Expression.TextLiteral("false true"),
+              new Expression.TextLiteral(" "),
+              Expression.Call.of(Operation.ADD, source, new NumberLiteral(1)));
+    };
+  }
+
+  private static DeclaredType parseType(String typeText, Syntax syntax) throws JobFileException {
+    try {
+      TokenCursor tokens = new TokenCursor(JobLexer.readTokens(typeText));
+      DeclaredType type = DeclaredType.readType(tokens);
+      if (!tokens.isAtEnd()) {
+        throw tokens.createExpectationError("the end of the type");
+      }
+      return type;
+    } catch (JobFileException mistake) {
+      throw syntax.createError(mistake.getReason());
+    }
+  }
+
+  private static Expression convertValue(TypedExpression value, DeclaredType target, Syntax syntax)
+      throws JobFileException {
+    ColumnType from = value.type();
+    ColumnType to = target.type();
+    Expression source = value.expression();
+    if (from == null || to == VARCHAR) {
+      return formatValue(value);
+    }
+    if (from == VARCHAR) {
+      return parseText(source, target);
+    }
+    if ((from == BIGINT || from == DECIMAL) && (to == BIGINT || to == DECIMAL)) {
+      return checkRange(
+          Decimals.roundNumber(value, target.scale(), Operation.DIVIDE_HALF_UP), target);
+    }
+    if (from == BIGINT && to == BOOLEAN) {
+      return new Expression.Comparison(
+          ComparisonOperator.NOT_EQUAL, BIGINT, source, new NumberLiteral(0));
+    }
+    if (from == to || to == BIGINT || (from == BIGINT && to == TIMESTAMP)) {
+      return source;
+    }
+    throw syntax.createError("there is no CAST from %s to %s".formatted(from, to));
+  }
+
+  private static Expression parseText(Expression text, DeclaredType target) {
+    Expression trimmed =
+        Expression.Call.of(Operation.LTRIM, Expression.Call.of(Operation.RTRIM, text));
+    return switch (target.type()) {
+      case VARCHAR -> text;
+      case BIGINT -> Expression.Call.of(Operation.PARSE_INTEGER, trimmed);
+      case TIMESTAMP -> Expression.Call.of(Operation.PARSE_TIMESTAMP, trimmed);
+      case BOOLEAN ->
+          Expression.Call.of(Operation.PARSE_BOOLEAN, Expression.Call.of(Operation.LOWER, trimmed));
+      case DECIMAL ->
+          checkRange(
+              new Expression.Call(
+                  Operation.PARSE_DECIMAL, List.of(trimmed, new NumberLiteral(target.scale()))),
+              target);
+    };
+  }
+
+  /** A number that derives from an aggregate has no record to reject, and stays exact instead. */
+  private static Expression checkRange(Expression number, DeclaredType target) {
+    if (Expression.containsPart(number, Expression.RowValue.class::isInstance)) {
+      return number;
+    }
+    return target.type() == BIGINT
+        ? Expression.Call.of(Operation.CHECK_64_BITS, number)
+        : Expression.Call.of(
+            Operation.CHECK_PRECISION, number, new NumberLiteral(target.precision()));
+  }
+}
