@@ -8,6 +8,7 @@ import dev.braid.benchmarks.freshness.FreshnessOptions;
 import dev.braid.benchmarks.reads.ReadsCommand;
 import dev.braid.benchmarks.rocksdb.StoreComparisonCommand;
 import dev.braid.benchmarks.state.LargeStateCommand;
+import dev.braid.benchmarks.state.PlannedMovesCommand;
 import dev.braid.benchmarks.state.RackLossCommand;
 import dev.braid.benchmarks.state.RecoveryCommand;
 import dev.braid.benchmarks.state.StoreRequestsCommand;
@@ -45,6 +46,7 @@ import picocli.CommandLine.Spec;
       ReadsCommand.class,
       RecoveryCommand.class,
       RackLossCommand.class,
+      PlannedMovesCommand.class,
       LargeStateCommand.class,
       StoreRequestsCommand.class,
       StoreComparisonCommand.class

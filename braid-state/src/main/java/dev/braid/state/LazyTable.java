@@ -32,7 +32,10 @@ public interface LazyTable {
   /** Declares that the row's key changes often, so that its load goes before other rows'. */
   void prioritizeRow(int row);
 
-  /** Keeps the row number valid until a matching {@link #unpinRow}. A row has at most 255 pins. */
+  /**
+   * Keeps the row number valid until a matching {@link #unpinRow}, and starts to load the row. A
+   * row has at most 255 pins.
+   */
   void pinRow(int row);
 
   void unpinRow(int row);

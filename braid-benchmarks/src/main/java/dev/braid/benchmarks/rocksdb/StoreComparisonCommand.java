@@ -125,7 +125,7 @@ public final class StoreComparisonCommand implements Callable<Integer> {
   }
 
   /** A store may read each row after its own update, or after all updates of the batch. */
-  private static void updateRows(TaskState task, Accounts accounts, int[] ranks, int[] counts)
+  static void updateRows(TaskState task, Accounts accounts, int[] ranks, int[] counts)
       throws IOException {
     for (int start = 0; start < ranks.length; start += BATCH_KEY_COUNT) {
       int end = Math.min(ranks.length, start + BATCH_KEY_COUNT);

@@ -1,6 +1,8 @@
 package dev.braid.benchmarks.state;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.benchmarks.state.ReadChecker.Read;
+import dev.braid.benchmarks.state.ReadChecker.Sample;
 import dev.braid.cli.Deadline;
 import dev.braid.cli.client.ApiException;
 import dev.braid.cli.client.BraidClient;
@@ -9,10 +11,6 @@ import dev.braid.cli.pollenfeed.Violations;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -35,10 +33,8 @@ final class HttpObserver implements AutoCloseable {
   private static final int SLOW_POLL_PERIOD = 20;
 
   private final AccountJob job;
-  private final Violations violations;
+  private final ReadChecker checker;
   private final Supplier<List<URI>> liveWorkers;
-  private final Set<Read> waitingReads = ConcurrentHashMap.newKeySet();
-  private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
   private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
   private final ExecutorService pollers =
       new ThreadPoolExecutor(
@@ -50,18 +46,9 @@ final class HttpObserver implements AutoCloseable {
           new ThreadPoolExecutor.DiscardPolicy());
   private int pollCount;
 
-  /**
-   * A wait for an account's row.
-   *
-   * @param eventCount the events that the row must cover; 0 for a read of the old totals
-   */
-  record Read(int rank, int eventCount, long startNanos) {}
-
-  record Sample(Read read, long endNanos) {}
-
   HttpObserver(AccountJob job, Violations violations, Supplier<List<URI>> liveWorkers) {
     this.job = job;
-    this.violations = violations;
+    this.checker = new ReadChecker(job, violations);
     this.liveWorkers = liveWorkers;
     var unused =
         scheduler.scheduleAtFixedRate(
@@ -70,16 +57,14 @@ final class HttpObserver implements AutoCloseable {
 
   /** Thread-safe. */
   void startRead(int rank, int eventCount) {
-    waitingReads.add(new Read(rank, eventCount, System.nanoTime()));
+    checker.addRead(new Read(rank, eventCount, System.nanoTime()));
   }
 
   /** Waits for all reads. One that does not end is a violation. */
   List<Sample> finishReads(Duration timeout) {
-    if (!new Deadline(timeout).waitUntil(waitingReads::isEmpty)) {
-      violations.addViolation(waitingReads.size() + " reads got no current row in " + timeout);
-    }
+    new Deadline(timeout).waitUntil(() -> checker.listWaitingReads().isEmpty());
     close();
-    return List.copyOf(samples);
+    return checker.finishReads();
   }
 
   /** Returns the row of an available key. */
@@ -102,7 +87,9 @@ final class HttpObserver implements AutoCloseable {
     long maxAgeNanos = pollCount % SLOW_POLL_PERIOD == 0 ? Long.MAX_VALUE : SLOW_POLL_AGE_NANOS;
     long nowNanos = System.nanoTime();
     List<Read> reads =
-        waitingReads.stream().filter(read -> nowNanos - read.startNanos() < maxAgeNanos).toList();
+        checker.listWaitingReads().stream()
+            .filter(read -> nowNanos - read.startNanos() < maxAgeNanos)
+            .toList();
     List<URI> workers = liveWorkers.get();
     URI worker = workers.get(pollCount++ % workers.size());
     pollers.execute(() -> pollReads(worker, reads));
@@ -122,18 +109,8 @@ final class HttpObserver implements AutoCloseable {
     long arrivalNanos = System.nanoTime();
     for (int index = 0; index < reads.size(); index++) {
       if (!isUnavailable(results.get(index))) {
-        acceptRow(reads.get(index), parseResult(results.get(index)), arrivalNanos);
+        checker.acceptRow(reads.get(index), parseResult(results.get(index)), arrivalNanos);
       }
-    }
-  }
-
-  private void acceptRow(Read read, Totals row, long arrivalNanos) {
-    long coveredCount = job.countCoveredEvents(read.rank(), row);
-    if (coveredCount < 0) {
-      violations.addViolation("HTTP has the wrong " + row + " for " + job.formatKey(read.rank()));
-      waitingReads.remove(read);
-    } else if (coveredCount >= read.eventCount() && waitingReads.remove(read)) {
-      samples.add(new Sample(read, arrivalNanos));
     }
   }
 }

@@ -28,12 +28,14 @@ record Scenario(
     NONE,
     WORKER,
     RACK,
-    TWO_RACKS;
+    TWO_RACKS,
+    /** Nothing fails, but a worker is drained and replaced. */
+    PLANNED_MOVES;
 
     /** Returns the groups of workers that are killed together, in order. */
     List<List<NodeEntry>> selectWorkers(List<NodeEntry> workers) {
       return switch (this) {
-        case NONE -> List.of();
+        case NONE, PLANNED_MOVES -> List.of();
         case WORKER -> List.of(workers.subList(1, 2));
         case RACK -> List.of(selectRack(workers, 1));
         case TWO_RACKS -> List.of(selectRack(workers, 1), selectRack(workers, 2));

@@ -25,6 +25,7 @@ final class StateBenchmark {
   private static final int COLD_READS_PER_SECOND = 100;
   private static final int FINAL_READ_COUNT = 100_000;
   private static final Duration MIN_RECOVERY_WINDOW = Duration.ofSeconds(10);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(90);
 
   private final BenchmarkCluster cluster;
@@ -145,19 +146,24 @@ final class StateBenchmark {
     reportProgress("measuring");
     Outage outage =
         killedGroups.isEmpty() ? null : OutageRunner.runOutage(cluster, store, killedGroups);
+    List<String> lines = new ArrayList<>();
+    long endNanos = load.getDueNanos(schedule.getEventCount());
+    if (outage != null) {
+      endNanos =
+          Math.max(outage.restoredNanos(), outage.startNanos() + MIN_RECOVERY_WINDOW.toNanos());
+    } else if (scenario.failure() == Scenario.Failure.PLANNED_MOVES) {
+      lines.addAll(
+          new MoveRunner(cluster, cluster.listNodes(NodeRole.WORKER).get(1).id()).runMoves());
+      endNanos = System.nanoTime() + SETTLING_TIME.toNanos();
+    }
     MemoryReport memory = new MemoryReport(cluster);
-    memory.sampleUntil(
-        outage == null
-            ? load.getDueNanos(schedule.getEventCount())
-            : Math.max(
-                outage.restoredNanos(), outage.startNanos() + MIN_RECOVERY_WINDOW.toNanos()));
+    memory.sampleUntil(endNanos);
     long windowEndNanos = System.nanoTime();
     load.stopLoad();
     topic.finishReading(load.getSentCount(), DRAIN_TIMEOUT);
     StateFreshness freshness =
         new StateFreshness(job, schedule, load, topic, http.finishReads(DRAIN_TIMEOUT));
     RequestReport requests = new RequestReport(proxy.listRequests(), initialTasks);
-    List<String> lines = new ArrayList<>();
     lines.add(freshness.formatDriverLine(faultIndex));
     if (outage == null) {
       lines.addAll(freshness.listSteadyLines(windowStartNanos));

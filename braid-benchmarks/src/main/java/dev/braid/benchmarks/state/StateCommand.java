@@ -59,7 +59,12 @@ abstract class StateCommand implements Callable<Integer> {
       names = "--store-requests",
       paramLabel = "N",
       description = "The requests a second that the restore budget assumes of the store.")
-  int storeRequestsPerSecond = 1_000;
+  long storeRequestsPerSecond = CoordinatorSettings.DEFAULT.storeRequestsPerSecond();
+
+  @Option(
+      names = "--declare-bandwidth",
+      description = "Gives the coordinators the store's bandwidth as --store-bandwidth.")
+  private boolean declaresBandwidth;
 
   @Option(names = "--workers", paramLabel = "N", description = "The workers, in four racks.")
   int workerCount = 4;
@@ -165,10 +170,14 @@ abstract class StateCommand implements Callable<Integer> {
         jvmOptions,
         new CoordinatorSettings(
             !isUnbudgeted,
-            storeMebibytesPerSecond << 20,
+            declaresBandwidth
+                ? storeMebibytesPerSecond << 20
+                : CoordinatorSettings.DEFAULT.storeBytesPerSecond(),
             storeRequestsPerSecond,
             CoordinatorSettings.DEFAULT.hasRebalancing(),
-            CoordinatorSettings.DEFAULT.rebalanceDelayMillis(),
+            getFailure() == Scenario.Failure.PLANNED_MOVES
+                ? MoveRunner.REBALANCE_DELAY.toMillis()
+                : CoordinatorSettings.DEFAULT.rebalanceDelayMillis(),
             hasStandbys));
   }
 

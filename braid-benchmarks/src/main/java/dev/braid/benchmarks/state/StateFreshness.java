@@ -1,10 +1,11 @@
 package dev.braid.benchmarks.state;
 
 import dev.braid.benchmarks.freshness.Percentiles;
-import dev.braid.benchmarks.state.HttpObserver.Sample;
+import dev.braid.benchmarks.state.ReadChecker.Sample;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +17,8 @@ record StateFreshness(
     AccountLoad load,
     TopicObserver topic,
     List<Sample> samples) {
+  /** The same keys in this time before an outage show what is normal. */
+  private static final long NORMAL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Returns the time from an event's due time to its acknowledgement. */
   String formatDriverLine(int firstIndex) {
@@ -72,7 +75,12 @@ record StateFreshness(
                 formatWaits(selectSamples(startNanos, true)),
                 formatEvents(
                     startNanos, hasLostOwner.and(index -> !schedule.isActiveEvent(index)))),
-        "off_path topic=" + formatEvents(startNanos, isOnPath.negate()));
+        "off_path topic=%s normal=%s"
+            .formatted(
+                formatEvents(startNanos, isOnPath.negate()),
+                formatEvents(
+                    startNanos - NORMAL_PERIOD_NANOS,
+                    isOnPath.negate().and(index -> topic.getPublishedNanos(index) <= startNanos))));
   }
 
   /**

@@ -59,4 +59,16 @@ final class StatePreparation {
       Thread.sleep(POLL_PERIOD_MILLIS);
     }
   }
+
+  /** Waits until the list of all tasks meets {@code condition}. */
+  static void waitUntil(BraidClient client, String event, Predicate<List<TaskInfo>> condition)
+      throws InterruptedException {
+    Deadline deadline = new Deadline(STEP_TIMEOUT);
+    while (!condition.test(AccountJob.listTasks(client))) {
+      if (!deadline.waitForRetry()) {
+        throw new CommandException("%s has not ended after %s".formatted(event, STEP_TIMEOUT));
+      }
+      Thread.sleep(POLL_PERIOD_MILLIS);
+    }
+  }
 }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -24,20 +23,15 @@ final class TopicObserver implements AutoCloseable {
   private static final int MAX_POLL_RECORDS = 10_000;
 
   private final String kafka;
-  private final AccountJob job;
-  private final EventSchedule schedule;
   private final Violations violations;
-  private final long[] publishedNanos;
-  private final LongAdder publishedCount = new LongAdder();
+  private final TopicChecker checker;
   private final List<Thread> readers = new ArrayList<>();
   private volatile boolean isClosed;
 
   TopicObserver(String kafka, AccountJob job, EventSchedule schedule, Violations violations) {
     this.kafka = kafka;
-    this.job = job;
-    this.schedule = schedule;
     this.violations = violations;
-    publishedNanos = new long[schedule.getEventCount()];
+    checker = new TopicChecker(job, schedule, violations);
   }
 
   void startReading() {
@@ -59,20 +53,17 @@ final class TopicObserver implements AutoCloseable {
   /** Reads until the rows cover {@code eventCount} events. Any other number is a violation. */
   void finishReading(int eventCount, Duration timeout) throws InterruptedException {
     new Deadline(timeout)
-        .waitUntil(() -> publishedCount.sum() >= eventCount || violations.getCount() > 0);
+        .waitUntil(() -> checker.getPublishedCount() >= eventCount || violations.getCount() > 0);
     close();
     for (Thread reader : readers) {
       reader.join();
     }
-    if (publishedCount.sum() != eventCount) {
-      violations.addViolation(
-          "the topic covers %d events, expected %d".formatted(publishedCount.sum(), eventCount));
-    }
+    checker.checkEventCount(eventCount);
   }
 
   /** Valid after {@link #finishReading}. */
   long getPublishedNanos(int index) {
-    return publishedNanos[index];
+    return checker.getPublishedNanos(index);
   }
 
   @Override
@@ -88,36 +79,15 @@ final class TopicObserver implements AutoCloseable {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
         long arrivalNanos = System.nanoTime();
         for (ConsumerRecord<byte[], byte[]> record : records) {
-          acceptRow(record, arrivalNanos, unpublishedEvents);
+          checker.acceptRow(
+              record.key(),
+              Totals.parseRow(Json.MAPPER.readTree(record.value())),
+              arrivalNanos,
+              unpublishedEvents);
         }
       }
     } catch (IOException | RuntimeException e) {
       violations.addViolation("cannot read " + partition + ": " + e);
-    }
-  }
-
-  /** {@code unpublishedEvents} has, by rank, the account's first event that no row covers. */
-  private void acceptRow(
-      ConsumerRecord<byte[], byte[]> record,
-      long arrivalNanos,
-      Int2IntOpenHashMap unpublishedEvents)
-      throws IOException {
-    int rank = job.accounts().decodeRank(record.key());
-    Totals row = Totals.parseRow(Json.MAPPER.readTree(record.value()));
-    long coveredCount = job.countCoveredEvents(rank, row);
-    int index = unpublishedEvents.getOrDefault(rank, schedule.findFirstEvent(rank));
-    int lastOrdinal = 0;
-    while (index != EventSchedule.NO_EVENT && schedule.getOrdinal(index) <= coveredCount) {
-      publishedNanos[index] = arrivalNanos;
-      publishedCount.increment();
-      lastOrdinal = schedule.getOrdinal(index);
-      index = schedule.findNextEvent(index);
-    }
-    unpublishedEvents.put(rank, index);
-    if (lastOrdinal == 0 || lastOrdinal != coveredCount) {
-      violations.addViolation(
-          "the topic has %s for %s, which is wrong or not newer than its last row"
-              .formatted(row, job.formatKey(rank)));
     }
   }
 

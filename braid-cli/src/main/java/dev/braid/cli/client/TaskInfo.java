@@ -19,6 +19,7 @@ public record TaskInfo(
     String storagePrefix,
     long restoredBytes,
     boolean isStateLocal,
+    @Nullable String movingTo,
     @Nullable String standby,
     boolean isStandbyWarm,
     @Nullable Integer partition,

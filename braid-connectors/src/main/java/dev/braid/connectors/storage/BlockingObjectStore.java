@@ -24,6 +24,10 @@ public interface BlockingObjectStore extends AutoCloseable {
 
   List<ObjectSummary> list(String prefix) throws IOException;
 
+  default List<ObjectSummary> listAfter(String prefix, String startAfter) throws IOException {
+    return ObjectSummary.selectAfter(list(prefix), startAfter);
+  }
+
   void delete(String name) throws IOException;
 
   /** Does the work that would otherwise delay the first request. */

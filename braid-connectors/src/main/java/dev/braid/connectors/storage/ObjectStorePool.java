@@ -201,6 +201,13 @@ public final class ObjectStorePool implements AutoCloseable {
     }
 
     @Override
+    public void listAfter(
+        String prefix, String startAfter, Callback<List<ObjectSummary>> callback) {
+      submitRequest(
+          RequestClass.READ, "list", prefix, () -> store.listAfter(prefix, startAfter), callback);
+    }
+
+    @Override
     public void delete(String name, Callback<String> callback) {
       Callable<String> deletion =
           () -> {

@@ -33,6 +33,10 @@ final class S3ObjectStore implements BlockingObjectStore {
   private static final Logger LOG = LoggerFactory.getLogger(S3ObjectStore.class);
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final String NO_SUCH_KEY = "NoSuchKey";
+
+  /** Directory buckets do not support the parameter {@code start-after}. */
+  private static final String DIRECTORY_BUCKET_SUFFIX = "--x-s3";
+
   private static final String WARM_UP_NAME = "cluster/warm-up";
 
   private final S3Location location;
@@ -105,13 +109,26 @@ final class S3ObjectStore implements BlockingObjectStore {
 
   @Override
   public List<ObjectSummary> list(String prefix) throws IOException {
+    return listObjects(prefix, null);
+  }
+
+  @Override
+  public List<ObjectSummary> listAfter(String prefix, String startAfter) throws IOException {
+    boolean isSupported = !location.bucket().endsWith(DIRECTORY_BUCKET_SUFFIX);
+    return ObjectSummary.selectAfter(
+        listObjects(prefix, isSupported ? location.resolveName(startAfter) : null), startAfter);
+  }
+
+  private List<ObjectSummary> listObjects(String prefix, @Nullable String startAfterKey)
+      throws IOException {
     String keyPrefix = location.resolvePrefix(prefix);
     List<ObjectSummary> objects = new ArrayList<>();
     try {
       for (S3Object object :
           client
               .listObjectsV2Paginator(
-                  request -> request.bucket(location.bucket()).prefix(keyPrefix))
+                  request ->
+                      request.bucket(location.bucket()).prefix(keyPrefix).startAfter(startAfterKey))
               .contents()) {
         objects.add(new ObjectSummary(location.getName(object.key()), object.size()));
       }

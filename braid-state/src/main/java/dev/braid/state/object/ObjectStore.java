@@ -17,7 +17,11 @@ public interface ObjectStore {
   record StoredObject(byte[] content, String tag) {}
 
   /** An entry of a listing. */
-  record ObjectSummary(String name, long sizeBytes) {}
+  record ObjectSummary(String name, long sizeBytes) {
+    public static List<ObjectSummary> selectAfter(List<ObjectSummary> objects, String startAfter) {
+      return objects.stream().filter(object -> object.name().compareTo(startAfter) > 0).toList();
+    }
+  }
 
   /** Reads a whole object. The result is empty if it does not exist. */
   void get(String name, Callback<Optional<StoredObject>> callback);
@@ -46,6 +50,15 @@ public interface ObjectStore {
    * name.
    */
   void list(String prefix, Callback<List<ObjectSummary>> callback);
+
+  /** Like {@link #list}, but leaves out the names up to and including {@code startAfter}. */
+  default void listAfter(String prefix, String startAfter, Callback<List<ObjectSummary>> callback) {
+    list(
+        prefix,
+        Callback.of(
+            objects -> callback.handleSuccess(ObjectSummary.selectAfter(objects, startAfter)),
+            callback::handleFailure));
+  }
 
   /** Deletes an object if it exists. The result is {@code name}. */
   void delete(String name, Callback<String> callback);

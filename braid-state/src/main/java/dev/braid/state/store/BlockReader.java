@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Reads single blocks for lookups. Lookups of one block share a read. A read that misses the disk
@@ -18,7 +17,6 @@ import java.util.concurrent.TimeUnit;
  */
 final class BlockReader {
   private static final int MAX_QUEUE_POLLS_PER_STEP = 4096;
-  private static final long BUDGET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final StoreContext context;
   private final SegmentCache cache;
@@ -110,11 +108,12 @@ final class BlockReader {
       if (read.isAwaitingFetch && !isLeftToDownload(read)) {
         if (read.lookups.stream().allMatch(lookup -> lookup.isFinished)) {
           removeRead(read);
-        } else if (context.resources.lookupRequests.tryAcquireUnit(
-            nowNanos, read.priority.burstNanos)) {
+        } else if (context.slots.canStartLookup(read.segment, read.priority, nowNanos)
+            && context.resources.lookupRequests.tryAcquireUnits(
+                nowNanos, 1, read.priority.burstNanos)) {
           startFetch(read);
         } else {
-          return nowNanos + BUDGET_POLL_NANOS;
+          return nowNanos + FetchSlots.POLL_NANOS;
         }
       }
       queue.removeFirst();
@@ -124,7 +123,8 @@ final class BlockReader {
 
   private boolean isLeftToDownload(BlockRead read) {
     long limit = restoredRunBytes * read.priority.maxDuplicatePercent / 100;
-    return read.segment.isDownloadPending && duplicateBytes + read.range.length() > limit;
+    return read.segment.isLeftToDownload(read.priority)
+        || (read.segment.isDownloadPending && duplicateBytes + read.range.length() > limit);
   }
 
   private void queueFetch(BlockRead read) {
@@ -138,8 +138,15 @@ final class BlockReader {
     read.isAwaitingFetch = false;
     duplicateBytes += read.segment.isDownloadPending ? read.range.length() : 0;
     runningFetchCount++;
+    Runnable releaseSlot = context.slots.acquireLookupSlot(read.segment, read.priority);
     segments.fetchRange(
-        read.segment, read.range, bytes -> completeRead(read, bytes), () -> runningFetchCount--);
+        read.segment,
+        read.range,
+        bytes -> completeRead(read, bytes),
+        () -> {
+          runningFetchCount--;
+          releaseSlot.run();
+        });
   }
 
   private void completeRead(BlockRead read, byte[] bytes) {

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Downloads each segment of a task's newest checkpoint once, within the restore budget. */
 final class CachePreloader implements StatePreloader {
-  private static final int MAX_RUNNING_DOWNLOADS = 2;
+  private static final int MAX_RUNNING_DOWNLOADS = 4;
+
+  /** Puts these downloads behind those of every restoring task. */
+  private static final long FIRST_POSITION = 1L << 50;
 
   private final StoreEnvironment environment;
   private final StoreSpecification specification;
@@ -47,15 +50,16 @@ final class CachePreloader implements StatePreloader {
     if (current == null) {
       return Clock.NEVER;
     }
+    long deadline;
     try {
-      current.advanceDownloads(nowNanos);
+      deadline = current.advanceDownloads(nowNanos);
     } catch (RuntimeException failure) {
       close();
       current.callback.handleFailure(failure);
       return Clock.NEVER;
     }
     if (!current.isFinished()) {
-      return current.context.getNextDeadline();
+      return Math.min(deadline, current.context.getNextDeadline());
     }
     close();
     cachedCheckpoint = current.newestCheckpoint;
@@ -99,7 +103,8 @@ final class CachePreloader implements StatePreloader {
       }
     }
 
-    void advanceDownloads(long nowNanos) {
+    /** Returns the time of the next call. */
+    long advanceDownloads(long nowNanos) {
       context.runDueActions(nowNanos);
       while (!queue.isEmpty() && runningDownloadCount < MAX_RUNNING_DOWNLOADS) {
         Segment segment = queue.remove();
@@ -107,7 +112,7 @@ final class CachePreloader implements StatePreloader {
         segments.readData(segment, data -> finishDownload(segment.descriptor));
       }
       cache.submitReads();
-      segments.startIndexFetches(nowNanos);
+      return segments.startFetches(nowNanos);
     }
 
     private void queueSegments(CheckpointLoader.Result loaded) {
@@ -120,6 +125,7 @@ final class CachePreloader implements StatePreloader {
           if (obsolete.remove(segment.descriptor.getObject()) == null) {
             segment.isDownloadPending = true;
             context.addPendingBytes(segment.descriptor.getSizeBytes());
+            segment.downloadPosition = FIRST_POSITION + context.getPendingBytes();
             queue.add(segment);
           }
         }

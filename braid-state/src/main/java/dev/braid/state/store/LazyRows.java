@@ -34,6 +34,9 @@ final class LazyRows implements LazyTable {
   public int mergeRow(long hash, byte[] key, int offset, int length, long[] delta) {
     int row = table.acquireRow(hash, key, offset, length);
     table.mergeDelta(row, delta);
+    if (table.hasFlag(row, RowFlags.REPEATED)) {
+      loader.requestRow(row);
+    }
     return row;
   }
 
@@ -66,6 +69,9 @@ final class LazyRows implements LazyTable {
       throw new IllegalStateException("row " + row + " already has " + RowFlags.PINS + " pins");
     }
     table.rows.setFlags(row, flags + 1);
+    if (!table.isWhole(flags)) {
+      loader.requestRow(row);
+    }
   }
 
   @Override
@@ -78,13 +84,7 @@ final class LazyRows implements LazyTable {
 
   @Override
   public boolean readRow(int row, long[] target) {
-    return table.readValue(row, target)
-        || loadAndRead(
-            row,
-            target,
-            table.hasFlag(row, RowFlags.REPEATED)
-                ? LookupPriority.ACTIVE
-                : LookupPriority.BACKGROUND);
+    return table.readValue(row, target) || loadAndRead(row, target, loader.getPriority(row));
   }
 
   @Override

@@ -47,8 +47,12 @@ final class LogStructuredStore implements TaskStore {
   @Override
   public void checkNoNewerCheckpoint(Consumer<Boolean> onResult) {
     getRestored();
-    context.listObjects(
-        listing -> onResult.accept(listing.findNewestCheckpoint().equals(newestListedCheckpoint)));
+    Consumer<ObjectListing> compareNewest =
+        listing -> onResult.accept(listing.findNewestCheckpoint().equals(newestListedCheckpoint));
+    // The task waits for this listing, and a whole one grows with the state.
+    newestListedCheckpoint.ifPresentOrElse(
+        newest -> context.listObjectsFrom(newest, compareNewest),
+        () -> context.listObjects(compareNewest));
   }
 
   @Override

@@ -258,7 +258,7 @@ final class MemoryTable {
   }
 
   /** A row that the complete preload did not reach belongs to a new key. */
-  private boolean isWhole(int flags) {
+  boolean isWhole(int flags) {
     return (flags & WHOLE) != 0 || (hasAllKeys && (flags & (STORED_DELTA | LOADING)) == 0);
   }
 }

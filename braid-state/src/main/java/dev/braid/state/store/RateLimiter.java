@@ -3,28 +3,15 @@ package dev.braid.state.store;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
-/**
- * A thread-safe rate limit. Units are reserved in order and paid off at the current rate, so a new
- * rate also applies to those who already wait.
- */
+/** A thread-safe rate limit. Units are a debt that is paid off at the current rate. */
 final class RateLimiter {
   private static final double NANOS_PER_SECOND = 1e9;
 
   private final AtomicLong unitsPerSecond;
-  private final AtomicReference<Balance> balance = new AtomicReference<>(new Balance(0, 0, 0));
+  private final AtomicReference<Balance> balance = new AtomicReference<>(new Balance(0, 0));
 
-  /** At time {@code nanos}, {@code unpaidUnits} of all units ever reserved were not paid yet. */
-  private record Balance(long nanos, long reservedUnits, double unpaidUnits) {
-    Balance payUntil(long nowNanos, double unitsPerNano) {
-      double paidUnits = (double) Math.max(0, nowNanos - nanos) * unitsPerNano;
-      return new Balance(
-          Math.max(nanos, nowNanos), reservedUnits, Math.max(0, unpaidUnits - paidUnits));
-    }
-
-    Balance addUnits(long units) {
-      return new Balance(nanos, reservedUnits + units, unpaidUnits + (double) units);
-    }
-  }
+  /** At time {@code nanos}, {@code unpaidUnits} were not paid yet. */
+  private record Balance(long nanos, double unpaidUnits) {}
 
   RateLimiter(long unitsPerSecond) {
     this.unitsPerSecond = new AtomicLong(unitsPerSecond);
@@ -34,45 +21,32 @@ final class RateLimiter {
     unitsPerSecond.set(newUnitsPerSecond);
   }
 
-  /** Reserves {@code units} and returns a ticket for {@link #computeWaitNanos}. */
-  long reserveUnits(long nowNanos, long units) {
-    return updateBalance(nowNanos, units).reservedUnits() - units;
-  }
-
-  /** Charges {@code units} ahead of all reservations, which wait that much longer. */
+  /** Adds {@code units} to the debt, whatever it is. */
   void chargeUnits(long nowNanos, long units) {
-    double unitsPerNano = getUnitsPerNano();
-    balance.updateAndGet(
-        previous -> {
-          Balance paid = previous.payUntil(nowNanos, unitsPerNano);
-          return new Balance(
-              paid.nanos(), paid.reservedUnits(), paid.unpaidUnits() + (double) units);
-        });
-  }
-
-  /** Returns how long it takes to pay the reservations before {@code ticket}, or 0. */
-  long computeWaitNanos(long nowNanos, long ticket) {
-    Balance current = updateBalance(nowNanos, 0);
-    double unitsAhead = current.unpaidUnits() - (double) (current.reservedUnits() - ticket);
-    return (long) Math.ceil(Math.max(0, unitsAhead) / getUnitsPerNano());
+    updateBalance(nowNanos, units);
   }
 
   /**
-   * Reserves one unit unless paying the earlier ones takes longer than {@code burstNanos}. Threads
-   * that race can exceed the burst by one unit each, which later callers pay for.
+   * Adds {@code units} unless paying the earlier ones takes longer than {@code burstNanos}. Threads
+   * that race can exceed the burst by one call each, which later callers pay for.
    */
-  boolean tryAcquireUnit(long nowNanos, long burstNanos) {
+  boolean tryAcquireUnits(long nowNanos, long units, long burstNanos) {
     if (updateBalance(nowNanos, 0).unpaidUnits() > (double) burstNanos * getUnitsPerNano()) {
       return false;
     }
-    updateBalance(nowNanos, 1);
+    updateBalance(nowNanos, units);
     return true;
   }
 
   private Balance updateBalance(long nowNanos, long addedUnits) {
     double unitsPerNano = getUnitsPerNano();
     return balance.updateAndGet(
-        previous -> previous.payUntil(nowNanos, unitsPerNano).addUnits(addedUnits));
+        previous -> {
+          double paidUnits = (double) Math.max(0, nowNanos - previous.nanos()) * unitsPerNano;
+          return new Balance(
+              Math.max(previous.nanos(), nowNanos),
+              Math.max(0, previous.unpaidUnits() - paidUnits) + (double) addedUnits);
+        });
   }
 
   private double getUnitsPerNano() {

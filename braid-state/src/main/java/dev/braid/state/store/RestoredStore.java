@@ -64,10 +64,15 @@ final class RestoredStore {
     reportMemory();
     boolean hasMoreWork = runningWrite != null && runningWrite.captureRows();
     hasMoreWork |= downloader.advanceDownload();
+    if (downloader.isPreloading()) {
+      loader.discardRequests();
+    } else {
+      hasMoreWork |= loader.startRequestedLookups();
+    }
     hasMoreWork |= loader.resumeLookups(nowNanos);
     long deadline = mayWrite ? compactor.startCompactions(nowNanos) : Clock.NEVER;
     cache.submitReads();
-    segments.startIndexFetches(nowNanos);
+    deadline = Math.min(deadline, segments.startFetches(nowNanos));
     deadline = Math.min(deadline, blocks.startFetches(nowNanos));
     collector.startDeletes();
     deadline = Math.min(deadline, freeMemory(nowNanos));

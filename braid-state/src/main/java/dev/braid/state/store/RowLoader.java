@@ -35,6 +35,7 @@ final class RowLoader {
   private final Consumer<Lookup> onResumable = resumableLookups::add;
   private final ByteWriter keyBuffer = new ByteWriter(0);
   private final long[] entryValue;
+  private final IntArrayList requestedRows = new IntArrayList(0);
   private IntArrayList awaitedRows = new IntArrayList();
 
   RowLoader(
@@ -70,6 +71,45 @@ final class RowLoader {
     } else if (!table.hasFlag(row, RowFlags.STORED_DELTA | RowFlags.MAY_BE_STORED)) {
       completeIfNew(createLookup(row));
     }
+  }
+
+  /** Returns the priority of a row that no reader waits for. */
+  LookupPriority getPriority(int row) {
+    return table.hasFlag(row, RowFlags.REPEATED)
+        ? LookupPriority.ACTIVE
+        : LookupPriority.BACKGROUND;
+  }
+
+  /**
+   * Has a later step load the row if it is pinned, which means that it will be read. A recovering
+   * task thus loads its replayed rows while it waits for its barrier.
+   */
+  void requestRow(int row) {
+    if (table.hasFlag(row, RowFlags.PINS)) {
+      requestedRows.add(row);
+      context.requestStep();
+    }
+  }
+
+  /** Starts some of the requested lookups, the latest first. Returns whether more are left. */
+  boolean startRequestedLookups() {
+    for (int count = 0; count < RESUMED_LOOKUPS_PER_STEP && !requestedRows.isEmpty(); count++) {
+      int row = requestedRows.popInt();
+      if (table.rows.containsRow(row)
+          && table.hasFlag(row, RowFlags.PINS)
+          && !table.isWhole(table.rows.getFlags(row))) {
+        loadRow(row, getPriority(row));
+      }
+    }
+    if (requestedRows.isEmpty()) {
+      discardRequests();
+    }
+    return !requestedRows.isEmpty();
+  }
+
+  void discardRequests() {
+    requestedRows.clear();
+    requestedRows.trim(RESUMED_LOOKUPS_PER_STEP);
   }
 
   /** Continues the lookups whose reads have completed. Returns whether more are left. */

@@ -3,18 +3,27 @@ package dev.braid.state.store;
 import dev.braid.state.format.EntryCursor;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Downloads the restored runs to the disk cache, newest first, and preloads the entries of those
- * that fit the store's share of memory. If all of them fit, no later key needs a lookup.
+ * Downloads the restored runs to the disk cache, newest first. If all of them fit the store's share
+ * of memory, it also preloads their entries, and no later key needs a lookup.
  */
 final class RunDownloader {
-  private static final int MAX_WINDOW_SEGMENTS = 6;
+  private static final int MAX_WINDOW_SEGMENTS = 12;
   private static final int PRELOADED_ENTRIES_PER_STEP = 4096;
 
   /** A row in memory takes about this many times the bytes of its entry. */
   private static final int MEMORY_BYTES_PER_STORED_BYTE = 4;
+
+  /** The newest runs are recent up to this fraction of the state, and this many full segments. */
+  private static final int RECENT_STATE_DIVISOR = 16;
+
+  private static final int MAX_RECENT_SEGMENTS = 8;
+
+  /** Recent runs stay in memory this long, so that the replay's lookups need not read the disk. */
+  private static final long RECENT_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final StoreContext context;
   private final MemoryTable table;
@@ -25,9 +34,7 @@ final class RunDownloader {
   /** The started downloads, in order. All but one hold a permit of the worker. */
   private final ArrayDeque<Download> window = new ArrayDeque<>(0);
 
-  private boolean isPreloading = true;
-  private @Nullable Run preloadedRun;
-  private long preloadedBytes;
+  private boolean isPreloading;
 
   private static final class Download {
     final Run run;
@@ -50,10 +57,20 @@ final class RunDownloader {
     this.table = table;
     this.segments = segments;
     this.blocks = blocks;
+    long stateBytes = Run.sumBytes(restoredRuns);
+    // A part of the rows would save few lookups, and loading it would delay the replay.
+    this.isPreloading = stateBytes * MEMORY_BYTES_PER_STORED_BYTE <= context.memory.getShareBytes();
+    long maxRecentBytes =
+        Math.min(
+            stateBytes / RECENT_STATE_DIVISOR,
+            (long) MAX_RECENT_SEGMENTS * context.settings.segmentBytes());
     for (Run run : restoredRuns) {
+      boolean isRecent = context.getPendingBytes() + run.sizeBytes <= maxRecentBytes;
       for (Segment segment : run.segments) {
-        segment.isDownloadPending = true;
         context.addPendingBytes(segment.descriptor.getSizeBytes());
+        segment.isDownloadPending = true;
+        segment.downloadPosition = context.getPendingBytes();
+        segment.isInRecentRun = isRecent;
         queue.add(new Download(run, segment));
       }
     }
@@ -64,10 +81,15 @@ final class RunDownloader {
     return queue.isEmpty() && window.isEmpty();
   }
 
+  /** Returns whether the download will complete every row, at less cost than lookups. */
+  boolean isPreloading() {
+    return isPreloading && !isFinished();
+  }
+
   /** Does a bounded amount of work and returns whether more is ready. */
   boolean advanceDownload() {
     Download first = window.peek();
-    if (first != null && first.entries != null && preloadEntries(first.run, first.entries)) {
+    if (first != null && first.entries != null && preloadEntries(first.entries)) {
       finishDownload(first);
     }
     while (!queue.isEmpty()
@@ -94,14 +116,7 @@ final class RunDownloader {
   }
 
   /** Returns whether the segment needs no further call. */
-  private boolean preloadEntries(Run run, EntryCursor entries) {
-    if (!run.equals(preloadedRun)) {
-      // Cold rows would only be evicted again, and the download would wait for them meanwhile.
-      preloadedRun = run;
-      preloadedBytes += run.sizeBytes;
-      isPreloading &=
-          preloadedBytes * MEMORY_BYTES_PER_STORED_BYTE <= context.memory.getShareBytes();
-    }
+  private boolean preloadEntries(EntryCursor entries) {
     isPreloading &= table.canPreload() && !context.memory.isUnderPressure();
     if (!isPreloading) {
       return true;
@@ -119,7 +134,13 @@ final class RunDownloader {
   private void finishDownload(Download download) {
     window.remove();
     context.resources.extraDownloads.releasePermits(window.isEmpty() ? 0 : 1);
-    download.segment.setData(null);
+    Segment segment = download.segment;
+    if (segment.isInRecentRun && !isPreloading && !context.memory.isUnderPressure()) {
+      context.scheduleAction(
+          context.getNanos() + RECENT_RETENTION_NANOS, () -> segment.setData(null));
+    } else {
+      segment.setData(null);
+    }
     List<Segment> runSegments = download.run.segments;
     download.run.isCompactable = runSegments.get(runSegments.size() - 1).equals(download.segment);
     if (isFinished() && isPreloading) {

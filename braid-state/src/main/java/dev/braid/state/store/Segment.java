@@ -2,7 +2,6 @@ package dev.braid.state.store;
 
 import dev.braid.state.format.SegmentDescriptor;
 import dev.braid.state.format.SegmentIndex;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A stored segment, and the parts of it that are in memory. */
@@ -17,6 +16,12 @@ final class Segment {
   /** Whether the segment was restored, and the download has not verified it yet. */
   boolean isDownloadPending;
 
+  /** While it is: the bytes of the store's download up to and including this segment. */
+  long downloadPosition;
+
+  /** Whether the download reaches the segment so early that only readers fetch ahead of it. */
+  boolean isInRecentRun;
+
   /** Whether a compaction has replaced the segment, so that its object may be deleted. */
   boolean isRetired;
 
@@ -25,10 +30,11 @@ final class Segment {
 
   int cacheWriteCount;
 
-  /** The priority of the index's GET, and whether that is waiting to start. */
+  /** The priority of the index's GET, and whether that is waiting to start or running. */
   LookupPriority indexPriority = LookupPriority.BACKGROUND;
 
   boolean isIndexFetchQueued;
+  boolean isIndexFetchRunning;
 
   Segment(SegmentDescriptor descriptor, StoreContext context) {
     this.descriptor = descriptor;
@@ -36,10 +42,14 @@ final class Segment {
     this.memory = context.memory;
   }
 
+  /** Returns whether a lookup of {@code priority} waits for the download, and sends no GET. */
+  boolean isLeftToDownload(LookupPriority priority) {
+    return isDownloadPending && isInRecentRun && priority != LookupPriority.READER;
+  }
+
   /** Loads the index and the data from {@code content}, which holds the whole segment. */
   void setContent(byte[] content) {
-    byte[] indexBytes = Arrays.copyOfRange(content, descriptor.dataBytes(), content.length);
-    setIndex(SegmentIndex.decodeIndex(descriptor, indexBytes));
+    setIndex(SegmentRange.extractIndex(descriptor, content));
     setData(content);
   }
 

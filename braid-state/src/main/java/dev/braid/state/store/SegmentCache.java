@@ -22,6 +22,11 @@ final class SegmentCache {
   private final ArrayDeque<Read<?>> queuedReads = new ArrayDeque<>(0);
   private int runningBatchCount;
 
+  /** These run one at a time, so that a lookup's read finds a free background thread. */
+  private final ArrayDeque<Read<?>> queuedLargeReads = new ArrayDeque<>(0);
+
+  private boolean isLargeReadRunning;
+
   private record Read<T>(
       Segment segment, SegmentRange<T> range, Consumer<T> onHit, Runnable onMiss) {}
 
@@ -33,7 +38,8 @@ final class SegmentCache {
   /** Queues a read for the next step. {@code onMiss} may run during this call. */
   <T> void readRange(Segment segment, SegmentRange<T> range, Consumer<T> onHit, Runnable onMiss) {
     if (segment.mayBeCached) {
-      queuedReads.add(new Read<>(segment, range, onHit, onMiss));
+      (range.length() > MAX_BATCH_BYTES ? queuedLargeReads : queuedReads)
+          .add(new Read<>(segment, range, onHit, onMiss));
     } else {
       onMiss.run();
     }
@@ -57,6 +63,15 @@ final class SegmentCache {
           continuations -> {
             runningBatchCount--;
             continuations.forEach(Runnable::run);
+          });
+    }
+    if (!queuedLargeReads.isEmpty() && !isLargeReadRunning) {
+      isLargeReadRunning = true;
+      context.runInBackground(
+          prepareRead(queuedLargeReads.remove())::get,
+          continuation -> {
+            isLargeReadRunning = false;
+            continuation.run();
           });
     }
   }

@@ -1,14 +1,15 @@
 package dev.braid.state.store;
 
+import dev.braid.base.bytes.FormatException;
 import dev.braid.state.format.SegmentDescriptor;
 import dev.braid.state.format.SegmentIndex;
+import dev.braid.state.store.SegmentRange.Content;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Reads the indexes and the data of segments from memory, the disk cache or the object store. */
@@ -19,13 +20,11 @@ final class SegmentReader {
   /** An index is much larger than a block, so half as many fetches run. */
   private static final int INDEX_FETCH_WEIGHT = 2;
 
-  private static final long BYTE_BUDGET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   /**
-   * Small runs hold the active keys, so they go ahead of all stores' large downloads. A run has at
-   * most one segment this small.
+   * Up to this size a GET's latency shows how loaded the path is. Its bytes are verified on the
+   * event loop, which takes less time than waiting behind downloads for a background thread.
    */
-  private static final int SMALL_SEGMENT_DIVISOR = 8;
+  private static final int MAX_SMALL_GET_BYTES = 512 << 10;
 
   private final StoreContext context;
   private final SegmentCache cache;
@@ -94,45 +93,50 @@ final class SegmentReader {
    * segment that arrived with the checkpoint object.
    */
   void readData(Segment segment, Consumer<byte[]> onRead) {
-    readIndex(
+    byte[] content = segment.getData();
+    if (content != null) {
+      cache.writeSegment(segment, () -> content, () -> onRead.accept(content));
+      return;
+    }
+    SegmentRange<Content> range = SegmentRange.ofContent(segment.descriptor);
+    Consumer<Content> onContent =
+        loaded -> {
+          completeIndexRead(segment, loaded.index());
+          onRead.accept(loaded.bytes());
+        };
+    cache.readRange(
         segment,
-        index -> {
-          byte[] content = segment.getData();
-          if (content != null) {
-            cache.writeSegment(segment, () -> content, () -> onRead.accept(content));
-            return;
-          }
-          SegmentRange<byte[]> range = SegmentRange.ofData(segment.descriptor, index);
-          Runnable onMiss =
-              segment.isDownloadPending
-                  ? () -> downloadData(segment, index, onRead)
-                  : () -> fetchRange(segment, range, onRead, () -> {});
-          cache.readRange(segment, range, onRead, onMiss);
-        });
+        range,
+        onContent,
+        segment.isDownloadPending
+            ? () ->
+                context.downloads.addDownload(
+                    segment, onArrived -> downloadData(segment, onArrived, onRead))
+            : () -> fetchRange(segment, range, onContent, () -> {}));
   }
 
-  /**
-   * Starts the queued index fetches. A restore's first fetch of an index counts against the byte
-   * budget but does not wait for it. Repeated ones do not count, or they could starve the download.
-   */
-  void startIndexFetches(long nowNanos) {
+  /** Starts the index fetches and downloads that may start, and returns the next call's time. */
+  long startFetches(long nowNanos) {
+    long deadline = context.downloads.startDownloads(nowNanos);
     while (queuedIndexFetches.canStartFetch(runningIndexFetchCount * INDEX_FETCH_WEIGHT)) {
-      Segment segment = queuedIndexFetches.removeFirst();
-      if (segment.isRetired || !segment.isIndexFetchQueued) {
-        continue;
+      Segment segment = queuedIndexFetches.getFirst();
+      LookupPriority priority = segment.indexPriority;
+      if (!segment.isRetired && segment.isIndexFetchQueued && !segment.isLeftToDownload(priority)) {
+        if (!context.slots.canStartLookup(segment, priority, nowNanos)) {
+          return nowNanos + FetchSlots.POLL_NANOS;
+        }
+        Runnable releaseSlot = context.slots.acquireLookupSlot(segment, priority);
+        runningIndexFetchCount++;
+        fetchIndex(
+            segment,
+            () -> {
+              runningIndexFetchCount--;
+              releaseSlot.run();
+            });
       }
-      segment.isIndexFetchQueued = false;
-      SegmentRange<SegmentIndex> range = SegmentRange.ofIndex(segment.descriptor);
-      if (segment.isDownloadPending && !segment.hasLoadedIndex()) {
-        context.resources.restoreBytes.chargeUnits(nowNanos, range.length());
-      }
-      runningIndexFetchCount++;
-      fetchRange(
-          segment,
-          range,
-          index -> completeIndexRead(segment, index),
-          () -> runningIndexFetchCount--);
+      queuedIndexFetches.removeFirst();
     }
+    return deadline;
   }
 
   /**
@@ -147,6 +151,7 @@ final class SegmentReader {
   void retireSegment(Segment segment) {
     segment.isRetired = true;
     segment.setIndex(null);
+    segment.setData(null);
     cache.deleteSegment(segment);
     takeIndexWaiters(segment).forEach(Waiter::handleRetirement);
   }
@@ -159,6 +164,7 @@ final class SegmentReader {
       int attempt) {
     SegmentDescriptor descriptor = segment.descriptor;
     boolean isRestoring = segment.isDownloadPending;
+    long startNanos = context.getNanos();
     context.getRange(
         descriptor.getObject(),
         descriptor.getOffset() + range.offset(),
@@ -170,58 +176,106 @@ final class SegmentReader {
           }
           byte[] bytes = content.orElseThrow(() -> describeFailure(segment, "does not exist"));
           context.addRestoredBytes(isRestoring ? bytes.length : 0);
-          context.decodeInBackground(
-              () -> range.decoder().apply(bytes),
+          Consumer<T> onDecoded =
               result -> {
                 onFinished.run();
                 onRead.accept(result);
-              },
+              };
+          Consumer<FormatException> onCorrupt =
               corruption -> {
-                if (attempt == MAX_READ_ATTEMPTS) {
-                  context.resources.recordCorruptSection(
-                      context.specification.prefix(), descriptor.index());
-                  throw describeFailure(segment, "is corrupt: " + corruption.getMessage());
-                }
+                checkAttempt(segment, attempt, corruption);
                 fetchRange(segment, range, onRead, onFinished, attempt + 1);
-              });
+              };
+          if (range.length() > MAX_SMALL_GET_BYTES) {
+            context.decodeInBackground(() -> range.decoder().apply(bytes), onDecoded, onCorrupt);
+            return;
+          }
+          long nowNanos = context.getNanos();
+          context.resources.fetchWindow.recordLatency(nowNanos, nowNanos - startNanos);
+          range.decodeBytes(bytes, onDecoded, onCorrupt);
         });
   }
 
-  private void downloadData(Segment segment, SegmentIndex index, Consumer<byte[]> onRead) {
-    SegmentRange<byte[]> range = SegmentRange.ofData(segment.descriptor, index);
-    Consumer<byte[]> onFetched =
-        data ->
-            cache.writeSegment(segment, () -> joinContent(data, index), () -> onRead.accept(data));
-
-    Runnable fetch = () -> fetchRange(segment, range, onFetched, () -> {});
-    RateLimiter budget = context.resources.restoreBytes;
-    if (range.length() <= context.settings.segmentBytes() / SMALL_SEGMENT_DIVISOR) {
-      budget.chargeUnits(context.getNanos(), range.length());
-      budget = context.resources.smallSegmentBytes;
-    }
-    awaitByteBudget(budget, budget.reserveUnits(context.getNanos(), range.length()), fetch);
-  }
-
-  /** Polls, since the budget may be raised meanwhile. */
-  private void awaitByteBudget(RateLimiter budget, long ticket, Runnable action) {
-    long nowNanos = context.getNanos();
-    long waitNanos = budget.computeWaitNanos(nowNanos, ticket);
-    if (waitNanos == 0) {
-      action.run();
-    } else {
-      context.scheduleAction(
-          nowNanos + Math.min(waitNanos, BYTE_BUDGET_POLL_NANOS),
-          () -> awaitByteBudget(budget, ticket, action));
+  private void checkAttempt(Segment segment, int attempt, FormatException corruption) {
+    if (attempt == MAX_READ_ATTEMPTS) {
+      context.resources.recordCorruptSection(
+          context.specification.prefix(), segment.descriptor.index());
+      throw describeFailure(segment, "is corrupt: " + corruption.getMessage());
     }
   }
 
+  /**
+   * A small segment takes one GET. A large one's index is fetched apart, so that lookups need not
+   * wait for its data. No byte is read twice.
+   */
+  private void downloadData(Segment segment, Runnable onArrived, Consumer<byte[]> onRead) {
+    boolean isIndexUnrequested = segment.getIndex() == null && !segment.isIndexFetchRunning;
+    int smallBytes = context.settings.segmentBytes() / DownloadQueue.UNITS_PER_SEGMENT;
+    if (isIndexUnrequested && segment.descriptor.dataBytes() <= smallBytes) {
+      beginIndexFetch(segment);
+      fetchRange(
+          segment,
+          SegmentRange.ofContent(segment.descriptor),
+          content -> {
+            segment.isIndexFetchRunning = false;
+            completeIndexRead(segment, content.index());
+            cache.writeSegment(segment, content::bytes, () -> onRead.accept(content.bytes()));
+          },
+          onArrived);
+      return;
+    }
+    if (isIndexUnrequested) {
+      fetchIndex(segment, () -> {});
+    }
+    readIndex(
+        segment,
+        index ->
+            fetchRange(
+                segment,
+                SegmentRange.ofData(segment.descriptor, index),
+                data ->
+                    cache.writeSegment(
+                        segment, () -> joinContent(data, index), () -> onRead.accept(data)),
+                onArrived));
+  }
+
+  private void fetchIndex(Segment segment, Runnable onFinished) {
+    beginIndexFetch(segment);
+    fetchRange(
+        segment,
+        SegmentRange.ofIndex(segment.descriptor),
+        index -> {
+          segment.isIndexFetchRunning = false;
+          completeIndexRead(segment, index);
+        },
+        onFinished);
+  }
+
+  /**
+   * A restore's first fetch of an index counts against the byte budget but does not wait for it.
+   * Repeated ones do not count, or they could starve the download.
+   */
+  private void beginIndexFetch(Segment segment) {
+    segment.isIndexFetchQueued = false;
+    segment.isIndexFetchRunning = true;
+    if (segment.isDownloadPending && !segment.hasLoadedIndex()) {
+      context.resources.restoreBytes.chargeUnits(
+          context.getNanos(), segment.descriptor.index().length());
+    }
+  }
+
+  /** A download may have fetched the index while the disk cache was searched for it. */
   private void queueIndexFetch(Segment segment) {
+    if (segment.isIndexFetchRunning || !indexWaiters.containsKey(segment)) {
+      return;
+    }
     segment.isIndexFetchQueued = true;
     queuedIndexFetches.addFetch(segment.indexPriority, segment);
   }
 
   private void completeIndexRead(Segment segment, SegmentIndex index) {
     if (!segment.isRetired) {
+      segment.isIndexFetchQueued = false;
       segment.setIndex(index);
       takeIndexWaiters(segment).forEach(waiter -> waiter.handleRead(index));
     }

@@ -32,6 +32,8 @@ final class StoreContext {
   final StoreResources resources;
   final StoreSettings settings;
   final MemoryAccount memory;
+  final FetchSlots slots;
+  final DownloadQueue downloads;
   private final StoreEnvironment environment;
   private final Runnable stepRequester;
   private final PriorityQueue<Timer> timers =
@@ -51,6 +53,8 @@ final class StoreContext {
     this.resources = environment.resources();
     this.settings = resources.settings;
     this.memory = new MemoryAccount(resources);
+    this.slots = new FetchSlots(this, resources.fetchWindow);
+    this.downloads = new DownloadQueue(this, resources.waitingStoreCounts);
   }
 
   long getNanos() {
@@ -155,12 +159,15 @@ final class StoreContext {
   }
 
   void listObjects(Consumer<ObjectListing> onResult) {
-    String prefix = specification.prefix();
-    this.<List<ObjectSummary>>sendRequest(
-        "LIST " + prefix,
-        reply -> getObjects().list(prefix, reply),
-        summaries -> onResult.accept(ObjectListing.parseListing(prefix, summaries)),
-        0);
+    sendListing(reply -> getObjects().list(specification.prefix(), reply), onResult);
+  }
+
+  /** Lists the checkpoints from {@code first} on, and at least the objects of later sequences. */
+  void listObjectsFrom(ObjectName first, Consumer<ObjectListing> onResult) {
+    String fullName = getFullName(first);
+    String startAfter = fullName.substring(0, fullName.length() - 1);
+    sendListing(
+        reply -> getObjects().listAfter(specification.prefix(), startAfter, reply), onResult);
   }
 
   void close() {
@@ -168,6 +175,18 @@ final class StoreContext {
     timers.clear();
     addPendingBytes(-pendingBytes);
     memory.close();
+    slots.close();
+    downloads.close();
+  }
+
+  private void sendListing(
+      Consumer<Callback<List<ObjectSummary>>> request, Consumer<ObjectListing> onResult) {
+    String prefix = specification.prefix();
+    sendRequest(
+        "LIST " + prefix,
+        request,
+        summaries -> onResult.accept(ObjectListing.parseListing(prefix, summaries)),
+        0);
   }
 
   private ObjectStore getObjects() {

@@ -4,6 +4,7 @@ import dev.braid.state.format.Section;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -18,10 +19,12 @@ public final class StoreResources {
   final DiskCache diskCache;
   final RateLimiter restoreBytes = new RateLimiter(MAX_RESTORE_BYTES_PER_SECOND);
 
-  /** Paces the small segments, which go ahead in {@link #restoreBytes}. */
-  final RateLimiter smallSegmentBytes = new RateLimiter(MAX_RESTORE_BYTES_PER_SECOND);
-
   final RateLimiter lookupRequests = new RateLimiter(MAX_RESTORE_REQUESTS_PER_SECOND);
+
+  final FetchWindow fetchWindow = new FetchWindow();
+
+  /** For each rank, the stores whose {@link DownloadQueue} waits with a segment of that rank. */
+  final AtomicIntegerArray waitingStoreCounts = new AtomicIntegerArray(DownloadQueue.RANK_COUNT);
 
   /** Segment downloads beyond the one that every restoring store may have. */
   final Permits extraDownloads = new Permits(16);
@@ -54,7 +57,6 @@ public final class StoreResources {
     StoreSettings.checkMinimum("bytesPerSecond", bytesPerSecond, 1);
     StoreSettings.checkMinimum("requestsPerSecond", requestsPerSecond, 1);
     restoreBytes.setRate(Math.min(bytesPerSecond, MAX_RESTORE_BYTES_PER_SECOND));
-    smallSegmentBytes.setRate(Math.min(bytesPerSecond, MAX_RESTORE_BYTES_PER_SECOND));
     lookupRequests.setRate(Math.min(requestsPerSecond, MAX_RESTORE_REQUESTS_PER_SECOND));
   }
 

@@ -51,13 +51,20 @@ class LazyRestoreTest {
     first.close();
     worker.replaceMachine(SETTINGS);
     worker.resources.setRestoreBudget(SLOW_BYTES_PER_SECOND, 1);
-    worker.resources.restoreBytes.reserveUnits(loop.getNanos(), stateBytes);
+    TestTask other = worker.openTask("other/");
+    other.awaitRestore();
+    other.mergeKeys(0, KEY_COUNT);
+    other.completeCheckpoint();
+    other.close();
+    worker.disk.entries.clear();
+    worker.openTask("other/").awaitRestore();
+    loop.runFor(TestLoop.SECOND);
 
     TestTask task = worker.restoreTask();
     loop.runFor(300 * TestLoop.MILLISECOND);
 
     assertThat(worker.disk.entries.keySet())
-        .filteredOn(name -> name.endsWith(".checkpoint"))
+        .filteredOn(name -> name.startsWith(TestWorker.PREFIX) && name.endsWith(".checkpoint"))
         .hasSizeGreaterThanOrEqualTo(2);
     assertThat(task.store.getRestoredBytes()).isLessThan(stateBytes / 10);
   }
@@ -117,11 +124,12 @@ class LazyRestoreTest {
     worker.replaceMachine(new StoreSettings(2 * stateBytes, 32 << 10, 256, TestLoop.SECOND));
     TestTask task = worker.restoreTask();
 
-    loop.runFor(5 * TestLoop.SECOND);
-
+    loop.runFor(2 * TestLoop.SECOND);
     assertThat(task.store.getPendingBytes()).isZero();
-    assertThat(worker.resources.getUsedMemoryBytes()).isLessThan(stateBytes / 4);
     assertThat(IntStream.range(0, ACTIVE_KEY_COUNT)).allMatch(task::pollKey);
+
+    loop.runFor(5 * TestLoop.SECOND);
+    assertThat(worker.resources.getUsedMemoryBytes()).isLessThan(stateBytes / 4);
   }
 
   @Test

@@ -97,6 +97,17 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void listingAfterANameHasOnlyTheLaterNamesOfThePrefix() throws IOException {
+    for (String name : new String[] {"a/1.x", "a/2-1.y", "a/2.x", "a/2.xz", "a/3.x", "b/4.x"}) {
+      store.put(name, new byte[0]);
+    }
+    assertThat(store.listAfter("a/", "a/2.x"))
+        .map(ObjectSummary::name)
+        .containsExactly("a/2.xz", "a/3.x");
+    assertThat(store.listAfter("a/", "a/2.w")).hasSize(3);
+  }
+
+  @Test
   void deletionIsIdempotent() throws IOException {
     store.put("a/b", encodeText("1"));
     store.delete("a/b");

@@ -1,0 +1,94 @@
+package dev.braid.state.store;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.state.store.FetchWindow.Lane;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
+
+/**
+ * One store's segments that wait to be downloaded. A download starts when the window and the byte
+ * budget have room, and no store of the worker waits with a segment of a lower rank. So all tasks
+ * get their newest runs, which hold the active keys, before any gets its old ones.
+ */
+final class DownloadQueue {
+  static final int RANK_COUNT = Long.SIZE + 1;
+
+  /** A download counts in the window once for each this part of a full segment. */
+  static final int UNITS_PER_SEGMENT = 8;
+
+  private static final int NO_RANK = -1;
+
+  /** How far the byte budget may be in debt when a download starts. */
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long RECENT_RUN_BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final StoreContext context;
+  private final AtomicIntegerArray waitingStoreCounts;
+  private final PriorityQueue<Download> queue =
+      new PriorityQueue<>(1, Comparator.comparingLong(each -> each.segment().downloadPosition));
+  private int announcedRank = NO_RANK;
+
+  private record Download(Segment segment, Consumer<Runnable> start) {}
+
+  DownloadQueue(StoreContext context, AtomicIntegerArray waitingStoreCounts) {
+    this.context = context;
+    this.waitingStoreCounts = waitingStoreCounts;
+  }
+
+  /** {@code start} gets the action to run when the segment has arrived. */
+  void addDownload(Segment segment, Consumer<Runnable> start) {
+    queue.add(new Download(segment, start));
+  }
+
+  /** Starts the downloads whose turn it is, and returns the time of the next call. */
+  long startDownloads(long nowNanos) {
+    while (!queue.isEmpty()) {
+      Segment segment = queue.element().segment();
+      announceRank(Long.SIZE - Long.numberOfLeadingZeros(segment.downloadPosition));
+      int dataBytes = segment.descriptor.dataBytes();
+      if (isLowerRankWaiting()
+          || !context.resources.fetchWindow.hasRoom(Lane.DOWNLOAD, nowNanos)
+          || !context.resources.restoreBytes.tryAcquireUnits(
+              nowNanos, dataBytes, segment.isInRecentRun ? RECENT_RUN_BURST_NANOS : BURST_NANOS)) {
+        return nowNanos + FetchSlots.POLL_NANOS;
+      }
+      long units = 1 + (dataBytes - 1L) * UNITS_PER_SEGMENT / context.settings.segmentBytes();
+      queue
+          .remove()
+          .start()
+          .accept(
+              context.slots.acquireSlot(Lane.DOWNLOAD, (int) Math.min(UNITS_PER_SEGMENT, units)));
+    }
+    announceRank(NO_RANK);
+    return Clock.NEVER;
+  }
+
+  void close() {
+    announceRank(NO_RANK);
+  }
+
+  private boolean isLowerRankWaiting() {
+    for (int rank = 0; rank < announcedRank; rank++) {
+      if (waitingStoreCounts.get(rank) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void announceRank(int rank) {
+    if (rank != announcedRank) {
+      if (rank != NO_RANK) {
+        waitingStoreCounts.incrementAndGet(rank);
+      }
+      if (announcedRank != NO_RANK) {
+        waitingStoreCounts.decrementAndGet(announcedRank);
+      }
+      announcedRank = rank;
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.braid.state.store;
+
+import dev.braid.state.store.FetchWindow.Lane;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** The part of the worker's {@link FetchWindow} that one store holds. */
+final class FetchSlots {
+  /** Stores on other event loops cannot signal free room, so one that waits for it polls. */
+  static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A GET that keeps failing must not hold up the worker's other stores. */
+  private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A store reuses its slots at once, so after this time another may exceed the limit by one. */
+  private static final long MAX_LOOKUP_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final StoreContext context;
+  private final FetchWindow window;
+
+  /** Oldest first. */
+  private final Set<Slot> slots = new LinkedHashSet<>(0);
+
+  private long nextForcedLookupNanos = Long.MIN_VALUE;
+  private boolean isExpiryScheduled;
+
+  private final class Slot implements Runnable {
+    final Lane lane;
+    final int units;
+    final long expiryNanos = context.getNanos() + MAX_HOLD_NANOS;
+
+    Slot(Lane lane, int units) {
+      this.lane = lane;
+      this.units = units;
+    }
+
+    @Override
+    public void run() {
+      if (slots.remove(this)) {
+        window.addUnits(lane, -units);
+      }
+    }
+  }
+
+  FetchSlots(StoreContext context, FetchWindow window) {
+    this.context = context;
+    this.window = window;
+  }
+
+  /** Returns whether the window allows a GET for a lookup. A reader's never waits for it. */
+  boolean canStartLookup(Segment segment, LookupPriority priority, long nowNanos) {
+    Lane lane = selectLane(segment, priority);
+    if (priority == LookupPriority.READER || window.hasRoom(lane, nowNanos)) {
+      return true;
+    }
+    if (lane == Lane.LOOKUP && nextForcedLookupNanos == Long.MIN_VALUE) {
+      nextForcedLookupNanos = nowNanos + MAX_LOOKUP_WAIT_NANOS;
+    }
+    return lane == Lane.LOOKUP && nowNanos >= nextForcedLookupNanos;
+  }
+
+  /** Counts a lookup's GET, and returns the action that ends it. */
+  Runnable acquireLookupSlot(Segment segment, LookupPriority priority) {
+    if (priority != LookupPriority.READER) {
+      nextForcedLookupNanos = Long.MIN_VALUE;
+    }
+    return acquireSlot(selectLane(segment, priority), 1);
+  }
+
+  /** Counts {@code units} in the window, and returns the action that releases them. */
+  Runnable acquireSlot(Lane lane, int units) {
+    Slot slot = new Slot(lane, units);
+    slots.add(slot);
+    window.addUnits(lane, units);
+    if (!isExpiryScheduled) {
+      releaseExpiredSlots();
+    }
+    return slot;
+  }
+
+  void close() {
+    slots.forEach(slot -> window.addUnits(slot.lane, -slot.units));
+    slots.clear();
+  }
+
+  private void releaseExpiredSlots() {
+    while (!slots.isEmpty() && slots.iterator().next().expiryNanos <= context.getNanos()) {
+      slots.iterator().next().run();
+    }
+    isExpiryScheduled = !slots.isEmpty();
+    if (isExpiryScheduled) {
+      context.scheduleAction(slots.iterator().next().expiryNanos, this::releaseExpiredSlots);
+    }
+  }
+
+  private static Lane selectLane(Segment segment, LookupPriority priority) {
+    return segment.isDownloadPending && priority == LookupPriority.BACKGROUND
+        ? Lane.OPTIONAL_LOOKUP
+        : Lane.LOOKUP;
+  }
+}
