@@ -46,7 +46,9 @@ public final class EntryCursor {
   /** Moves forward to the entry of {@code key}, or returns false if there is none. */
   public boolean seekKey(byte[] key) {
     while (advanceEntry()) {
+      // Most keys differ in their last byte, which is cheaper to compare than a range.
       if (keyLength == key.length
+          && (keyLength == 0 || getArray()[keyOffset + keyLength - 1] == key[keyLength - 1])
           && Arrays.equals(getArray(), keyOffset, keyOffset + keyLength, key, 0, keyLength)) {
         return true;
       }

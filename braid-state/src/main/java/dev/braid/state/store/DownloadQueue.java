@@ -44,16 +44,24 @@ final class DownloadQueue {
     queue.add(new Download(segment, start));
   }
 
-  /** Starts the downloads whose turn it is, and returns the time of the next call. */
-  long startDownloads(long nowNanos) {
+  /**
+   * Starts the downloads whose turn it is, and returns the time of the next call.
+   *
+   * @param isReaderWaiting whether readers queue for indexes, which then go before the old runs
+   */
+  long startDownloads(long nowNanos, boolean isReaderWaiting) {
     while (!queue.isEmpty()) {
       Segment segment = queue.element().segment();
+      if (isReaderWaiting && !segment.isInRecentRun) {
+        announceRank(NO_RANK);
+        return nowNanos + FetchSlots.POLL_NANOS;
+      }
       announceRank(Long.SIZE - Long.numberOfLeadingZeros(segment.downloadPosition));
       int dataBytes = segment.descriptor.dataBytes();
       if (isLowerRankWaiting()
           || !context.resources.fetchWindow.hasRoom(Lane.DOWNLOAD, nowNanos)
           || !context.resources.restoreBytes.tryAcquireUnits(
-              nowNanos, dataBytes, segment.isInRecentRun ? RECENT_RUN_BURST_NANOS : BURST_NANOS)) {
+              nowNanos, dataBytes, getBurstNanos(segment))) {
         return nowNanos + FetchSlots.POLL_NANOS;
       }
       long units = 1 + (dataBytes - 1L) * UNITS_PER_SEGMENT / context.settings.segmentBytes();
@@ -69,6 +77,14 @@ final class DownloadQueue {
 
   void close() {
     announceRank(NO_RANK);
+  }
+
+  /** Even readers wait for a small recent segment, so it only counts against the budget. */
+  private static long getBurstNanos(Segment segment) {
+    if (!segment.isInRecentRun) {
+      return BURST_NANOS;
+    }
+    return segment.isSmall ? Long.MAX_VALUE : RECENT_RUN_BURST_NANOS;
   }
 
   private boolean isLowerRankWaiting() {

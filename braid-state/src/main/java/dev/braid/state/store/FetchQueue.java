@@ -19,6 +19,10 @@ final class FetchQueue<T> {
     return !queues.isEmpty() && runningFetchCount < queues.firstKey().maxRunningFetches;
   }
 
+  boolean hasReaderFetch() {
+    return queues.containsKey(LookupPriority.READER);
+  }
+
   T getFirst() {
     return Objects.requireNonNull(queues.firstEntry()).getValue().element();
   }

@@ -48,24 +48,25 @@ final class FetchSlots {
     this.window = window;
   }
 
-  /** Returns whether the window allows a GET for a lookup. A reader's never waits for it. */
+  /** Returns whether the window allows a GET for a lookup. */
   boolean canStartLookup(Segment segment, LookupPriority priority, long nowNanos) {
     Lane lane = selectLane(segment, priority);
-    if (priority == LookupPriority.READER || window.hasRoom(lane, nowNanos)) {
+    if (window.hasRoom(lane, nowNanos)) {
       return true;
     }
-    if (lane == Lane.LOOKUP && nextForcedLookupNanos == Long.MIN_VALUE) {
+    if (lane != Lane.OPTIONAL_LOOKUP && nextForcedLookupNanos == Long.MIN_VALUE) {
       nextForcedLookupNanos = nowNanos + MAX_LOOKUP_WAIT_NANOS;
     }
-    return lane == Lane.LOOKUP && nowNanos >= nextForcedLookupNanos;
+    return lane != Lane.OPTIONAL_LOOKUP && nowNanos >= nextForcedLookupNanos;
   }
 
   /** Counts a lookup's GET, and returns the action that ends it. */
   Runnable acquireLookupSlot(Segment segment, LookupPriority priority) {
-    if (priority != LookupPriority.READER) {
+    Lane lane = selectLane(segment, priority);
+    if (lane != Lane.OPTIONAL_LOOKUP) {
       nextForcedLookupNanos = Long.MIN_VALUE;
     }
-    return acquireSlot(selectLane(segment, priority), 1);
+    return acquireSlot(lane, 1);
   }
 
   /** Counts {@code units} in the window, and returns the action that releases them. */
@@ -95,8 +96,10 @@ final class FetchSlots {
   }
 
   private static Lane selectLane(Segment segment, LookupPriority priority) {
-    return segment.isDownloadPending && priority == LookupPriority.BACKGROUND
-        ? Lane.OPTIONAL_LOOKUP
-        : Lane.LOOKUP;
+    return switch (priority) {
+      case READER -> Lane.READER_LOOKUP;
+      case ACTIVE -> Lane.LOOKUP;
+      case BACKGROUND -> segment.isDownloadPending ? Lane.OPTIONAL_LOOKUP : Lane.LOOKUP;
+    };
   }
 }

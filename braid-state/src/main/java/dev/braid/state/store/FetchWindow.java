@@ -29,14 +29,15 @@ final class FetchWindow {
   enum Lane {
     /** Segments, which count once for each eighth of the full size. */
     DOWNLOAD(1),
+    READER_LOOKUP(2),
     LOOKUP(1),
     /** Lookups that only anticipate a download, and that no reader or active key waits for. */
-    OPTIONAL_LOOKUP(16);
+    OPTIONAL_LOOKUP(1.0 / 16);
 
-    private final int limitDivisor;
+    private final double limitFactor;
 
-    Lane(int limitDivisor) {
-      this.limitDivisor = limitDivisor;
+    Lane(double limitFactor) {
+      this.limitFactor = limitFactor;
     }
   }
 
@@ -69,6 +70,7 @@ final class FetchWindow {
   }
 
   private final AtomicInteger downloadUnits = new AtomicInteger();
+  private final AtomicInteger readerLookupUnits = new AtomicInteger();
   private final AtomicInteger lookupUnits = new AtomicInteger();
   private final AtomicInteger optionalLookupUnits = new AtomicInteger();
   private final AtomicReference<Estimate> estimate = new AtomicReference<>(Estimate.INITIAL);
@@ -78,7 +80,7 @@ final class FetchWindow {
   }
 
   boolean hasRoom(Lane lane, long nowNanos) {
-    return getUsedUnits(lane) < Math.max(1, getLimit(nowNanos) / lane.limitDivisor);
+    return getCounter(lane).get() < Math.max(1, (int) (getLimit(nowNanos) * lane.limitFactor));
   }
 
   /** Counts {@code units} as running, or as finished if the number is negative. */
@@ -88,17 +90,14 @@ final class FetchWindow {
 
   /** Records a GET that was small enough for its size not to matter. */
   void recordLatency(long nowNanos, long latencyNanos) {
-    int units = Math.max(getUsedUnits(Lane.DOWNLOAD), getUsedUnits(Lane.LOOKUP));
+    int units = downloadUnits.get() + readerLookupUnits.get() + lookupUnits.get();
     estimate.updateAndGet(previous -> previous.advanceTo(nowNanos).addSample(latencyNanos, units));
-  }
-
-  private int getUsedUnits(Lane lane) {
-    return getCounter(lane).get();
   }
 
   private AtomicInteger getCounter(Lane lane) {
     return switch (lane) {
       case DOWNLOAD -> downloadUnits;
+      case READER_LOOKUP -> readerLookupUnits;
       case LOOKUP -> lookupUnits;
       case OPTIONAL_LOOKUP -> optionalLookupUnits;
     };

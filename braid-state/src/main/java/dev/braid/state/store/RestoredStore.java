@@ -64,12 +64,12 @@ final class RestoredStore {
     reportMemory();
     boolean hasMoreWork = runningWrite != null && runningWrite.captureRows();
     hasMoreWork |= downloader.advanceDownload();
+    hasMoreWork |= loader.resumeLookups(nowNanos);
     if (downloader.isPreloading()) {
       loader.discardRequests();
     } else {
       hasMoreWork |= loader.startRequestedLookups();
     }
-    hasMoreWork |= loader.resumeLookups(nowNanos);
     long deadline = mayWrite ? compactor.startCompactions(nowNanos) : Clock.NEVER;
     cache.submitReads();
     deadline = Math.min(deadline, segments.startFetches(nowNanos));

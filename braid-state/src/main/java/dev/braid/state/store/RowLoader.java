@@ -14,6 +14,9 @@ import java.util.function.Consumer;
 final class RowLoader {
   private static final int RESUMED_LOOKUPS_PER_STEP = 1024;
 
+  /** Bounds how long one poll of many rows keeps the event loop from its readers. */
+  private static final int MAX_SEARCHES_PER_STEP = 8192;
+
   /**
    * Times {@link LookupPriority#lookupLimitFactor}, a store has one lookup for this many bytes of
    * its share.
@@ -37,6 +40,7 @@ final class RowLoader {
   private final long[] entryValue;
   private final IntArrayList requestedRows = new IntArrayList(0);
   private IntArrayList awaitedRows = new IntArrayList();
+  private int searchCount;
 
   RowLoader(
       StoreContext context,
@@ -60,6 +64,9 @@ final class RowLoader {
       if (priority != LookupPriority.BACKGROUND) {
         raisePriority(Objects.requireNonNull(table.getLookup(row)), priority);
       }
+    } else if (priority != LookupPriority.READER && ++searchCount > MAX_SEARCHES_PER_STEP) {
+      // The row was requested when it was pinned, or a later poll starts its lookup.
+      context.requestStep();
     } else if (table.getLookupCount() < getLookupLimit(priority)) {
       Lookup lookup = createLookup(row);
       lookup.priority = priority;
@@ -114,14 +121,20 @@ final class RowLoader {
 
   /** Continues the lookups whose reads have completed. Returns whether more are left. */
   boolean resumeLookups(long nowNanos) {
+    searchCount = 0;
     if (!table.hasOpenSnapshot()) {
       resumableLookups.addAll(lookupsAfterSnapshot);
       lookupsAfterSnapshot.clear();
     }
     for (int count = 0; count < RESUMED_LOOKUPS_PER_STEP && !resumableLookups.isEmpty(); count++) {
       Lookup lookup = resumableLookups.remove();
-      if (!lookup.isFinished && continueSearch(lookup)) {
+      if (lookup.isFinished) {
+        continue;
+      }
+      if (continueSearch(lookup)) {
         markAwaited(lookup.row, nowNanos);
+      } else {
+        prefetchIndexes(lookup);
       }
     }
     return !resumableLookups.isEmpty();
@@ -144,11 +157,18 @@ final class RowLoader {
     }
   }
 
-  /** An urgent lookup would otherwise spend one round trip on each run's index. */
+  /**
+   * An urgent lookup would otherwise spend one round trip on each run's index. While it waits for a
+   * recent run, which holds most keys that are asked for, it fetches no older run's.
+   */
   private void prefetchIndexes(Lookup lookup) {
     if (lookup.priority != LookupPriority.BACKGROUND && lookup.runs != null) {
       for (Run run : lookup.runs.subList(lookup.runIndex, lookup.runs.size())) {
-        segments.prefetchIndex(run.findSegment(lookup.hash), lookup.priority);
+        Segment segment = run.findSegment(lookup.hash);
+        if (segment.isLeftToDownload(lookup.priority)) {
+          return;
+        }
+        segments.prefetchIndex(segment, lookup.priority);
       }
     }
   }

@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
   final SegmentDescriptor descriptor;
   final String cacheEntryName;
+
+  /** Whether one GET of the whole segment costs less than those of its index and a block. */
+  final boolean isSmall;
+
   private final MemoryAccount memory;
   private @Nullable SegmentIndex index;
   private byte @Nullable [] data;
@@ -19,7 +23,7 @@ final class Segment {
   /** While it is: the bytes of the store's download up to and including this segment. */
   long downloadPosition;
 
-  /** Whether the download reaches the segment so early that only readers fetch ahead of it. */
+  /** Whether the download reaches the segment so early that few lookups fetch ahead of it. */
   boolean isInRecentRun;
 
   /** Whether a compaction has replaced the segment, so that its object may be deleted. */
@@ -39,12 +43,14 @@ final class Segment {
   Segment(SegmentDescriptor descriptor, StoreContext context) {
     this.descriptor = descriptor;
     this.cacheEntryName = context.getFullName(descriptor.getObject());
+    this.isSmall =
+        descriptor.dataBytes() <= context.settings.segmentBytes() / DownloadQueue.UNITS_PER_SEGMENT;
     this.memory = context.memory;
   }
 
   /** Returns whether a lookup of {@code priority} waits for the download, and sends no GET. */
   boolean isLeftToDownload(LookupPriority priority) {
-    return isDownloadPending && isInRecentRun && priority != LookupPriority.READER;
+    return isDownloadPending && isInRecentRun && (isSmall || priority != LookupPriority.READER);
   }
 
   /** Loads the index and the data from {@code content}, which holds the whole segment. */

@@ -1,6 +1,7 @@
 package dev.braid.state.store;
 
 import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Clock;
 import dev.braid.state.format.SegmentDescriptor;
 import dev.braid.state.format.SegmentIndex;
 import dev.braid.state.store.SegmentRange.Content;
@@ -16,9 +17,6 @@ import java.util.function.Consumer;
 final class SegmentReader {
   /** Corruption in transit is transient, so only repeated corruption is taken for the object's. */
   static final int MAX_READ_ATTEMPTS = 3;
-
-  /** An index is much larger than a block, so half as many fetches run. */
-  private static final int INDEX_FETCH_WEIGHT = 2;
 
   /**
    * Up to this size a GET's latency shows how loaded the path is. Its bytes are verified on the
@@ -117,8 +115,14 @@ final class SegmentReader {
 
   /** Starts the index fetches and downloads that may start, and returns the next call's time. */
   long startFetches(long nowNanos) {
-    long deadline = context.downloads.startDownloads(nowNanos);
-    while (queuedIndexFetches.canStartFetch(runningIndexFetchCount * INDEX_FETCH_WEIGHT)) {
+    long deadline = startIndexFetches(nowNanos);
+    boolean isReaderWaiting =
+        queuedIndexFetches.hasReaderFetch() && !queuedIndexFetches.getFirst().hasLoadedIndex();
+    return Math.min(deadline, context.downloads.startDownloads(nowNanos, isReaderWaiting));
+  }
+
+  private long startIndexFetches(long nowNanos) {
+    while (queuedIndexFetches.canStartFetch(runningIndexFetchCount)) {
       Segment segment = queuedIndexFetches.getFirst();
       LookupPriority priority = segment.indexPriority;
       if (!segment.isRetired && segment.isIndexFetchQueued && !segment.isLeftToDownload(priority)) {
@@ -136,7 +140,7 @@ final class SegmentReader {
       }
       queuedIndexFetches.removeFirst();
     }
-    return deadline;
+    return Clock.NEVER;
   }
 
   /**
@@ -210,8 +214,7 @@ final class SegmentReader {
    */
   private void downloadData(Segment segment, Runnable onArrived, Consumer<byte[]> onRead) {
     boolean isIndexUnrequested = segment.getIndex() == null && !segment.isIndexFetchRunning;
-    int smallBytes = context.settings.segmentBytes() / DownloadQueue.UNITS_PER_SEGMENT;
-    if (isIndexUnrequested && segment.descriptor.dataBytes() <= smallBytes) {
+    if (isIndexUnrequested && segment.isSmall) {
       beginIndexFetch(segment);
       fetchRange(
           segment,

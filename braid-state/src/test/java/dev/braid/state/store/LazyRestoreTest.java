@@ -106,11 +106,11 @@ class LazyRestoreTest {
     worker.replaceMachine(SETTINGS);
     worker.resources.setRestoreBudget(1, 100);
     TestTask task = worker.restoreTask();
-    objects.holdCondition = request -> true;
     loop.runFor(TestLoop.SECOND);
+    objects.holdCondition = request -> true;
     objects.requests.clear();
 
-    // The download has asked for the newest indexes, and they are held.
+    // The small recent runs have arrived, and no further reply will.
     task.pollKey(KEY_COUNT - 1);
     loop.runFor(10 * TestLoop.MILLISECOND);
 
