@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.connector.SampleRecords;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.SampleTopologies;
 import dev.braid.core.plan.RowLayout;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -70,27 +70,13 @@ class BatchBuilderTest {
 
   private static RecordBatch createRecords() {
     Random random = new Random(1);
-    byte[][] values = new byte[RECORD_COUNT][];
-    Arrays.setAll(
-        values,
-        index -> {
-          String seller = random.nextInt(4) == 0 ? "hot" : "s-" + random.nextInt(500);
-          return ("{\"type\":\"click\",\"seller_id\":\""
-                  + seller
-                  + "\",\"item_id\":\"i-"
-                  + random.nextInt(60)
-                  + "\"}")
-              .getBytes(StandardCharsets.UTF_8);
-        });
-    int[] lengths = Arrays.stream(values).mapToInt(value -> value.length).toArray();
-    return new RecordBatch(
+    return SampleRecords.createBatch(
+        LongStream.range(0, RECORD_COUNT).toArray(),
         0,
         RECORD_COUNT,
-        /* leaderEpoch= */ 0,
-        RECORD_COUNT,
-        LongStream.range(0, RECORD_COUNT).toArray(),
-        values,
-        new int[RECORD_COUNT],
-        lengths);
+        offset ->
+            SampleRecords.formatClick(
+                random.nextInt(4) == 0 ? "hot" : "s-" + random.nextInt(500),
+                "i-" + random.nextInt(60)));
   }
 }

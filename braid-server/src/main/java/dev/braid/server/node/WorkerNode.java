@@ -59,6 +59,7 @@ public final class WorkerNode {
   private final TaskMetrics taskMetrics = new TaskMetrics();
   private final Transport taskTransport;
   private final TaskLoops taskLoops;
+  private final WorkerWarmUp warmUp;
   private final EventLoop heartbeatLoop;
   private final WorkerAgent agent;
 
@@ -79,6 +80,7 @@ public final class WorkerNode {
       hostLoops.add(startHost(loopIndex, resources));
     }
     taskLoops = new TaskLoops(List.copyOf(hostLoops));
+    warmUp = new WorkerWarmUp(runtime.startLoop("warm-up"), kafka, background);
     // Opened last, so it closes first: the coordinators must not restart stopping tasks here.
     heartbeatLoop = runtime.startLoop("heartbeat");
     agent =
@@ -140,6 +142,7 @@ public final class WorkerNode {
 
   private void applyAssignment(int loopIndex, HostAssignment assignment) {
     taskLoops.applyAssignment(loopIndex, assignment);
+    warmUp.handleAssignment(assignment);
     if (loopIndex == 0) {
       background.execute(() -> assignment.jobs().forEach(job -> kafka.warmUp(job.getTopology())));
     }

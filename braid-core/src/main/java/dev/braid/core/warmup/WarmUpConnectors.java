@@ -1,0 +1,102 @@
+package dev.braid.core.warmup;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.connector.Connectors;
+import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.connector.RecordReader;
+import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Shows a range of a real partition as the whole input, and discards all results. */
+final class WarmUpConnectors implements Connectors {
+  private final InputPartition input;
+  private final Executor loop;
+  private final long startOffset;
+  private long endOffset;
+
+  WarmUpConnectors(InputPartition input, Executor loop, long startOffset) {
+    this.input = input;
+    this.loop = loop;
+    this.startOffset = startOffset;
+  }
+
+  /** Makes later readers stop after the batch that contains {@code offset}. */
+  void setEndOffset(long offset) {
+    endOffset = offset;
+  }
+
+  @Override
+  public InputPartition openInputPartition(JobTopology job, int partition) {
+    return new PartitionRange();
+  }
+
+  @Override
+  public ResultWriter openResultWriter(JobTopology job, TaskId sinkTask) {
+    return new DiscardingWriter();
+  }
+
+  private final class PartitionRange implements InputPartition {
+    @Override
+    public RecordReader openReader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
+      return new RangeReader(input.openReader(offset, lastLeaderEpoch, onAvailable), offset);
+    }
+
+    @Override
+    public void requestOffsets(Callback<PartitionOffsets> callback) {
+      PartitionOffsets offsets = new PartitionOffsets(startOffset, endOffset, Long.MAX_VALUE, 1);
+      loop.execute(() -> callback.handleSuccess(offsets));
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final class RangeReader implements RecordReader {
+    private final RecordReader reader;
+    private long nextOffset;
+
+    RangeReader(RecordReader reader, long offset) {
+      this.reader = reader;
+      this.nextOffset = offset;
+    }
+
+    @Override
+    public @Nullable RecordBatch pollBatch() {
+      RecordBatch batch = nextOffset < endOffset ? reader.pollBatch() : null;
+      nextOffset = batch == null ? nextOffset : batch.toOffset();
+      return batch;
+    }
+
+    @Override
+    public void close() {
+      reader.close();
+    }
+  }
+
+  private final class DiscardingWriter implements ResultWriter {
+    @Override
+    public void initialize(Callback<long[]> callback) {
+      loop.execute(() -> callback.handleSuccess(new long[1]));
+    }
+
+    @Override
+    public void commitBatch(ResultBatch batch, Callback<long[]> callback) {
+      initialize(callback);
+    }
+
+    @Override
+    public void scanRecords(
+        long[] fromOffsets, long[] toOffsets, RecordVisitor visitor, Callback<Long> callback) {
+      loop.execute(() -> callback.handleSuccess(0L));
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,160 @@
+package dev.braid.core.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.base.runtime.BackgroundExecutor;
+import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.connector.RecordReader;
+import dev.braid.core.connector.SampleRecords;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.SampleTopologies;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WarmUpJobTest {
+  private static final long START_OFFSET = 1000;
+  private static final int BATCH_SIZE = 100;
+  private static final JobTopology TOPOLOGY =
+      SampleTopologies.createTopology(Parallelism.ofAggregateCount(8), 4, 4);
+
+  private final Queue<Runnable> inbox = new ArrayDeque<>();
+  private long nowNanos;
+  private long highestReadOffset;
+  private int openReaderCount;
+  private boolean isDeleted;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5000})
+  void everyRoundRecoversAllTasksAndOnlyExistingRecordsAreRead(int recordCount) {
+    WarmUpJob job = runJob(recordCount, 64 << 20);
+
+    assertThat(job.getCompletedRoundCount()).isEqualTo(24);
+    assertThat(highestReadOffset).isEqualTo(recordCount == 0 ? 0 : START_OFFSET + recordCount);
+    assertThat(openReaderCount).isZero();
+  }
+
+  @Test
+  void endsWhenItsCheckpointsExceedItsMemory() {
+    assertThat(runJob(200_000, 1 << 20).getCompletedRoundCount()).isBetween(1, 23);
+  }
+
+  @Test
+  void endsWhenItsRecordsAreDeleted() {
+    isDeleted = true;
+
+    assertThat(runJob(5000, 64 << 20).getCompletedRoundCount()).isZero();
+  }
+
+  private WarmUpJob runJob(int recordCount, long memoryBytes) {
+    long endOffset = START_OFFSET + recordCount;
+    WarmUpJob job =
+        new WarmUpJob(
+            new WarmUpEnvironment(
+                inbox::add,
+                new ManualClock(),
+                new SplittableRandom(1),
+                new InlineExecutor(),
+                memoryBytes),
+            TOPOLOGY,
+            new GeneratedPartition(),
+            new PartitionOffsets(START_OFFSET, endOffset, endOffset, 2));
+    while (!job.isFinished()) {
+      long deadlineNanos = job.step();
+      nowNanos =
+          inbox.isEmpty() && !job.isFinished()
+              ? Math.max(nowNanos + 1000, deadlineNanos)
+              : nowNanos + 1000;
+      assertThat(nowNanos)
+          .as("time until the warm-up ends")
+          .isLessThan(TimeUnit.SECONDS.toNanos(10));
+      while (!inbox.isEmpty()) {
+        inbox.remove().run();
+      }
+    }
+    job.close();
+    return job;
+  }
+
+  private RecordBatch readBatch(long fromOffset) {
+    if (isDeleted) {
+      throw new PermanentFailureException("the records were deleted");
+    }
+    long toOffset = (fromOffset / BATCH_SIZE + 1) * BATCH_SIZE;
+    highestReadOffset = Math.max(highestReadOffset, toOffset);
+    return SampleRecords.createBatch(
+        LongStream.range(fromOffset, toOffset).toArray(),
+        fromOffset,
+        toOffset,
+        offset ->
+            SampleRecords.formatClick(offset % 3 == 0 ? "hot" : "s-" + offset, "i-" + offset));
+  }
+
+  private final class GeneratedPartition implements InputPartition {
+    @Override
+    public RecordReader openReader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
+      openReaderCount++;
+      return new RecordReader() {
+        private long nextOffset = offset;
+
+        @Override
+        public RecordBatch pollBatch() {
+          RecordBatch batch = readBatch(nextOffset);
+          nextOffset = batch.toOffset();
+          return batch;
+        }
+
+        @Override
+        public void close() {
+          openReaderCount--;
+        }
+      };
+    }
+
+    @Override
+    public void requestOffsets(Callback<PartitionOffsets> callback) {
+      throw new AssertionError("the warm-up uses the offsets that it was given");
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final class ManualClock implements Clock {
+    @Override
+    public long getNanos() {
+      return nowNanos;
+    }
+
+    @Override
+    public long getWallMillis() {
+      return 1 + TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    }
+  }
+
+  private final class InlineExecutor implements BackgroundExecutor {
+    @Override
+    public <T> void submit(Callable<T> work, Callback<T> callback) {
+      inbox.add(
+          () -> {
+            try {
+              callback.handleSuccess(work.call());
+            } catch (Exception failure) {
+              throw new AssertionError(failure);
+            }
+          });
+    }
+  }
+}
