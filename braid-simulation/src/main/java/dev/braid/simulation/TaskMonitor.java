@@ -36,6 +36,7 @@ public final class TaskMonitor implements TaskObserver {
   private static final List<TaskMetric> COVERED_METRICS =
       List.of(
           TaskMetric.BACKFILLED_RECORDS,
+          TaskMetric.RECORDS_READ_IN_PARALLEL,
           TaskMetric.REPLAYED_BUFFER_BYTES,
           TaskMetric.CHECKPOINTS,
           TaskMetric.SPILLED_EDGES);

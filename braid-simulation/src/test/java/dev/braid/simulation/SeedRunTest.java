@@ -20,6 +20,7 @@ class SeedRunTest {
   private static final List<String> REQUIRED_PATHS =
       List.of(
           "metric BACKFILLED_RECORDS",
+          "metric RECORDS_READ_IN_PARALLEL",
           "metric REPLAYED_BUFFER_BYTES",
           "metric SPILLED_EDGES",
           "split key",

@@ -41,6 +41,11 @@ public final class ByteReader {
     return position < limit;
   }
 
+  /** Returns a reader of the remaining bytes that does not keep the whole array in memory. */
+  public ByteReader copyRemaining() {
+    return new ByteReader(Arrays.copyOfRange(bytes, position, limit));
+  }
+
   /** Skips {@code length} bytes and returns the index in {@link #getArray} of the first. */
   public int skipBytes(int length) {
     if (length < 0 || length > limit - position) {

@@ -21,6 +21,11 @@ public record DeltaFrame(
         subscription, fromOffset, toOffset, (int) reader.readSignedVarLong(), reader);
   }
 
+  /** Returns an equal frame that does not keep its whole packet in memory. */
+  public DeltaFrame copyDeltas() {
+    return new DeltaFrame(subscription, fromOffset, toOffset, leaderEpoch, deltas.copyRemaining());
+  }
+
   @Override
   public void writeTo(ByteWriter writer) {
     Subscription.writeId(writer, subscription);

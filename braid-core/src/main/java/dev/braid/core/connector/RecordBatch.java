@@ -1,5 +1,7 @@
 package dev.braid.core.connector;
 
+import java.util.Arrays;
+
 /**
  * All committed records in the offset range {@code [fromOffset, toOffset)}, in order. Transaction
  * markers and aborted records leave gaps, so a batch may hold no record. It is immutable.
@@ -20,4 +22,8 @@ public record RecordBatch(
     int[] valueStarts,
     int[] valueLengths) {
   public static final int UNKNOWN_LEADER_EPOCH = -1;
+
+  public long computeValueBytes() {
+    return Arrays.stream(valueLengths, 0, recordCount).asLongStream().sum();
+  }
 }

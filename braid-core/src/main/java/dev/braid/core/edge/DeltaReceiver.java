@@ -35,6 +35,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private final ToIntFunction<ByteReader> deltaApplier;
   private final Subscriptions subscriptions;
   private final Cursors cursors;
+  private final DeferredFrames deferredFrames = new DeferredFrames(this::applyFrame);
 
   /**
    * The partitions in which this task has not reached the head of a current source since its
@@ -115,23 +116,10 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     if (!subscriptions.acceptMessage(partition, frame.subscription())) {
       return;
     }
-    boolean isNotice = !frame.deltas().hasRemaining();
-    long cursor = cursors.get(partition);
-    if (frame.toOffset() > cursor) {
-      if (frame.fromOffset() != cursor) {
-        subscriptions.subscribe(partition);
-        return;
-      }
-      consumedBytes[partition] += frame.deltas().getRemaining();
-      deltaCount += deltaApplier.applyAsInt(frame.deltas());
-      cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
-    }
-
-    recordProgress(partition, progress);
-    boolean isSourceWaiting = isNotice && cursors.get(partition) < progress.head();
-    if (isSourceWaiting
-        || creditBytes[partition] - consumedBytes[partition] < getWindowBytes() / 2) {
-      subscriptions.sendStatus(partition);
+    if (!deferredFrames.isEmpty() || (!hasCaughtUp() && frame.deltas().hasRemaining())) {
+      deferredFrames.addFrame(partition, frame, progress);
+    } else {
+      applyFrame(partition, frame, progress);
     }
   }
 
@@ -147,7 +135,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   }
 
   public long step(long nowNanos) {
-    return subscriptions.step(nowNanos);
+    deferredFrames.applyFrames();
+    long deadlineNanos = subscriptions.step(nowNanos);
+    return deferredFrames.isEmpty() ? deadlineNanos : nowNanos;
   }
 
   /**
@@ -205,6 +195,30 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         cursors.getLeaderEpoch(partition),
         creditBytes[partition],
         cursors.getRetained(partition));
+  }
+
+  private void applyFrame(int partition, DeltaFrame frame, SourceProgress progress) {
+    if (!subscriptions.isCurrent(partition, frame.subscription())) {
+      return;
+    }
+    boolean isNotice = !frame.deltas().hasRemaining();
+    long cursor = cursors.get(partition);
+    if (frame.toOffset() > cursor) {
+      if (frame.fromOffset() != cursor) {
+        subscriptions.subscribe(partition);
+        return;
+      }
+      consumedBytes[partition] += frame.deltas().getRemaining();
+      deltaCount += deltaApplier.applyAsInt(frame.deltas());
+      cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
+    }
+
+    recordProgress(partition, progress);
+    boolean isSourceWaiting = isNotice && cursors.get(partition) < progress.head();
+    if (isSourceWaiting
+        || creditBytes[partition] - consumedBytes[partition] < getWindowBytes() / 2) {
+      subscriptions.sendStatus(partition);
+    }
   }
 
   private void recordProgress(int partition, SourceProgress progress) {

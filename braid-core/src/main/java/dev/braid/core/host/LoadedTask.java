@@ -113,6 +113,7 @@ final class LoadedTask {
               context,
               restoredStore,
               environment.bufferBudget(),
+              environment.chunkPermits(),
               partitionCount ->
                   environment
                       .listener()

@@ -45,8 +45,13 @@ public final class TaskHost {
   private final Long2ObjectLinkedOpenHashMap<TaskRunner> runners =
       new Long2ObjectLinkedOpenHashMap<>();
 
+  /** The runners that have not been running yet. They yield to the others (P3). */
+  private final Long2ObjectLinkedOpenHashMap<TaskRunner> recoveringRunners =
+      new Long2ObjectLinkedOpenHashMap<>();
+
   /**
    * The highest epoch of each task that has run here, so that no placement can start it again (R6).
+   * The agent never assigns an epoch again once its job has stopped running.
    */
   private final Long2IntOpenHashMap startedEpochs = new Long2IntOpenHashMap();
 
@@ -54,6 +59,7 @@ public final class TaskHost {
       new Long2ObjectLinkedOpenHashMap<>();
 
   private @Nullable Lease lease;
+  private long recoverySliceEndNanos;
 
   public TaskHost(HostEnvironment environment) {
     this.environment = environment;
@@ -78,6 +84,7 @@ public final class TaskHost {
     }
     jobs.clear();
     assignment.jobs().forEach(job -> jobs.put(job.getTopology().id(), job));
+    startedEpochs.keySet().removeIf(key -> !jobs.containsKey((int) (key >>> 32)));
     Long2IntOpenHashMap assignedEpochs = new Long2IntOpenHashMap();
     assignment
         .tasks()
@@ -97,6 +104,7 @@ public final class TaskHost {
             key,
             new TaskRunner(
                 environment, services, assignment.lease(), task, jobs.get(task.jobId())));
+        recoveringRunners.put(key, runners.get(key));
       }
     }
     applyPreloads(assignment.preloads());
@@ -128,9 +136,10 @@ public final class TaskHost {
             runners,
             clock,
             nowNanos,
-            runner -> runner.isDue(nowNanos),
-            runner -> runner.step(nowNanos, hasLease));
-    deadline = Math.min(deadline, taskDeadline);
+            TimeSlice.LIMIT_NANOS,
+            runner -> !runner.isRecovering() && runner.isDue(nowNanos),
+            runner -> runner.isRecovering() ? Clock.NEVER : runner.step(nowNanos, hasLease));
+    deadline = Math.min(deadline, Math.min(taskDeadline, stepRecoveringTasks(hasLease)));
     for (TaskPreloader preloader : preloaders.values()) {
       deadline = Math.min(deadline, preloader.step(nowNanos));
     }
@@ -172,6 +181,25 @@ public final class TaskHost {
   public void close() {
     stopAllTasks();
     reads.close();
+  }
+
+  private long stepRecoveringTasks(boolean hasLease) {
+    recoveringRunners.values().removeIf(runner -> !runner.isRecovering());
+    if (recoveringRunners.isEmpty()) {
+      return Clock.NEVER;
+    }
+    Clock clock = environment.clock();
+    long nowNanos = clock.getNanos();
+    long deadline =
+        TimeSlice.stepTasks(
+            recoveringRunners,
+            clock,
+            nowNanos,
+            TimeSlice.computeRecoveryLimitNanos(nowNanos - recoverySliceEndNanos),
+            runner -> runner.isDue(nowNanos),
+            runner -> runner.step(nowNanos, hasLease));
+    recoverySliceEndNanos = clock.getNanos();
+    return deadline;
   }
 
   private void applyPreloads(List<PreloadAssignment> preloads) {

@@ -37,6 +37,7 @@ final class TaskRunner {
   private boolean hasLoadedBeforeFence;
   private boolean isLoadedAfterFence;
   private boolean isCheckingNewest;
+  private boolean hasBeenRunning;
   private long restoredBytes;
   private @Nullable String endCause;
   private long deadlineNanos;
@@ -59,6 +60,11 @@ final class TaskRunner {
 
   int getEpoch() {
     return assignment.epoch();
+  }
+
+  /** Returns whether the epoch has neither been running nor ended. */
+  boolean isRecovering() {
+    return !hasBeenRunning && !hasEnded();
   }
 
   boolean isRestored() {
@@ -271,6 +277,7 @@ final class TaskRunner {
   private void setState(TaskState newState) {
     if (state != newState) {
       state = newState;
+      hasBeenRunning |= state == TaskState.RUNNING;
       sendReport();
     }
   }

@@ -13,8 +13,21 @@ import java.util.function.ToLongFunction;
  */
 final class TimeSlice {
   static final long LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MIN_RECOVERY_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** On a saturated loop, all other work gets this many times as long as the recovering tasks. */
+  private static final int RUNNING_SHARE = 3;
 
   private TimeSlice() {}
+
+  /**
+   * Returns the slice of the recovering tasks, {@code otherWorkNanos} after their last one. They
+   * also get all the time that the loop would be idle, since their next slice then follows at once.
+   */
+  static long computeRecoveryLimitNanos(long otherWorkNanos) {
+    return Math.max(
+        MIN_RECOVERY_LIMIT_NANOS, Math.min(LIMIT_NANOS, otherWorkNanos / RUNNING_SHARE));
+  }
 
   /**
    * Returns the earliest deadline that {@code stepTask} returned. If the slice ends first, returns
@@ -26,6 +39,7 @@ final class TimeSlice {
       Long2ObjectLinkedOpenHashMap<T> tasks,
       Clock clock,
       long startNanos,
+      long limitNanos,
       Predicate<T> isDue,
       ToLongFunction<T> stepTask) {
     long deadlineNanos = Clock.NEVER;
@@ -34,7 +48,7 @@ final class TimeSlice {
       boolean isTimed = isDue.test(task);
       deadlineNanos = Math.min(deadlineNanos, stepTask.applyAsLong(task));
       steppedCount++;
-      if (isTimed && clock.getNanos() - startNanos >= LIMIT_NANOS) {
+      if (isTimed && clock.getNanos() - startNanos >= limitNanos) {
         break;
       }
     }

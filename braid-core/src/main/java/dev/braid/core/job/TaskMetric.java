@@ -12,6 +12,7 @@ public enum TaskMetric {
   CHECKPOINTED_OFFSET(
       false, "Offset below which checkpoints cover the input, so no replay needs it."),
   RECORDS_READ(true, "Input records that the source has read, without backfill."),
+  RECORDS_READ_IN_PARALLEL(true, "Those of the records read that background threads decoded."),
   REJECTED_RECORDS(true, "Rejected records of the partition since the job's start, across epochs."),
   BUFFER_BYTES(false, "Size of the source's output buffer."),
   BUFFER_LIMIT_BYTES(false, "Budget that the output buffers of all the worker's sources share."),

@@ -64,6 +64,21 @@ public final class HotKeyDetector {
     history.append(block + 1, new HotSet(hotHashes));
   }
 
+  /**
+   * Takes the hot sets that {@code other} has derived from the blocks {@code [firstBlock,
+   * endBlock)}, in place of reading them. This detector must have read exactly up to {@code
+   * firstBlock}.
+   */
+  public void appendBlocks(HotKeyDetector other, long firstBlock, long endBlock) {
+    if (!history.getHotSet(firstBlock).hasSameKeys(other.history.getHotSet(firstBlock))) {
+      throw new IllegalStateException(
+          "two detectors disagree on the hot set of block " + firstBlock);
+    }
+    for (long block = firstBlock + 1; block <= endBlock; block++) {
+      history.append(block, other.history.getHotSet(block));
+    }
+  }
+
   public void writeTo(ByteWriter writer) {
     history.writeTo(writer);
     for (LongArrayList sample : samples) {

@@ -8,7 +8,6 @@ import dev.braid.core.routing.HotSetHistory;
 import dev.braid.core.task.TaskContext;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -194,7 +193,7 @@ final class Backfill {
     int maxBatchDeltas = context.getSettings().maxBatchDeltas();
     isDeriving = true;
     context.computeInBackground(
-        () -> buildBatches(pieceBuilder, records, cuts, maxBatchDeltas),
+        () -> BatchCutter.buildBatches(pieceBuilder, records, cuts, maxBatchDeltas),
         batches -> {
           isDeriving = false;
           backfilledRecordCount +=
@@ -221,23 +220,5 @@ final class Backfill {
       }
     }
     return cursors;
-  }
-
-  private static List<DeltaBatch> buildBatches(
-      BatchBuilder builder, List<RecordBatch> records, LongSortedSet cuts, int maxBatchDeltas) {
-    List<DeltaBatch> batches = new ArrayList<>();
-    int recordsIndex = 0;
-    for (long cut : cuts.toLongArray()) {
-      while (builder.getPosition() < cut) {
-        if (builder.getPosition() >= records.get(recordsIndex).toOffset()) {
-          recordsIndex++;
-        }
-        builder.addRecords(records.get(recordsIndex), cut);
-        if (builder.getPosition() == cut || builder.isFull(maxBatchDeltas)) {
-          batches.add(builder.finishBatch());
-        }
-      }
-    }
-    return batches;
   }
 }

@@ -5,7 +5,6 @@ import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +44,7 @@ final class BackfillReader {
         }
         batches.add(batch);
         offset = batch.toOffset();
-        sizeBytes +=
-            Arrays.stream(batch.valueLengths(), 0, batch.recordCount()).asLongStream().sum();
+        sizeBytes += batch.computeValueBytes();
       }
     } catch (PermanentFailureException failure) {
       if (batches.isEmpty()) {

@@ -10,6 +10,7 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.task.TaskContext;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,16 @@ final class DeltaSender {
   long findNextCut(long position) {
     cutOffsets.headSet(position + 1).clear();
     return cutOffsets.isEmpty() ? Long.MAX_VALUE : cutOffsets.firstLong();
+  }
+
+  /**
+   * Returns the offsets after {@code fromOffset} at which a batch should end, up to {@code
+   * toOffset} itself.
+   */
+  LongSortedSet listCuts(long fromOffset, long toOffset) {
+    LongSortedSet cuts = new LongRBTreeSet(cutOffsets.subSet(fromOffset + 1, toOffset));
+    cuts.add(toOffset);
+    return cuts;
   }
 
   /** Returns the highest offset up to which the partition is known to have had records. */

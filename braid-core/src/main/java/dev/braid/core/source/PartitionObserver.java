@@ -63,6 +63,15 @@ final class PartitionObserver implements BatchBuilder.Observer {
     }
   }
 
+  /** Takes what {@code other} has observed in the blocks {@code [firstBlock, endBlock)}. */
+  void appendBlocks(PartitionObserver other, long firstBlock, long endBlock) {
+    detector.appendBlocks(other.detector, firstBlock, endBlock);
+    rejectedCount += other.rejectedCount - other.recentRejections.size();
+    other.recentRejections.forEach(
+        rejection -> observeRejection(rejection.offset(), rejection.reason()));
+    previousHotKeys = other.previousHotKeys;
+  }
+
   HotSetHistory getHistory() {
     return detector.getHistory();
   }

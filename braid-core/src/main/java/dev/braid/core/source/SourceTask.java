@@ -9,7 +9,6 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
-import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskMetric;
@@ -19,10 +18,10 @@ import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.TaskStore;
+import dev.braid.state.store.Permits;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one partition and turns it into deltas. Its checkpoint holds no deltas, only what it needs
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceTask implements Task, Checkpointer.Subject {
   /**
-   * Between two steps the loop may apply a replay for 10 ms or more. A source that has caught up
+   * Between two steps the loop may do other work for 10 ms or more. A source that has caught up
    * must be able to read all that arrives meanwhile, or its lag would delay every key (P3). See
    * journal/recovery-time.md.
    */
@@ -41,42 +40,39 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   private final IntConsumer onPartitionsAdded;
   private final PartitionObserver observer;
   private final LeaderEpochHistory leaderEpochs;
-  private final BatchBuilder builder;
+
   private final Receivers receivers;
   private final DeltaSender sender;
   private final EmitLimit emitLimit;
   private final Checkpointer checkpointer;
   private final OutputBuffer buffer;
   private final InputPartition input;
-  private final RecordReader reader;
+  private final LiveReader reader;
   private final Backfill backfill;
   private final PartitionMonitor monitor;
   private final long inheritedLimit;
-  private @Nullable RecordBatch records;
 
   /** At least every offset that an earlier epoch has sent. */
   private long initialHead = SourceProgress.UNKNOWN_HEAD;
 
   private boolean isCurrent;
-  private long nextFlushNanos;
 
-  /**
-   * The positions in the last captured checkpoint, the last confirmed one, and the one before that.
-   */
-  private long capturedPosition;
+  /** The last captured checkpoint, the last confirmed one, and the one before that. */
+  private Coverage captured;
 
-  private long confirmedPosition;
-  private long retainedPosition;
+  private Coverage confirmed;
+  private Coverage retained;
 
-  /** The block of the trim offset in the same three checkpoints. */
-  private long capturedTrimBlock;
-
-  private long confirmedTrimBlock;
-  private long retainedTrimBlock;
+  /** A checkpoint's position, and the block of its trim offset. */
+  private record Coverage(long position, long trimBlock) {}
 
   /** {@code onPartitionsAdded} gets the topic's partition count while the job lists fewer. */
   public SourceTask(
-      TaskContext context, TaskStore store, BufferBudget budget, IntConsumer onPartitionsAdded) {
+      TaskContext context,
+      TaskStore store,
+      BufferBudget budget,
+      Permits chunkPermits,
+      IntConsumer onPartitionsAdded) {
     JobTopology topology = context.getTopology();
     int partition = context.getId().index();
     long startOffset = topology.input().startOffsets().get(partition);
@@ -100,15 +96,12 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         metadata.filter(
             unused -> Checkpointer.getMetadataVersion(store) >= Checkpointer.LEADER_EPOCHS_VERSION);
     version2Fields.ifPresent(leaderEpochs::restoreFrom);
-    this.builder = new BatchBuilder(topology, partition, observer, observer.getHistory(), position);
-    this.capturedPosition = position;
-    this.confirmedPosition = position;
-    this.retainedPosition = fallbackPosition;
+
     this.emitLimit = new EmitLimit(context.getSettings(), position, context.getNanos());
     this.checkpointer = new Checkpointer(context, store, this);
     this.receivers = new Receivers(context, leaderEpochs);
     this.input = context.getServices().connectors().openInputPartition(topology, partition);
-    this.reader =
+    RecordReader records =
         input.openReader(position, leaderEpochs.findEpochBefore(position), context::requestStep);
     this.monitor = new PartitionMonitor(context, input, this::handleOffsets);
     this.buffer = new OutputBuffer(budget);
@@ -117,13 +110,23 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     this.backfill =
         new Backfill(
             context, input, receivers, sender, buffer, observer.getHistory(), leaderEpochs);
-    this.confirmedTrimBlock = getTrimBlock();
-    this.retainedTrimBlock = version2Fields.map(ByteReader::readVarLong).orElse(confirmedTrimBlock);
+    this.reader =
+        new LiveReader(
+            context,
+            new RecordWindow(records, leaderEpochs, position),
+            observer,
+            sender,
+            chunkPermits);
+    this.captured = new Coverage(position, getTrimBlock());
+    this.confirmed = captured;
+    this.retained =
+        new Coverage(
+            fallbackPosition, version2Fields.map(ByteReader::readVarLong).orElse(getTrimBlock()));
   }
 
   @Override
   public void start() {
-    if (context.getEpoch() == 1) {
+    if (context.isFirstEpoch()) {
       initialHead = 0;
       isCurrent = true;
     }
@@ -144,13 +147,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   @Override
   public long step(long nowNanos) {
     long deadline = readRecords(nowNanos) ? nowNanos : Clock.NEVER;
-    if (!builder.isEmpty()) {
-      if (nowNanos >= nextFlushNanos) {
-        flushBatch(nowNanos);
-      } else {
-        deadline = Math.min(deadline, nextFlushNanos);
-      }
-    }
+    deadline = Math.min(deadline, reader.step(nowNanos));
     if (!isCurrent
         && isPublishing()
         && monitor.hasReachedRecentEnd(sender.getEndOffset(), nowNanos)) {
@@ -173,7 +170,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
 
   @Override
   public boolean isPublishing() {
-    return initialHead != SourceProgress.UNKNOWN_HEAD && builder.getPosition() >= initialHead;
+    return initialHead != SourceProgress.UNKNOWN_HEAD && reader.getPosition() >= initialHead;
   }
 
   @Override
@@ -189,18 +186,19 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   @Override
   public void collectStatistics(TaskStatistics statistics) {
     Map<TaskMetric, Long> values = statistics.values();
-    values.put(TaskMetric.POSITION, builder.getPosition());
-    values.put(TaskMetric.RECORDS_READ, builder.getRecordCount());
+    values.put(TaskMetric.POSITION, reader.getPosition());
+    values.put(TaskMetric.RECORDS_READ, reader.getRecordCount());
+    values.put(TaskMetric.RECORDS_READ_IN_PARALLEL, reader.getChunkRecordCount());
     values.put(TaskMetric.BUFFER_BYTES, buffer.getSizeBytes());
     values.put(TaskMetric.BUFFER_LIMIT_BYTES, buffer.getLimitBytes());
     values.put(TaskMetric.REPLAYED_BUFFER_BYTES, sender.getReplayedByteCount());
     values.put(TaskMetric.BACKFILLED_RECORDS, backfill.getBackfilledRecordCount());
-    long checkpointedOffset = Math.min(findFirstNeededOffset(), retainedPosition);
+    long checkpointedOffset = Math.min(findFirstNeededOffset(), retained.position());
     values.put(TaskMetric.CHECKPOINTED_OFFSET, checkpointedOffset);
     PartitionOffsets offsets = monitor.getOffsets();
     if (offsets != null) {
       values.put(
-          TaskMetric.LAG_OFFSETS, Math.max(0, offsets.stableOffset() - builder.getPosition()));
+          TaskMetric.LAG_OFFSETS, Math.max(0, offsets.stableOffset() - reader.getPosition()));
       values.put(TaskMetric.RETENTION_MARGIN_OFFSETS, checkpointedOffset - offsets.startOffset());
     }
     if (isPublishing()) {
@@ -219,45 +217,39 @@ public final class SourceTask implements Task, Checkpointer.Subject {
 
   @Override
   public Urgency getUrgency() {
-    long position = builder.getPosition();
+    long position = reader.getPosition();
     if (emitLimit.needsCheckpoint(position, computeHead(position), getStableOffset())) {
       return Urgency.IMMEDIATE;
     }
-    if (position - capturedPosition > context.getSettings().replayBudget()) {
+    if (position - captured.position() > context.getSettings().replayBudget()) {
       return Urgency.BY_VOLUME;
     }
-    return position > retainedPosition || getTrimBlock() > retainedTrimBlock
+    return position > retained.position() || getTrimBlock() > retained.trimBlock()
         ? Urgency.BY_AGE
         : Urgency.NONE;
   }
 
   @Override
   public void captureMetadata(ByteWriter metadata) {
-    capturedPosition = builder.getPosition();
-
-    capturedTrimBlock = getTrimBlock();
-    metadata.writeVarLong(capturedPosition);
+    long position = reader.getPosition();
+    captured = new Coverage(position, getTrimBlock());
+    metadata.writeVarLong(position);
     metadata.writeVarLong(sender.getTrimOffset());
-    metadata.writeVarLong(confirmedPosition);
+    metadata.writeVarLong(confirmed.position());
     metadata.writeVarLong(
         emitLimit.captureLimit(
-            capturedPosition,
-            computeHead(capturedPosition),
-            getStableOffset(),
-            context.getNanos()));
+            position, computeHead(position), getStableOffset(), context.getNanos()));
     observer.captureMetadata(metadata);
     leaderEpochs.discardBefore(sender.getTrimOffset());
     leaderEpochs.writeTo(metadata);
-    metadata.writeVarLong(confirmedTrimBlock);
+    metadata.writeVarLong(confirmed.trimBlock());
   }
 
   @Override
   public void handleConfirmation() {
-    retainedPosition = confirmedPosition;
-    confirmedPosition = capturedPosition;
-    retainedTrimBlock = confirmedTrimBlock;
-    confirmedTrimBlock = capturedTrimBlock;
-    emitLimit.confirmLimit(builder.getPosition());
+    retained = confirmed;
+    confirmed = captured;
+    emitLimit.confirmLimit(reader.getPosition());
   }
 
   /**
@@ -266,7 +258,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
    */
   private long findFirstNeededOffset() {
     long neededOffset = backfill.findFirstNeededOffset();
-    if (getTrimBlock() == retainedTrimBlock) {
+    if (getTrimBlock() == retained.trimBlock()) {
       return neededOffset;
     }
     long startOffset = context.getTopology().input().startOffsets().get(context.getId().index());
@@ -279,43 +271,16 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     return sender.getTrimOffset() / context.getTopology().hotKeyPolicy().blockSize();
   }
 
-  /** Adds records to the open batch, and returns whether there may be more. */
+  /** Returns whether there may be more records to read at once. */
   private boolean readRecords(long nowNanos) {
-    int blockLimit = isPublishing() ? MAX_LIVE_BLOCKS_PER_STEP : 1;
+    int blockLimit = isCurrent ? MAX_LIVE_BLOCKS_PER_STEP : 1;
     for (int blockCount = 0; blockCount < blockLimit; blockCount++) {
-      if (!readBlock(nowNanos)) {
+      if ((sender.isStarted() && receivers.isMajorityBehind(nowNanos))
+          || !reader.readRecords(emitLimit.getLimit(), nowNanos)) {
         return false;
       }
     }
     return true;
-  }
-
-  /** Adds at most one block of records to the open batch, and returns whether there may be more. */
-  private boolean readBlock(long nowNanos) {
-    long position = builder.getPosition();
-    if (position >= emitLimit.getLimit()
-        || (sender.isStarted() && receivers.isMajorityBehind(nowNanos))) {
-      return false;
-    }
-    if (records == null || position >= records.toOffset()) {
-      records = reader.pollBatch();
-      if (records == null) {
-        return false;
-      }
-      leaderEpochs.appendBatch(records);
-    }
-    long cutOffset = sender.findNextCut(position);
-    builder.addRecords(records, Math.min(cutOffset, emitLimit.getLimit()));
-    if (builder.getPosition() == cutOffset
-        || builder.isFull(context.getSettings().maxBatchDeltas())) {
-      flushBatch(nowNanos);
-    }
-    return true;
-  }
-
-  private void flushBatch(long nowNanos) {
-    nextFlushNanos = context.getCadence().getNextFlushNanos(nowNanos);
-    sender.sendBatch(builder.finishBatch());
   }
 
   /**

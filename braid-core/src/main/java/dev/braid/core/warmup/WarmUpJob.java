@@ -23,6 +23,7 @@ import dev.braid.core.source.BufferBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.store.DiskCache;
 import dev.braid.state.store.LogStructuredStores;
+import dev.braid.state.store.Permits;
 import dev.braid.state.store.StoreResources;
 import dev.braid.state.store.StoreSettings;
 import java.util.Collections;
@@ -125,6 +126,7 @@ public final class WarmUpJob {
                 connectors,
                 new StateRecorder(),
                 new BufferBudget(environment.memoryBytes()),
+                new Permits(1),
                 TaskSettings.DEFAULT));
     startRound();
   }

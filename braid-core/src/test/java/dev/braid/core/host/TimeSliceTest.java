@@ -47,11 +47,20 @@ class TimeSliceTest {
     assertThat(steppedTasks).containsExactly(0, 1, 2, 0, 1, 2);
   }
 
+  @Test
+  void recoveringTasksGetAQuarterOfASaturatedLoopInShortSlices() {
+    assertThat(TimeSlice.computeRecoveryLimitNanos(9_000_000)).isEqualTo(3_000_000);
+    assertThat(TimeSlice.computeRecoveryLimitNanos(0)).isEqualTo(1_000_000);
+    assertThat(TimeSlice.computeRecoveryLimitNanos(DEADLINE_NANOS))
+        .isEqualTo(TimeSlice.LIMIT_NANOS);
+  }
+
   private long stepTasks(long stepNanos) {
     return TimeSlice.stepTasks(
         tasks,
         clock,
         clock.nanos,
+        TimeSlice.LIMIT_NANOS,
         task -> true,
         task -> {
           clock.nanos += stepNanos;

@@ -29,6 +29,7 @@ import dev.braid.server.transport.Handshake;
 import dev.braid.server.transport.Transport;
 import dev.braid.server.transport.TransportOwner;
 import dev.braid.state.store.LogStructuredStores;
+import dev.braid.state.store.Permits;
 import dev.braid.state.store.StoreResources;
 import dev.braid.state.store.StoreSettings;
 import java.io.IOException;
@@ -49,6 +50,7 @@ public final class WorkerNode {
   private static final long OUTPUT_BUFFER_BYTES = HEAP_BYTES / 4;
   private static final long STATE_MEMORY_BYTES = HEAP_BYTES * 2 / 5;
 
+  private static final long HEAP_BYTES_PER_CHUNK = 128 << 20;
   private static final int MIN_BACKGROUND_THREAD_COUNT = 4;
 
   private final NodeRuntime runtime;
@@ -56,6 +58,7 @@ public final class WorkerNode {
   private final BackgroundPool background;
   private final StoreResources storeResources;
   private final BufferBudget bufferBudget = new BufferBudget(OUTPUT_BUFFER_BYTES);
+  private final Permits chunkPermits;
   private final TaskMetrics taskMetrics = new TaskMetrics();
   private final Transport taskTransport;
   private final TaskLoops taskLoops;
@@ -66,8 +69,13 @@ public final class WorkerNode {
   private WorkerNode(WorkerOptions options, NodeResources resources) throws IOException {
     runtime = new NodeRuntime(options.node(), options.rack(), resources);
     kafka = resources.addResource(new KafkaConnectors(Map.of()));
-    background =
-        runtime.startPool("background", Math.max(MIN_BACKGROUND_THREAD_COUNT, options.loopCount()));
+    int threadCount = Math.max(MIN_BACKGROUND_THREAD_COUNT, options.loopCount());
+    background = runtime.startPool("background", threadCount);
+    // One thread stays free for sinks and checkpoints.
+    chunkPermits =
+        new Permits(
+            Integer.getInteger(
+                "chunks", (int) Math.min(threadCount - 1, HEAP_BYTES / HEAP_BYTES_PER_CHUNK)));
     Path dataDirectory = options.node().dataDirectory();
     long diskCacheBytes = Files.getFileStore(dataDirectory).getTotalSpace() / 2;
     storeResources =
@@ -119,6 +127,7 @@ public final class WorkerNode {
                 kafka.createConnectors(loop),
                 new ReportForwarder(),
                 bufferBudget,
+                chunkPermits,
                 TaskSettings.DEFAULT));
     loop.setStateMachine(host::step);
     resources.addResource(() -> loop.requestClose(host::close));

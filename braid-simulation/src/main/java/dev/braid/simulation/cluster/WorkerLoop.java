@@ -80,6 +80,7 @@ public final class WorkerLoop {
                 infrastructure.kafka().openConnectors(thread),
                 new ReportForwarder(),
                 worker.getBufferBudget(),
+                worker.getChunkPermits(),
                 cluster.getLimits().task()));
     thread.startStepping(host::step);
   }

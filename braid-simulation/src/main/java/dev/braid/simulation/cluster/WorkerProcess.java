@@ -9,6 +9,7 @@ import dev.braid.core.worker.WorkerAgent;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.simulation.storage.SimulatedDisk;
+import dev.braid.state.store.Permits;
 import dev.braid.state.store.StoreResources;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +22,7 @@ public final class WorkerProcess {
   private final SimulatedThread heartbeatThread;
   private final SimulatedDisk disk;
   private final BufferBudget bufferBudget;
+  private final Permits chunkPermits = new Permits(3);
   private final StoreResources storeResources;
   private final List<WorkerLoop> loops = new ArrayList<>();
   private final WorkerAgent agent;
@@ -69,6 +71,10 @@ public final class WorkerProcess {
 
   public BufferBudget getBufferBudget() {
     return bufferBudget;
+  }
+
+  Permits getChunkPermits() {
+    return chunkPermits;
   }
 
   public StoreResources getStoreResources() {

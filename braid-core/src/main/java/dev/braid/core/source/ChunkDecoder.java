@@ -1,0 +1,106 @@
+package dev.braid.core.source;
+
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.JobTopology;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Derives the batches of a chunk, which is a range of whole blocks, without the source's state. The
+ * first hot set depends only on the sample of the block before (R8), so it decodes that sample too.
+ * One thread at a time may use it.
+ */
+final class ChunkDecoder implements BatchBuilder.Observer {
+  /**
+   * The outcome for the offsets from the first batch's start to the last one's end.
+   *
+   * @param observer has the hot sets and the rejected records of those offsets
+   */
+  record Chunk(List<DeltaBatch> batches, PartitionObserver observer, long recordCount) {}
+
+  private final JobTopology topology;
+  private final int partition;
+  private final int maxBatchDeltas;
+  private final BatchBuilder builder;
+  private PartitionObserver observer;
+  private long fromOffset;
+
+  ChunkDecoder(JobTopology topology, int partition, int maxBatchDeltas) {
+    this.topology = topology;
+    this.partition = partition;
+    this.maxBatchDeltas = maxBatchDeltas;
+    this.observer = new PartitionObserver(topology, partition, 0, Optional.empty());
+    this.builder = new BatchBuilder(topology, partition, this, observer.getHistory(), 0);
+  }
+
+  /**
+   * Decodes from {@code chunkOffset} to the last of {@code cuts}, at each of which a batch ends.
+   *
+   * @param records cover the chunk and the block before it, which lies wholly within the job's
+   *     input
+   */
+  Chunk decodeChunk(List<RecordBatch> records, long chunkOffset, LongSortedSet cuts) {
+    long sampleOffset = chunkOffset - topology.hotKeyPolicy().blockSize();
+    fromOffset = chunkOffset;
+    observer = new PartitionObserver(topology, partition, sampleOffset, Optional.empty());
+    builder.seek(observer.getHistory(), sampleOffset);
+    List<RecordBatch> sample =
+        records.stream()
+            .filter(batch -> batch.fromOffset() < chunkOffset)
+            .map(batch -> selectSample(batch, sampleOffset))
+            .toList();
+    BatchCutter.buildBatches(
+        builder, sample, LongSortedSets.singleton(chunkOffset), maxBatchDeltas);
+    long previousRecordCount = builder.getRecordCount();
+    List<DeltaBatch> batches = BatchCutter.buildBatches(builder, records, cuts, maxBatchDeltas);
+    return new Chunk(batches, observer, builder.getRecordCount() - previousRecordCount);
+  }
+
+  @Override
+  public boolean isSampled(long offset) {
+    return observer.isSampled(offset);
+  }
+
+  @Override
+  public void observeSample(
+      int view, long hash, boolean isHot, byte[] key, int offset, int length) {
+    observer.observeSample(view, hash, isHot, key, offset, length);
+  }
+
+  @Override
+  public void observeRejection(long offset, String reason) {
+    if (offset >= fromOffset) {
+      observer.observeRejection(offset, reason);
+    }
+  }
+
+  @Override
+  public void observeBlockEnd(long block) {
+    observer.observeBlockEnd(block);
+  }
+
+  private RecordBatch selectSample(RecordBatch batch, long sampleOffset) {
+    long[] offsets = batch.offsets();
+    int[] indexes =
+        IntStream.range(0, batch.recordCount())
+            .filter(
+                index ->
+                    offsets[index] >= sampleOffset
+                        && offsets[index] < fromOffset
+                        && isSampled(offsets[index]))
+            .toArray();
+    return new RecordBatch(
+        batch.fromOffset(),
+        batch.toOffset(),
+        batch.leaderEpoch(),
+        indexes.length,
+        Arrays.stream(indexes).mapToLong(index -> offsets[index]).toArray(),
+        Arrays.stream(indexes).mapToObj(index -> batch.valueArrays()[index]).toArray(byte[][]::new),
+        Arrays.stream(indexes).map(index -> batch.valueStarts()[index]).toArray(),
+        Arrays.stream(indexes).map(index -> batch.valueLengths()[index]).toArray());
+  }
+}

@@ -1,0 +1,114 @@
+package dev.braid.core.source;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.task.TaskContext;
+import dev.braid.state.store.Permits;
+
+/**
+ * Turns a partition's next records into batches and passes them to the sender. It decodes them on
+ * the event loop, except for those that its {@link ChunkPipeline} has taken.
+ */
+final class LiveReader {
+  private final TaskContext context;
+  private final RecordWindow window;
+  private final PartitionObserver observer;
+  private final DeltaSender sender;
+  private final BatchBuilder builder;
+  private final ChunkPipeline chunks;
+  private long chunkRecordCount;
+  private long nextFlushNanos;
+
+  /** {@code window} and {@code observer} are at the sender's end offset. */
+  LiveReader(
+      TaskContext context,
+      RecordWindow window,
+      PartitionObserver observer,
+      DeltaSender sender,
+      Permits chunkPermits) {
+    this.context = context;
+    this.window = window;
+    this.observer = observer;
+    this.sender = sender;
+    this.builder =
+        new BatchBuilder(
+            context.getTopology(),
+            context.getId().index(),
+            observer,
+            observer.getHistory(),
+            sender.getEndOffset());
+    this.chunks = new ChunkPipeline(context, window, sender, chunkPermits);
+  }
+
+  /** Returns the first offset that has not been read. */
+  long getPosition() {
+    return builder.getPosition();
+  }
+
+  long getRecordCount() {
+    return builder.getRecordCount() + chunkRecordCount;
+  }
+
+  long getChunkRecordCount() {
+    return chunkRecordCount;
+  }
+
+  /**
+   * Reads at most one block or one chunk before {@code limit}, and returns whether there may be
+   * more.
+   */
+  boolean readRecords(long limit, long nowNanos) {
+    long position = builder.getPosition();
+    RecordBatch records = position < limit ? window.advanceTo(position) : null;
+    if (records == null) {
+      return false;
+    }
+    chunks.startChunks(position, limit, nowNanos);
+    if (position == chunks.getNextChunkOffset()) {
+      return takeChunk(nowNanos);
+    }
+    long cutOffset = sender.findNextCut(position);
+    builder.addRecords(records, Math.min(cutOffset, limit));
+    if (builder.getPosition() == cutOffset
+        || builder.isFull(context.getSettings().maxBatchDeltas())) {
+      flushBatch(nowNanos);
+    }
+    return true;
+  }
+
+  /** Sends the open batch if it is due, and returns the time of the next call. */
+  long step(long nowNanos) {
+    chunks.maybeReleaseDecoders(nowNanos);
+    if (!builder.isEmpty() && nowNanos >= nextFlushNanos) {
+      flushBatch(nowNanos);
+    }
+    return builder.isEmpty() ? Clock.NEVER : nextFlushNanos;
+  }
+
+  void close() {
+    chunks.close();
+    window.close();
+  }
+
+  private boolean takeChunk(long nowNanos) {
+    ChunkDecoder.Chunk chunk = chunks.pollChunk();
+    if (chunk == null) {
+      return false;
+    }
+    if (!builder.isEmpty()) {
+      flushBatch(nowNanos);
+    }
+    int blockSize = context.getTopology().hotKeyPolicy().blockSize();
+    chunk.batches().forEach(sender::sendBatch);
+    observer.appendBlocks(
+        chunk.observer(), builder.getPosition() / blockSize, sender.getEndOffset() / blockSize);
+    builder.seek(observer.getHistory(), sender.getEndOffset());
+    chunkRecordCount += chunk.recordCount();
+    return true;
+  }
+
+  private void flushBatch(long nowNanos) {
+    nextFlushNanos = context.getCadence().getNextFlushNanos(nowNanos);
+    sender.sendBatch(builder.finishBatch());
+  }
+}
