@@ -74,8 +74,7 @@ public final class WorkerNode {
     // One thread stays free for sinks and checkpoints.
     chunkPermits =
         new Permits(
-            Integer.getInteger(
-                "chunks", (int) Math.min(threadCount - 1, HEAP_BYTES / HEAP_BYTES_PER_CHUNK)));
+            (int) Math.min(threadCount - 1, HEAP_BYTES / HEAP_BYTES_PER_CHUNK));
     Path dataDirectory = options.node().dataDirectory();
     long diskCacheBytes = Files.getFileStore(dataDirectory).getTotalSpace() / 2;
     storeResources =
