@@ -41,12 +41,26 @@ record MoveRunner(BenchmarkCluster cluster, String worker) {
     return List.of(drain, formatPauses("rebalancing", start, client.getJob(AccountJob.NAME)));
   }
 
+  /** Returns the ids of the tasks that a planned move has restarted. */
+  static List<String> listMovedTasks(JsonNode job) {
+    return listMoves(job).stream()
+        .flatMap(move -> move.path("tasks").valueStream())
+        .map(JsonNode::asText)
+        .toList();
+  }
+
+  private static List<JsonNode> listMoves(JsonNode job) {
+    return job.path("recoveries")
+        .valueStream()
+        .filter(recovery -> recovery.path("cause").asText().equals("planned_move"))
+        .toList();
+  }
+
   /** Lists the pauses of the moves since {@code start}, in milliseconds, by the kind of task. */
-  static String formatPauses(String phase, Instant start, JsonNode job) {
+  private static String formatPauses(String phase, Instant start, JsonNode job) {
     Map<String, List<Long>> pauses = new TreeMap<>();
-    for (JsonNode recovery : job.path("recoveries")) {
-      if (recovery.path("cause").asText().equals("planned_move")
-          && Instant.parse(recovery.path("started_at").asText()).isAfter(start)) {
+    for (JsonNode recovery : listMoves(job)) {
+      if (Instant.parse(recovery.path("started_at").asText()).isAfter(start)) {
         String kind = recovery.path("tasks").path(0).asText().replaceFirst("-.*", "");
         pauses
             .computeIfAbsent(kind, absent -> new ArrayList<>())

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
 public final class PlannedMovesCommand extends StateCommand {
   public PlannedMovesCommand() {
     taskMegabytes = 750;
+    warmUp = Duration.ofSeconds(15);
     window = Duration.ofMinutes(2);
   }
 

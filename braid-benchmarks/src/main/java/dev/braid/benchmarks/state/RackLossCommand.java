@@ -18,7 +18,8 @@ public final class RackLossCommand extends StateCommand {
     workerCount = 8;
     heapMebibytes = 2048;
     storeMegabytesPerSecond = 200;
-    engineCoreCount = 22;
+    engineCoreCount = 12;
+    warmUp = Duration.ofSeconds(40);
     window = Duration.ofSeconds(90);
   }
 

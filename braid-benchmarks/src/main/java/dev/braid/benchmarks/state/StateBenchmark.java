@@ -232,10 +232,12 @@ final class StateBenchmark {
   }
 
   private long countOtherRestarts(List<TaskInfo> initialTasks, List<TaskInfo> lostTasks) {
-    List<String> lostIds = lostTasks.stream().map(TaskInfo::id).toList();
+    List<String> expectedIds =
+        new ArrayList<>(MoveRunner.listMovedTasks(cluster.openClient().getJob(AccountJob.NAME)));
+    lostTasks.forEach(task -> expectedIds.add(task.id()));
     return new TaskSnapshot(AccountJob.listTasks(cluster.openClient()))
         .listRestartedTasks(new TaskSnapshot(initialTasks)).stream()
-            .filter(id -> !lostIds.contains(id))
+            .filter(id -> !expectedIds.contains(id))
             .count();
   }
 
