@@ -10,6 +10,7 @@ import dev.braid.cli.job.StatusCommand;
 import dev.braid.cli.job.SubmitCommand;
 import dev.braid.cli.job.TasksCommand;
 import dev.braid.cli.load.LoadCommand;
+import dev.braid.cli.node.CaCertificateCommand;
 import dev.braid.cli.node.CoordinatorCommand;
 import dev.braid.cli.node.WorkerCommand;
 import dev.braid.cli.output.TerminalText;
@@ -41,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ClusterCommand.class,
       CoordinatorCommand.class,
       WorkerCommand.class,
+      CaCertificateCommand.class,
       SubmitCommand.class,
       StatusCommand.class,
       GetCommand.class,

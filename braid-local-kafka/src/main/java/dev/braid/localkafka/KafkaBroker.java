@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Properties;
 import java.util.function.Consumer;
 
 /**
@@ -69,13 +71,20 @@ public final class KafkaBroker {
 
   /** Starts the process unless it runs, and formats the directory on first use. */
   public void start() throws IOException {
+    start(Map.of());
+  }
+
+  /** Like {@link #start()}, with {@code overrides} of the broker's settings. */
+  public void start(Map<String, String> overrides) throws IOException {
     if (jvm.findProcess().isPresent()) {
       return;
     }
     Path dataDirectory = Files.createDirectories(getDataDirectory());
     Path settingsFile = directory.resolve("server.properties");
     try (OutputStream output = Files.newOutputStream(settingsFile)) {
-      BrokerSettings.createProperties(dataDirectory, cluster, nodeId).store(output, null);
+      Properties settings = BrokerSettings.createProperties(dataDirectory, cluster, nodeId);
+      settings.putAll(overrides);
+      settings.store(output, null);
     }
     if (!Files.exists(dataDirectory.resolve("meta.properties"))) {
       formatStorage(settingsFile);

@@ -2,6 +2,7 @@ package dev.braid.benchmarks.probe;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cli.Json;
+import dev.braid.cli.client.Credentials;
 import dev.braid.cli.client.KeyResult;
 import dev.braid.cli.pollenfeed.PollenfeedJob;
 import dev.braid.cli.pollenfeed.Row;
@@ -45,8 +46,8 @@ public final class HttpPoller implements AutoCloseable {
   private final ProbeTracker tracker;
   private final Violations violations;
   private final Supplier<List<URI>> liveWorkers;
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Credentials credentials = Credentials.ofEnvironment();
+  private final HttpClient client = credentials.createHttpClient();
   private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
   private final LongAdder failedRequestCount = new LongAdder();
   private int pollCount;
@@ -99,13 +100,14 @@ public final class HttpPoller implements AutoCloseable {
     }
   }
 
-  private static HttpRequest createRequest(
+  private HttpRequest createRequest(
       URI worker, View view, List<Integer> viewKeys, Duration timeout) {
     ObjectNode body = Json.MAPPER.createObjectNode().put("timeout_ms", timeout.toMillis());
     viewKeys.stream().map(view::formatKey).forEach(body.putArray("keys")::add);
     String path =
         "/v1/jobs/%s/views/%s/batch-get".formatted(PollenfeedJob.NAME, view.getViewName());
-    return HttpRequest.newBuilder(worker.resolve(path))
+    return credentials
+        .startRequest(worker.resolve(path))
         .header("Content-Type", "application/json")
         .timeout(REQUEST_TIMEOUT)
         .POST(HttpRequest.BodyPublishers.ofString(body.toString()))

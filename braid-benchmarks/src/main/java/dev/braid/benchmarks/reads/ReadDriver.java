@@ -1,6 +1,7 @@
 package dev.braid.benchmarks.reads;
 
 import dev.braid.cli.CommandException;
+import dev.braid.cli.client.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -12,6 +13,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.ssl.SslContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.net.URI;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +62,19 @@ final class ReadDriver {
   }
 
   /** Opens {@code count} connections to each worker. */
-  void openConnections(List<URI> workers, int count) throws InterruptedException {
+  void openConnections(List<URI> workers, int count) throws InterruptedException, SSLException {
+    Credentials credentials = Credentials.ofEnvironment();
+    SslContext tls = credentials.startTlsContext().build();
     for (int index = 0; index < count * workers.size(); index++) {
       URI worker = workers.get(index % workers.size());
+      String headers =
+          "Host: "
+              + worker.getAuthority()
+              + "\r\n"
+              + credentials
+                  .findAuthorization(worker)
+                  .map(value -> "Authorization: " + value + "\r\n")
+                  .orElse("");
       new Bootstrap()
           .group(loop)
           .channel(NioSocketChannel.class)
@@ -69,12 +82,18 @@ final class ReadDriver {
               new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel channel) {
+                  if (worker.getScheme().equals("https")) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            tls.newHandler(channel.alloc(), worker.getHost(), worker.getPort()));
+                  }
                   channel
                       .pipeline()
                       .addLast(
                           new HttpResponseDecoder(),
                           new HttpObjectAggregator(MAX_REPLY_BYTES),
-                          new Connection(channel, "Host: " + worker.getAuthority() + "\r\n"));
+                          new Connection(channel, headers));
                 }
               })
           .connect(worker.getHost(), worker.getPort())

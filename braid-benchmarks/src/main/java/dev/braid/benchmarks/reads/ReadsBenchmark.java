@@ -15,6 +15,7 @@ import dev.braid.cli.pollenfeed.Violations;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ record ReadsBenchmark(
   private static final long KEY_RANGE_SIZE = 1L << 40;
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  BenchmarkResult runBenchmark(List<ReadLoad> loads) throws InterruptedException {
+  BenchmarkResult runBenchmark(List<ReadLoad> loads) throws IOException, InterruptedException {
     EventGenerator generator = new EventGenerator(workload);
     Violations violations = new Violations();
     AnswerChecker checker = new AnswerChecker(workload.sellerCount(), violations);
@@ -92,7 +93,7 @@ record ReadsBenchmark(
 
   private List<ReadDriver> openDrivers(
       EventLoopGroup loops, EventGenerator generator, AnswerChecker checker)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     List<ReadDriver> drivers = new ArrayList<>();
     int workerCount = cluster.listLiveWorkers().size();
     for (int index = 1; index <= DRIVER_COUNT; index++) {

@@ -23,6 +23,10 @@ import java.util.stream.Stream;
 
 /** Kafka, coordinators and workers as local processes. Closing it or ending this JVM kills them. */
 public final class TestCluster implements AutoCloseable {
+  /** The nodes inherit the environment, and with it a cluster secret. */
+  private static final String URL_PREFIX =
+      System.getenv().getOrDefault("BRAID_CLUSTER_SECRET", "").isEmpty() ? "http://" : "https://";
+
   private static final int COORDINATOR_COUNT = 3;
   private static final int RACK_COUNT = 2;
   // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
@@ -182,7 +186,11 @@ public final class TestCluster implements AutoCloseable {
             directory.resolve("data/" + id + ".pid"), directory.resolve("logs/" + id + ".log"));
     Node node =
         new Node(
-            id, URI.create("http://" + formatAddress(ports.http())), dataDirectory, jvm, arguments);
+            id,
+            URI.create(URL_PREFIX + formatAddress(ports.http())),
+            dataDirectory,
+            jvm,
+            arguments);
     nodes.add(node);
     network.startProxy(ports.nodeProxy(), node, ports.node());
     network.startProxy(ports.httpProxy(), node, ports.http());

@@ -24,7 +24,7 @@ public final class NodeClient {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private static final HttpClient HTTP =
-      HttpClient.newBuilder()
+      Credentials.startClient()
           .version(HttpClient.Version.HTTP_1_1)
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
@@ -48,19 +48,20 @@ public final class NodeClient {
 
   /** Returns nothing if the connection fails or {@code timeout} passes. */
   public Optional<Reply> sendGet(String path, Duration timeout) throws InterruptedException {
-    return sendRequest(HttpRequest.newBuilder(url.resolve(path)).timeout(timeout).build());
+    return sendRequest(Credentials.startRequest(url.resolve(path)).timeout(timeout).build());
   }
 
   Optional<Reply> sendPost(String path, Object body, Duration timeout) throws InterruptedException {
     return sendRequest(
-        HttpRequest.newBuilder(url.resolve(path))
+        Credentials.startRequest(url.resolve(path))
             .timeout(timeout)
             .POST(HttpRequest.BodyPublishers.ofString(JSON.valueToTree(body).toString()))
             .build());
   }
 
   Optional<Reply> sendDelete(String path, Duration timeout) throws InterruptedException {
-    return sendRequest(HttpRequest.newBuilder(url.resolve(path)).timeout(timeout).DELETE().build());
+    return sendRequest(
+        Credentials.startRequest(url.resolve(path)).timeout(timeout).DELETE().build());
   }
 
   static String encodeSegment(String text) {

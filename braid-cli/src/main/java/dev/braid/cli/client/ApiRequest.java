@@ -8,6 +8,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +27,16 @@ record ApiRequest(
     return new ApiRequest("GET", target, null, true, timeout);
   }
 
-  Response sendTo(URI node) throws IOException {
+  Response sendTo(URI node, Credentials credentials) throws IOException {
     URI uri = URI.create(node.toString().replaceFirst("/$", "") + target);
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     int timeoutMillis = (int) Math.min(timeout.toMillis(), Integer.MAX_VALUE);
+    if (connection instanceof HttpsURLConnection secured) {
+      credentials.findSocketFactory().ifPresent(secured::setSSLSocketFactory);
+    }
+    credentials
+        .findAuthorization(node)
+        .ifPresent(value -> connection.setRequestProperty("Authorization", value));
     connection.setRequestMethod(method);
     connection.setConnectTimeout(timeoutMillis);
     connection.setReadTimeout(timeoutMillis);

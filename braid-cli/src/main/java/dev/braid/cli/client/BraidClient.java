@@ -25,17 +25,24 @@ public final class BraidClient {
   private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
 
   private final FailoverTransport transport;
+  private final Credentials credentials;
 
   /** Creates a client that tries {@code urls} in order. Only workers answer row reads. */
   public BraidClient(List<URI> urls) {
-    transport = new FailoverTransport(urls);
+    this(urls, Credentials.ofEnvironment());
+  }
+
+  public BraidClient(List<URI> urls, Credentials credentials) {
+    this.credentials = credentials;
+    transport = new FailoverTransport(urls, credentials);
   }
 
   /** Returns whether {@code node} answers {@code probePath}, such as /readyz, with success. */
   public static boolean probeNode(URI node, String probePath) {
     try {
       ApiRequest probe = ApiRequest.ofGet(probePath, Duration.ofSeconds(1));
-      return probe.sendTo(node).statusCode() == HttpURLConnection.HTTP_OK;
+      return probe.sendTo(node, Credentials.ofEnvironment()).statusCode()
+          == HttpURLConnection.HTTP_OK;
     } catch (IOException e) {
       return false;
     }
@@ -156,7 +163,7 @@ public final class BraidClient {
   /** Returns the Prometheus text of one node. */
   public String getMetrics(URI node) {
     try {
-      return ApiRequest.ofGet("/metrics", REQUEST_TIMEOUT).sendTo(node).body();
+      return ApiRequest.ofGet("/metrics", REQUEST_TIMEOUT).sendTo(node, credentials).body();
     } catch (IOException e) {
       throw new ApiException(ApiException.UNREACHABLE, "cannot reach " + node + ": " + e);
     }

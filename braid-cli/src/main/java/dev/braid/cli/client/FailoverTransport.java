@@ -11,6 +11,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLHandshakeException;
 
 /** Sends each request to the node that answered last, and to the next node if that one fails. */
 final class FailoverTransport {
@@ -23,13 +24,15 @@ final class FailoverTransport {
   private static final ApiRequest PROBE = ApiRequest.ofGet("/healthz", Duration.ofSeconds(1));
 
   private final List<URI> nodes;
+  private final Credentials credentials;
   private volatile int preferredIndex;
 
-  FailoverTransport(List<URI> nodes) {
+  FailoverTransport(List<URI> nodes, Credentials credentials) {
     if (nodes.isEmpty()) {
       throw new IllegalArgumentException("nodes is empty");
     }
     this.nodes = List.copyOf(nodes);
+    this.credentials = credentials;
   }
 
   /**
@@ -55,6 +58,8 @@ final class FailoverTransport {
         } catch (SocketTimeoutException e) {
           transientFailure =
               new ApiException(ApiException.UNREACHABLE, node + " did not answer: " + e);
+        } catch (SSLHandshakeException e) {
+          connectionFailure = e + ". --ca-file or BRAID_CA_FILE names the certificates to trust";
         } catch (IOException e) {
           connectionFailure = e.toString();
         }
@@ -69,10 +74,10 @@ final class FailoverTransport {
     }
   }
 
-  private static Response probeAndSend(URI node, ApiRequest request) throws IOException {
-    PROBE.sendTo(node);
+  private Response probeAndSend(URI node, ApiRequest request) throws IOException {
+    PROBE.sendTo(node, credentials);
     try {
-      return request.sendTo(node);
+      return request.sendTo(node, credentials);
     } catch (IOException e) {
       if (request.isIdempotent()) {
         throw e;
@@ -93,6 +98,11 @@ final class FailoverTransport {
   }
 
   private static ApiException toException(URI node, Response response) {
+    if (response.statusCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+      return new ApiException(
+          response.statusCode(),
+          node + " needs a valid token: pass --token-file, or set BRAID_TOKEN");
+    }
     String fallback =
         node + " answered with status " + response.statusCode() + " and no JSON object of Braid";
     return new ApiException(

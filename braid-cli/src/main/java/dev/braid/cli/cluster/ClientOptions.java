@@ -2,8 +2,10 @@ package dev.braid.cli.cluster;
 
 import dev.braid.cli.CommandException;
 import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.client.Credentials;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +19,23 @@ public final class ClientOptions {
       description = "Nodes of the cluster. Default: BRAID_URL, then the local cluster.")
   private @Nullable String urls;
 
+  @Option(
+      names = "--token-file",
+      paramLabel = "PATH",
+      description = "Holds a read or admin token. Default: BRAID_TOKEN_FILE or BRAID_TOKEN.")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--ca-file",
+      paramLabel = "PATH",
+      description = "PEM certificates to trust. Default: BRAID_CA_FILE, then those of the JDK.")
+  private @Nullable Path caFile;
+
   public BraidClient openClient() {
     return findExplicitUrls()
-        .map(
-            list ->
-                new BraidClient(
-                    Arrays.stream(list.split(",", -1)).map(ClientOptions::parseUrl).toList()))
-        .or(() -> DefaultCluster.findCluster().map(LocalCluster::openClient))
+        .map(list -> Arrays.stream(list.split(",", -1)).map(ClientOptions::parseUrl).toList())
+        .or(() -> findLocalManifest().map(ClusterManifest::listUrls))
+        .map(nodes -> new BraidClient(nodes, new Credentials(tokenFile, caFile, System.getenv())))
         .orElseThrow(
             () ->
                 new CommandException(
@@ -43,7 +55,8 @@ public final class ClientOptions {
   }
 
   private static URI parseUrl(String text) {
-    String message = "the URL '" + text + "' must have the form http://HOST:PORT";
+    String message =
+        "the URL '" + text + "' must have the form http://HOST:PORT or https://HOST:PORT";
     try {
       URI url = new URI(text.strip());
       boolean isHttp = "http".equals(url.getScheme()) || "https".equals(url.getScheme());

@@ -1,5 +1,6 @@
 package dev.braid.cli.cluster;
 
+import dev.braid.cli.SecretSource;
 import java.util.List;
 
 /**
@@ -27,6 +28,6 @@ record NodeLayout(NodeRole role, int index, int clientPort, int peerPort) {
   }
 
   String formatUrl() {
-    return "http://" + formatClientAddress();
+    return SecretSource.getUrlPrefix() + formatClientAddress();
   }
 }

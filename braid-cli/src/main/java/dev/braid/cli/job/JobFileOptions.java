@@ -1,16 +1,10 @@
 package dev.braid.cli.job;
 
 import dev.braid.cli.CommandException;
+import dev.braid.cli.TextFiles;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,8 +14,6 @@ import picocli.CommandLine.Parameters;
 
 /** A job file and the values of its parameters. */
 public final class JobFileOptions {
-  private static final int MAX_FILE_BYTES = 1 << 20;
-
   @Parameters(index = "0", paramLabel = "JOB.sql", description = "The job file.")
   private Path path;
 
@@ -40,7 +32,7 @@ public final class JobFileOptions {
 
   public String getText() {
     if (text == null) {
-      text = readText();
+      text = TextFiles.readText(path, "job file");
     }
     return text;
   }
@@ -73,22 +65,5 @@ public final class JobFileOptions {
   private CommandException describeMistake(JobFileException e) {
     return new CommandException(
         "%s:%d:%d: %s".formatted(path, e.getLine(), e.getColumn(), e.getReason()), e);
-  }
-
-  private String readText() {
-    try (InputStream input = Files.newInputStream(path)) {
-      byte[] bytes = input.readNBytes(MAX_FILE_BYTES + 1);
-      if (bytes.length > MAX_FILE_BYTES) {
-        throw new CommandException(
-            "the job file " + path + " is larger than " + MAX_FILE_BYTES + " bytes");
-      }
-      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (NoSuchFileException e) {
-      throw new CommandException("the job file " + path + " does not exist", e);
-    } catch (CharacterCodingException e) {
-      throw new CommandException("the job file " + path + " is not valid UTF-8", e);
-    } catch (IOException e) {
-      throw new CommandException("cannot read the job file " + path + ": " + e, e);
-    }
   }
 }

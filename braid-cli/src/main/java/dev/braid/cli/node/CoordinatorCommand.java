@@ -13,6 +13,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "coordinator",
     sortOptions = false,
+    preprocessor = NodeConfiguration.class,
     description = "Runs one coordinator in the foreground.")
 public final class CoordinatorCommand extends NodeCommand {
   @Mixin private CoordinatorOptions coordinatorOptions;

@@ -11,10 +11,20 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs one node until the process is told to exit. */
 abstract class NodeCommand implements Callable<Integer> {
+  /** {@link NodeConfiguration} has applied it before the other options are parsed. */
+  @Option(
+      names = "--config",
+      paramLabel = "PATH",
+      description =
+          "A TOML file whose keys are these options. A variable such as BRAID_DATA_DIRECTORY"
+              + " overrides it, and the command line overrides both.")
+  @Nullable Path configurationFile;
+
   @Option(
       names = "--id",
       required = true,
@@ -70,6 +80,8 @@ abstract class NodeCommand implements Callable<Integer> {
       description = "Where others reach that listener. Default: its own address.")
   private @Nullable String advertisedHttpAddress;
 
+  @Mixin private SecurityOptions security;
+
   abstract Node startNode(NodeOptions options) throws IOException;
 
   @Override
@@ -84,7 +96,9 @@ abstract class NodeCommand implements Callable<Integer> {
                   ListenAddress.parse(httpAddress, advertisedHttpAddress),
                   coordinatorAddresses,
                   storage,
-                  dataDirectory));
+                  dataDirectory,
+                  security.readSettings(System.getenv()),
+                  security.readKafkaSettings()));
     } catch (IOException | IllegalArgumentException e) {
       throw new CommandException("cannot start " + id + ": " + e.getMessage(), e);
     }

@@ -9,7 +9,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code braid worker}. */
-@Command(name = "worker", sortOptions = false, description = "Runs one worker in the foreground.")
+@Command(
+    name = "worker",
+    sortOptions = false,
+    preprocessor = NodeConfiguration.class,
+    description = "Runs one worker in the foreground.")
 public final class WorkerCommand extends NodeCommand {
   @Option(
       names = "--rack",

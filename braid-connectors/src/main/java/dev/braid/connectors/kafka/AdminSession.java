@@ -40,15 +40,20 @@ final class AdminSession implements AutoCloseable {
   private static final int CREATION_TIMEOUT_MILLIS = 30_000;
   private static final int RETRY_DELAY_MILLIS = 10;
 
+  private static final String PLAINTEXT_HINT =
+      ". If it needs TLS or SASL, a --kafka-config file of the nodes must list these servers";
+
   private final String bootstrapServers;
   private final String topicName;
+  private final KafkaSettings security;
   private final Admin admin;
 
-  AdminSession(Map<String, String> clientSettings, String bootstrapServers, String topicName)
+  AdminSession(List<KafkaSettings> candidates, String bootstrapServers, String topicName)
       throws TopicException {
     this.bootstrapServers = bootstrapServers;
     this.topicName = topicName;
-    Map<String, Object> settings = new HashMap<>(clientSettings);
+    this.security = KafkaSettings.select(candidates, bootstrapServers);
+    Map<String, Object> settings = new HashMap<>(security.getProperties());
     settings.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
     settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, TIMEOUT_MILLIS);
     settings.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, TIMEOUT_MILLIS);
@@ -157,8 +162,11 @@ final class AdminSession implements AutoCloseable {
   private TopicException translateFailure(Throwable cause) {
     String message =
         cause instanceof TimeoutException
-            ? "Kafka at bootstrap_servers '%s' did not answer a request for topic '%s' in time"
-                .formatted(bootstrapServers, topicName)
+            ? "Kafka at bootstrap_servers '%s' did not answer a request for topic '%s' in time%s"
+                .formatted(
+                    bootstrapServers,
+                    topicName,
+                    security.equals(KafkaSettings.PLAINTEXT) ? PLAINTEXT_HINT : "")
             : "Cannot use topic '%s' at bootstrap_servers '%s': %s"
                 .formatted(topicName, bootstrapServers, cause.getMessage());
     return new TopicException(message, cause instanceof RetriableException, cause);

@@ -19,7 +19,10 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.Node;
@@ -35,16 +38,20 @@ public final class KafkaConnectors implements AutoCloseable {
   /** A task keeps using an evicted client; it only stops sharing requests with later tasks. */
   private static final int MAX_CACHED_TOPIC_COUNT = 1024;
 
-  private final ClientThread thread;
+  private final List<KafkaSettings> clientSettings;
+  private final Map<KafkaSettings, ClientThread> threads = new HashMap<>();
   private final ResultExecutors executors = ResultExecutors.createExecutors();
   private final Cache<TopicReference, TopicClient> clients = new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
   private final Cache<String, TopicClient> clientsByBootstrapServers =
       new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
   private final Cache<String, Boolean> warmedJobNames = new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
 
-  /** {@code clientSettings} holds security settings under Kafka's own names. */
-  public KafkaConnectors(Map<String, String> clientSettings) {
-    this.thread = ClientThread.startThread(clientSettings);
+  public KafkaConnectors(List<KafkaSettings> clientSettings) {
+    this.clientSettings = List.copyOf(clientSettings);
+    threads.put(KafkaSettings.PLAINTEXT, ClientThread.startThread(Map.of()));
+    for (KafkaSettings settings : clientSettings) {
+      threads.put(settings, ClientThread.startThread(settings.getProperties()));
+    }
   }
 
   /** Returns the connectors for one event loop. All of their callbacks run through {@code loop}. */
@@ -72,6 +79,7 @@ public final class KafkaConnectors implements AutoCloseable {
     }
     warmedJobNames.put(job.uniqueName(), true);
     TopicClient input = getInputClient(job);
+    ClientThread thread = input.thread();
     Futures.ignoreOutcome(
         thread
             .submitOperation(() -> input.offsets().requestOffsets(0))
@@ -86,12 +94,16 @@ public final class KafkaConnectors implements AutoCloseable {
    * earlier {@link #warmUp} of a job that uses {@code bootstrapServers}, it sends none.
    */
   public void probeBrokers(String bootstrapServers, Runnable onAnswer) {
+    ClientThread thread = selectThread(bootstrapServers);
     thread.execute(
         () -> {
           TopicClient client = findClient(bootstrapServers);
           if (client != null) {
             Futures.ignoreOutcome(
-                client.metadata().queryBrokers(this::requestVersions).thenRun(onAnswer));
+                client
+                    .metadata()
+                    .queryBrokers(broker -> requestVersions(thread, broker))
+                    .thenRun(onAnswer));
           }
         });
   }
@@ -99,7 +111,7 @@ public final class KafkaConnectors implements AutoCloseable {
   /** Closes the connections without waiting. Requests in progress never complete. */
   @Override
   public void close() {
-    thread.close();
+    threads.values().forEach(ClientThread::close);
     executors.close();
   }
 
@@ -123,7 +135,13 @@ public final class KafkaConnectors implements AutoCloseable {
     return writer;
   }
 
-  private CompletableFuture<ApiVersionsResponse> requestVersions(Node broker) {
+  private ClientThread selectThread(String bootstrapServers) {
+    return Objects.requireNonNull(
+        threads.get(KafkaSettings.select(clientSettings, bootstrapServers)));
+  }
+
+  private static CompletableFuture<ApiVersionsResponse> requestVersions(
+      ClientThread thread, Node broker) {
     return thread.sendRequest(
         broker,
         new ApiVersionsRequest.Builder(),
@@ -144,7 +162,7 @@ public final class KafkaConnectors implements AutoCloseable {
     TopicReference topic = new TopicReference(bootstrapServers, name, Uuid.fromString(topicId));
     TopicClient client = clients.get(topic);
     if (client == null) {
-      client = TopicClient.createClient(thread, topic);
+      client = TopicClient.createClient(selectThread(bootstrapServers), topic);
       clients.put(topic, client);
     }
     clientsByBootstrapServers.put(bootstrapServers, client);

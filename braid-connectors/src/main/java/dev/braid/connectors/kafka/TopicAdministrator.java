@@ -6,7 +6,6 @@ import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 
@@ -14,11 +13,10 @@ import org.apache.kafka.clients.admin.TopicDescription;
 public final class TopicAdministrator {
   private static final int REQUIRED_TRANSACTION_VERSION = 2;
 
-  private final Map<String, String> clientSettings;
+  private final List<KafkaSettings> clientSettings;
 
-  /** {@code clientSettings} holds security settings under Kafka's own names. */
-  public TopicAdministrator(Map<String, String> clientSettings) {
-    this.clientSettings = Map.copyOf(clientSettings);
+  public TopicAdministrator(List<KafkaSettings> clientSettings) {
+    this.clientSettings = List.copyOf(clientSettings);
   }
 
   /** Returns the input topic, with each partition's earliest offset as its start. */

@@ -55,8 +55,8 @@ final class KafkaFixture implements AutoCloseable {
 
   final LocalKafka kafka;
   final Admin admin;
-  final TopicAdministrator administrator = new TopicAdministrator(Map.of());
-  final KafkaConnectors worker = new KafkaConnectors(Map.of());
+  final TopicAdministrator administrator = new TopicAdministrator(List.of());
+  final KafkaConnectors worker = new KafkaConnectors(List.of());
   private final ExecutorService loop = Executors.newSingleThreadExecutor();
   private final Connectors connectors = worker.createConnectors(loop);
 

@@ -101,7 +101,7 @@ final class JobSubmitter {
     if (workerCount == 0) {
       throw HttpException.ofUnavailable("no worker has joined the cluster");
     }
-    TopicAdministrator topics = new TopicAdministrator(Map.of());
+    TopicAdministrator topics = new TopicAdministrator(List.of());
     InputTopic input = topics.describeInputTopic(request.plan().source());
     Map<String, String> usersByTopicId = describeResultTopicUsers(cluster.jobs());
     usersByTopicId.put(input.topicId(), "this job's source");

@@ -7,8 +7,11 @@ import dev.braid.server.http.RequestTarget;
 import dev.braid.server.http.Response;
 import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.Futures;
+import dev.braid.server.security.NodeTls;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -21,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Makes HTTP requests of other nodes. No call blocks, and no reply completes on an event loop. */
 public final class NodeClient {
@@ -32,22 +36,38 @@ public final class NodeClient {
   private static final int MAX_REQUESTS_IN_FLIGHT = 8_192;
 
   private final Executor executor;
+  private final Executor resolver;
+  private final boolean hasTls;
   private final CompletableFuture<HttpClient> client;
   private final Semaphore permits = new Semaphore(MAX_REQUESTS_IN_FLIGHT);
 
+  /** Creates a client for a cluster without a secret. */
+  public NodeClient(Executor executor) {
+    this(executor, executor, null);
+  }
+
   /**
    * Creates the JDK's client on {@code executor}, because that takes long enough to delay a start.
+   *
+   * @param resolver runs the blocking lookups of host names
    */
-  public NodeClient(Executor executor) {
+  public NodeClient(Executor executor, Executor resolver, @Nullable NodeTls tls) {
     this.executor = executor;
+    this.resolver = resolver;
+    hasTls = tls != null;
     client =
         CompletableFuture.supplyAsync(
-            () ->
-                HttpClient.newBuilder()
-                    .version(HttpClient.Version.HTTP_1_1)
-                    .proxy(HttpClient.Builder.NO_PROXY)
-                    .executor(executor)
-                    .build(),
+            () -> {
+              HttpClient.Builder builder =
+                  HttpClient.newBuilder()
+                      .version(HttpClient.Version.HTTP_1_1)
+                      .proxy(HttpClient.Builder.NO_PROXY)
+                      .executor(executor);
+              if (tls != null) {
+                tls.configureHttpClient(builder);
+              }
+              return builder.build();
+            },
             executor);
   }
 
@@ -61,12 +81,12 @@ public final class NodeClient {
         .thenComposeAsync(
             http ->
                 http.sendAsync(
-                    HttpRequest.newBuilder(URI.create(node.url() + target.encode()))
+                    HttpRequest.newBuilder(URI.create(resolveUrl(node) + target.encode()))
                         .method(method.name(), HttpRequest.BodyPublishers.ofByteArray(body))
                         .timeout(timeout)
                         .build(),
                     HttpResponse.BodyHandlers.ofByteArray()),
-            executor)
+            resolver)
         // The request's own timeout closes the connection, but ends with the reply's headers.
         .orTimeout(2 * timeout.toMillis(), TimeUnit.MILLISECONDS)
         .handleAsync(
@@ -93,6 +113,16 @@ public final class NodeClient {
             .toList();
     return Futures.joinAll(replies)
         .thenApply(values -> values.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** With TLS, the URL holds an IP address, as {@link NodeTls#configureHttpClient} requires. */
+  private String resolveUrl(NodeInfo node) {
+    if (!hasTls) {
+      return node.url();
+    }
+    URI url = URI.create(node.url());
+    return "https://"
+        + NetUtil.toSocketAddressString(new InetSocketAddress(url.getHost(), url.getPort()));
   }
 
   private static <T> Optional<T> decodeReply(Response response, Class<T> replyType) {

@@ -28,8 +28,8 @@ final class Routes {
 
   static final Route DRAIN_WORKER = Route.ofCommand(POST, "/v1/workers/{worker}/drain");
   static final Route GET_METRICS = Route.ofQuery(GET, "/metrics");
-  static final Route GET_HEALTH = Route.ofQuery(GET, "/healthz");
-  static final Route GET_READINESS = Route.ofQuery(GET, "/readyz");
+  static final Route GET_HEALTH = Route.ofPublic("/healthz");
+  static final Route GET_READINESS = Route.ofPublic("/readyz");
   static final Route GET_INDEX = Route.ofQuery(GET, "/");
 
   /** In the internal routes, {@code {job}} is the job's id and {@code {task}} a packed task id. */

@@ -3,11 +3,14 @@ package dev.braid.server.http;
 import dev.braid.server.runtime.ByteBudget;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SocketAcceptor;
+import dev.braid.server.security.NodeTls;
+import dev.braid.server.security.SecuritySettings;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Spreads HTTP connections over event loops. It ends when those loops close. */
 public final class HttpServer {
@@ -21,24 +24,33 @@ public final class HttpServer {
 
   private final List<EventLoop> loops;
   private final Router router;
-  private final OriginGuard guard;
+  private final AccessGuard guard;
+  private final @Nullable NodeTls tls;
   private final ByteBudget bodyBudget = new ByteBudget(4L * MAX_BODY_BYTES);
   private final ByteBudget largeReplyBudget = new ByteBudget(4L * MAX_BODY_BYTES);
   private int nextLoopIndex;
 
-  private HttpServer(List<EventLoop> loops, Router router, OriginGuard guard) {
+  private HttpServer(
+      List<EventLoop> loops, Router router, AccessGuard guard, @Nullable NodeTls tls) {
     this.loops = loops;
     this.router = router;
     this.guard = guard;
+    this.tls = tls;
   }
 
-  /** Serves {@code router} on the connections of {@code acceptor}. */
+  /** Serves {@code router} without TLS and tokens. {@code acceptor} must be bound to loopback. */
   public static void start(
       SocketAcceptor acceptor, String advertisedAddress, List<EventLoop> loops, Router router) {
-    boolean isLoopback = acceptor.getBoundAddress().getAddress().isLoopbackAddress();
-    HttpServer server =
-        new HttpServer(loops, router, new OriginGuard(isLoopback, advertisedAddress));
+    HttpServer server = new HttpServer(loops, router, new OriginGuard(advertisedAddress), null);
     acceptor.startAccepting(server::registerConnection);
+  }
+
+  /** Serves {@code router} over TLS, to nodes and to the bearers of tokens. */
+  public static void startSecured(
+      SocketAcceptor acceptor, NodeTls tls, List<EventLoop> loops, Router router) {
+    SecuritySettings settings = tls.getSettings();
+    TokenGuard guard = new TokenGuard(settings.adminTokens(), settings.readTokens());
+    acceptor.startAccepting(new HttpServer(loops, router, guard, tls)::registerConnection);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -50,6 +62,10 @@ public final class HttpServer {
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(MAX_BODY_BYTES);
+    if (tls != null) {
+      channel.pipeline().addLast(new PlaintextRefusal(), tls.createHttpHandler());
+    }
+    AccessGuard connectionGuard = tls == null ? guard : new NodeExemption(channel, guard);
     channel
         .pipeline()
         .addLast(
@@ -58,7 +74,7 @@ public final class HttpServer {
             new RequestReader(
                 new ResponseQueue(channel, largeReplyBudget),
                 bodyBudget,
-                (head, body) -> router.dispatchRequest(head, body, loopIndex, guard)));
+                head -> router.routeRequest(head, loopIndex, connectionGuard)));
     loops.get(loopIndex).getIoLoop().register(channel);
   }
 }

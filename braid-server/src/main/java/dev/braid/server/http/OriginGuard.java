@@ -7,23 +7,24 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 
 /**
- * Keeps web pages from changing a cluster through the user's browser, either with a cross-origin
- * request or with a DNS name that the page's owner has pointed at loopback.
+ * Guards a loopback node, which has no tokens. It keeps web pages from reading or changing the
+ * cluster through the user's browser, either with a cross-origin request or with a DNS name that
+ * the page's owner has pointed at loopback.
  *
  * @param advertisedAddress the node's {@code host:port}, whose host is accepted beside loopback
  */
-record OriginGuard(boolean isBoundToLoopback, String advertisedAddress) {
-  void checkHeaders(HttpHeaders headers) {
+record OriginGuard(String advertisedAddress) implements AccessGuard {
+  @Override
+  public void checkHeaders(HttpHeaders headers, Access requiredAccess) {
     String host = headers.get(HttpHeaderNames.HOST);
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     if (origin != null
         && !origin.equalsIgnoreCase("http://" + host)
         && !origin.equalsIgnoreCase("https://" + host)) {
       throw new HttpException(
-          HttpResponseStatus.FORBIDDEN,
-          "Origin '" + origin + "' differs from Host '" + host + "' on a route that changes state");
+          HttpResponseStatus.FORBIDDEN, "Origin '" + origin + "' differs from Host '" + host + "'");
     }
-    if (isBoundToLoopback && host != null && !isOwnHost(removePort(host))) {
+    if (host != null && !isOwnHost(removePort(host))) {
       throw new HttpException(
           HttpResponseStatus.FORBIDDEN,
           "Host '" + host + "' is neither loopback nor this node's advertised host");

@@ -18,8 +18,9 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,20 +35,21 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
   private final ResponseQueue responses;
   private final ByteBudget bodyBudget;
-  private final BiFunction<HttpRequest, byte[], CompletableFuture<Response>> dispatcher;
+  private final Function<HttpRequest, Router.Dispatcher> router;
 
   /** The request in progress. Null between requests, and while a refused body is discarded. */
   private @Nullable HttpRequest head;
 
+  private Router.@Nullable Dispatcher dispatcher;
   private ByteWriter body = new ByteWriter(0);
 
   RequestReader(
       ResponseQueue responses,
       ByteBudget bodyBudget,
-      BiFunction<HttpRequest, byte[], CompletableFuture<Response>> dispatcher) {
+      Function<HttpRequest, Router.Dispatcher> router) {
     this.responses = responses;
     this.bodyBudget = bodyBudget;
-    this.dispatcher = dispatcher;
+    this.router = router;
   }
 
   @Override
@@ -104,10 +106,17 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
   private void handleHead(ChannelHandlerContext context, HttpRequest request) {
     boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
-    if (HttpUtil.getContentLength(request, 0L) > HttpServer.MAX_BODY_BYTES) {
+    try {
+      dispatcher = router.apply(request);
+      if (HttpUtil.getContentLength(request, 0L) > HttpServer.MAX_BODY_BYTES) {
+        throw new HttpException("the body is too large", describeOversizedBody());
+      }
+    } catch (HttpException refusal) {
       // A client that expects 100 may or may not send its body, so the connection cannot go on.
-      refuseRequest(request, describeOversizedBody(), expectsContinue);
-    } else if (expectsContinue && responses.isEmpty()) {
+      refuseRequest(request, refusal.getResponse(), expectsContinue);
+      return;
+    }
+    if (expectsContinue && responses.isEmpty()) {
       context.writeAndFlush(ResponseEncoder.encodeContinue(context.alloc()));
     }
   }
@@ -129,7 +138,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (content instanceof LastHttpContent) {
       byte[] completeBody = takeBody();
-      CompletableFuture<Response> reply = dispatcher.apply(request, completeBody);
+      CompletableFuture<Response> reply =
+          Objects.requireNonNull(dispatcher).dispatchRequest(completeBody);
       int reservedBytes = completeBody.length;
       if (reservedBytes > 0) {
         reply.thenRun(() -> bodyBudget.release(reservedBytes));

@@ -33,25 +33,34 @@ public final class Router {
     entries.add(new Entry(route, handler));
   }
 
-  /** Returns a future that always completes normally. */
-  CompletableFuture<Response> dispatchRequest(
-      HttpRequest head, byte[] body, int loopIndex, OriginGuard guard) {
-    try {
-      RequestTarget target = RequestTarget.parse(head.uri());
-      HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
-      for (Entry entry : entries) {
-        Route route = entry.route();
-        if (route.method().equals(method) && route.matchesPath(target.segments())) {
-          if (route.changesState()) {
-            guard.checkHeaders(head.headers());
-          }
-          return entry
-              .handler()
-              .handleRequest(new Request(route, target, body, loopIndex))
-              .exceptionally(Router::describeFailure);
+  /** Answers a request once its body is complete. The future always completes normally. */
+  interface Dispatcher {
+    CompletableFuture<Response> dispatchRequest(byte[] body);
+  }
+
+  /**
+   * Selects the handler before the body is read, so that a refused client takes no memory.
+   *
+   * @throws HttpException if no route matches, or {@code guard} refuses
+   */
+  Dispatcher routeRequest(HttpRequest head, int loopIndex, AccessGuard guard) {
+    RequestTarget target = RequestTarget.parse(head.uri());
+    HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+    for (Entry entry : entries) {
+      Route route = entry.route();
+      if (route.method().equals(method) && route.matchesPath(target.segments())) {
+        if (route.requiredAccess() != Access.PUBLIC) {
+          guard.checkHeaders(head.headers(), route.requiredAccess());
         }
+        return body -> callHandler(entry.handler(), new Request(route, target, body, loopIndex));
       }
-      return CompletableFuture.completedFuture(describeMismatch(method, target));
+    }
+    throw new HttpException("no route matches", describeMismatch(method, target));
+  }
+
+  private static CompletableFuture<Response> callHandler(Handler handler, Request request) {
+    try {
+      return handler.handleRequest(request).exceptionally(Router::describeFailure);
     } catch (RuntimeException failure) {
       return CompletableFuture.completedFuture(describeFailure(failure));
     }

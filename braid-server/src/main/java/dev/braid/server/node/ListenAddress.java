@@ -43,7 +43,7 @@ public record ListenAddress(String host, int port, @Nullable String advertised) 
   }
 
   /** Returns the socket address to bind. A wildcard needs an advertised address. */
-  InetSocketAddress resolveBindAddress() throws UnknownHostException {
+  InetSocketAddress resolveBindAddress(boolean hasClusterSecret) throws UnknownHostException {
     InetSocketAddress address = new InetSocketAddress(host, port);
     if (address.isUnresolved()) {
       throw new UnknownHostException("listen host '" + host + "' cannot be resolved");
@@ -52,7 +52,16 @@ public record ListenAddress(String host, int port, @Nullable String advertised) 
       throw new IllegalArgumentException(
           "listen host '" + host + "' is a wildcard, so an advertised address is required");
     }
+    if (!hasClusterSecret && !address.getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "listen host '%s' is not loopback, so the node needs a cluster secret: pass --cluster-secret-file, or set BRAID_CLUSTER_SECRET (see docs/security.md)"
+              .formatted(host));
+    }
     return address;
+  }
+
+  String getAdvertisedHost() {
+    return advertised == null ? host : parse(advertised, null).host;
   }
 
   /** Returns the {@code host:port} that others dial once {@code boundPort} is bound. */

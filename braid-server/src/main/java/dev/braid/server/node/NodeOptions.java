@@ -1,10 +1,13 @@
 package dev.braid.server.node;
 
+import dev.braid.connectors.kafka.KafkaSettings;
+import dev.braid.server.security.SecuritySettings;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options that workers and coordinators share.
@@ -13,6 +16,8 @@ import java.util.regex.Pattern;
  * @param coordinatorAddresses the {@code host:port} of every coordinator's node traffic as this
  *     node dials it. A coordinator's list includes itself
  * @param dataDirectory is created and locked, and may be deleted between runs
+ * @param security null for a node without TLS and tokens, which may listen only on loopback
+ * @param kafka the settings for the Kafka clusters that need TLS or SASL
  */
 public record NodeOptions(
     String id,
@@ -20,7 +25,9 @@ public record NodeOptions(
     ListenAddress httpAddress,
     List<String> coordinatorAddresses,
     URI storage,
-    Path dataDirectory) {
+    Path dataDirectory,
+    @Nullable SecuritySettings security,
+    List<KafkaSettings> kafka) {
   private static final Pattern LABEL = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
   public NodeOptions {

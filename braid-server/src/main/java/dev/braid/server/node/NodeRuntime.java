@@ -14,6 +14,8 @@ import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.runtime.Watchdog;
+import dev.braid.server.security.NodeTls;
+import dev.braid.server.security.SecuritySettings;
 import dev.braid.server.transport.Transport;
 import dev.braid.server.transport.TransportOwner;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +34,7 @@ final class NodeRuntime {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
   private static final int HTTP_THREAD_COUNT = 2;
+  private static final int TLS_THREAD_COUNT = 2;
   private static final int RESOLVER_THREAD_COUNT = 8;
   private static final Duration WATCHDOG_INTERVAL = Duration.ofSeconds(2);
   private static final int MAX_MISSED_WATCHDOG_CHECKS = 15;
@@ -49,6 +53,7 @@ final class NodeRuntime {
   private final NodeOptions options;
   private final NodeResources resources;
   private final Executor resolver;
+  private final @Nullable NodeTls tls;
   private final Watchdog watchdog;
   private final SocketAcceptor httpAcceptor;
   private final String httpAddress;
@@ -67,7 +72,15 @@ final class NodeRuntime {
                 FatalErrors::haltProcess));
     httpExecutor = startPool("http", HTTP_THREAD_COUNT);
     resolver = startPool("resolver", RESOLVER_THREAD_COUNT);
-    client = new NodeClient(httpExecutor);
+    SecuritySettings security = options.security();
+    tls =
+        security == null
+            ? null
+            : new NodeTls(
+                security,
+                options.httpAddress().getAdvertisedHost(),
+                startPool("tls", TLS_THREAD_COUNT));
+    client = new NodeClient(httpExecutor, resolver, tls);
     metrics = new NodeMetrics(httpExecutor);
     objectStore =
         resources.addResource(
@@ -77,12 +90,16 @@ final class NodeRuntime {
                 FatalErrors.createThreadFactory(options.id() + "-store"),
                 metrics::countObjectStoreRequest));
     networkLoop = startLoop("network");
-    nodeAcceptor = SocketAcceptor.bind(networkLoop, options.nodeAddress().resolveBindAddress());
-    httpAcceptor = SocketAcceptor.bind(networkLoop, options.httpAddress().resolveBindAddress());
+    nodeAcceptor =
+        SocketAcceptor.bind(networkLoop, options.nodeAddress().resolveBindAddress(tls != null));
+    httpAcceptor =
+        SocketAcceptor.bind(networkLoop, options.httpAddress().resolveBindAddress(tls != null));
     httpAddress = options.httpAddress().formatAdvertised(httpAcceptor.getBoundAddress().getPort());
     String address =
         options.nodeAddress().formatAdvertised(nodeAcceptor.getBoundAddress().getPort());
-    info = new NodeInfo(options.id(), address, rack, "http://" + httpAddress);
+    info =
+        new NodeInfo(
+            options.id(), address, rack, (tls == null ? "http://" : "https://") + httpAddress);
   }
 
   EventLoop startLoop(String name) {
@@ -98,7 +115,7 @@ final class NodeRuntime {
 
   /** Creates a transport whose metrics have the label {@code plane}. */
   Transport createTransport(String plane, EventLoop loop, TransportOwner owner) {
-    Transport transport = new Transport(loop, resolver, owner);
+    Transport transport = new Transport(loop, resolver, owner, tls);
     metrics.addTransport(plane, transport.getCounters());
     return transport;
   }
@@ -120,7 +137,11 @@ final class NodeRuntime {
         samples ->
             samples.addGauge(
                 "ready", "Whether the node is ready.", isReady.getAsBoolean() ? 1 : 0));
-    HttpServer.start(httpAcceptor, httpAddress, loops, router);
+    if (tls == null) {
+      HttpServer.start(httpAcceptor, httpAddress, loops, router);
+    } else {
+      HttpServer.startSecured(httpAcceptor, tls, loops, router);
+    }
     NodeRoutes.warmUp(client, info);
     LOG.info("{} serves nodes at {} and HTTP at {}", info.id(), info.address(), info.url());
     return new RunningNode(info, isReady, resources);

@@ -68,13 +68,11 @@ public final class WorkerNode {
 
   private WorkerNode(WorkerOptions options, NodeResources resources) throws IOException {
     runtime = new NodeRuntime(options.node(), options.rack(), resources);
-    kafka = resources.addResource(new KafkaConnectors(Map.of()));
+    kafka = resources.addResource(new KafkaConnectors(options.node().kafka()));
     int threadCount = Math.max(MIN_BACKGROUND_THREAD_COUNT, options.loopCount());
     background = runtime.startPool("background", threadCount);
     // One thread stays free for sinks and checkpoints.
-    chunkPermits =
-        new Permits(
-            (int) Math.min(threadCount - 1, HEAP_BYTES / HEAP_BYTES_PER_CHUNK));
+    chunkPermits = new Permits((int) Math.min(threadCount - 1, HEAP_BYTES / HEAP_BYTES_PER_CHUNK));
     Path dataDirectory = options.node().dataDirectory();
     long diskCacheBytes = Files.getFileStore(dataDirectory).getTotalSpace() / 2;
     storeResources =

@@ -3,17 +3,20 @@ package dev.braid.server.transport;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.channel.PacketSender;
 import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.security.NodeTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,15 @@ final class Connection extends ByteToMessageDecoder {
     this.channel = channel;
     link = dialingLink;
     channel.config().setWriteBufferWaterMark(WATER_MARK);
+    NodeTls tls = transport.getTls();
+    if (tls != null) {
+      channel
+          .pipeline()
+          .addLast(
+              dialingLink == null
+                  ? tls.createAcceptingHandler(channel.alloc())
+                  : tls.createDialingHandler(channel.alloc()));
+    }
     channel
         .pipeline()
         .addLast(
@@ -88,6 +100,9 @@ final class Connection extends ByteToMessageDecoder {
       input.skipBytes(input.readableBytes());
       return;
     }
+    if (!isEstablished && NodeTls.startsWithHandshake(input)) {
+      throw new FormatException("the peer uses TLS, but this node has no cluster secret");
+    }
     Frame frame =
         Frame.readFrom(input, isEstablished ? PacketSender.MAX_PACKET_BYTES : Handshake.MAX_BYTES);
     if (frame != null && !isEstablished) {
@@ -118,8 +133,15 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     FatalErrors.haltOnError(failure);
-    if (!(failure instanceof IOException)) {
-      transport.logRefusal(channel, failure.getCause() == null ? failure : failure.getCause());
+    Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+    if (cause instanceof NotSslRecordException) {
+      // The exception's message would quote the peer's bytes.
+      transport.logRefusal(channel, "this node has a cluster secret, but the peer uses no TLS");
+    } else if (cause instanceof SSLException) {
+      transport.logRefusal(
+          channel, "TLS failed, as it does when the cluster secrets differ: " + cause.getMessage());
+    } else if (!(failure instanceof IOException)) {
+      transport.logRefusal(channel, String.valueOf(cause.getMessage()));
     }
     channel.close();
   }

@@ -4,6 +4,7 @@ import dev.braid.core.channel.PacketSender;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.runtime.SystemClock;
+import dev.braid.server.security.NodeTls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,15 +31,17 @@ public final class Transport {
   private final EventLoop loop;
   private final Executor resolver;
   private final TransportOwner owner;
+  private final @Nullable NodeTls tls;
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private final TransportCounters counters = new TransportCounters();
   private long nextLogNanos;
 
-  /** {@code resolver} runs the blocking lookups of host names. */
-  public Transport(EventLoop loop, Executor resolver, TransportOwner owner) {
+  /** {@code resolver} runs the blocking lookups of host names. {@code tls} is null on loopback. */
+  public Transport(EventLoop loop, Executor resolver, TransportOwner owner, @Nullable NodeTls tls) {
     this.loop = loop;
     this.resolver = resolver;
     this.owner = owner;
+    this.tls = tls;
     loop.getIoLoop()
         .scheduleWithFixedDelay(
             () -> links.values().removeIf(PeerLink::isUnused),
@@ -73,6 +77,10 @@ public final class Transport {
     return owner;
   }
 
+  @Nullable NodeTls getTls() {
+    return tls;
+  }
+
   PeerLink getLink(String address) {
     PeerLink link = links.get(address);
     return link != null ? link : links.computeIfAbsent(address, key -> new PeerLink(this, key));
@@ -105,11 +113,11 @@ public final class Transport {
   }
 
   /** Logs a protocol violation, at a limited rate because the peer will try again. */
-  void logRefusal(Channel channel, Throwable cause) {
+  void logRefusal(Channel channel, String cause) {
     long nowNanos = SystemClock.INSTANCE.getNanos();
     if (nowNanos >= nextLogNanos) {
       nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
-      LOG.warn("Closing the connection with {}: {}", channel.remoteAddress(), cause.getMessage());
+      LOG.warn("Closing the connection with {}: {}", channel.remoteAddress(), cause);
     }
   }
 }

@@ -158,12 +158,15 @@ class HttpServerTest {
     "localhost:1, http://localhost:2, 403",
     "localhost:1, null, 403",
     "127.0.0.1.other.example, , 403",
+    "127.0.0.1:1, null, 403",
     "other.example:1, http://other.example:1, 403"
   })
-  void commandNeedsOwnHostAndOrigin(String host, String origin, String status) throws IOException {
+  void queryAndCommandNeedOwnHostAndOrigin(String host, String origin, String status)
+      throws IOException {
     String headers = "Host: " + host + (origin == null ? "" : "\r\nOrigin: " + origin);
-    assertThat(listStatuses(exchangeText("POST /count HTTP/1.1\r\n" + headers + "\r\n\r\n")))
-        .containsExactly(status);
+    String head = " HTTP/1.1\r\n" + headers + "\r\n\r\n";
+    assertThat(listStatuses(exchangeText("POST /count" + head + "GET /echo/a" + head)))
+        .containsExactly(status, status);
   }
 
   private String exchangeText(String requests) throws IOException {

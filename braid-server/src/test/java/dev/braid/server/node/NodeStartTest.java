@@ -60,6 +60,13 @@ class NodeStartTest {
         .withMessageContaining("advertised address is required");
   }
 
+  @Test
+  void listenerBeyondLoopbackNeedsAClusterSecret() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> startWorker("a", new ListenAddress("0.0.0.0", 0, "127.0.0.1:1")))
+        .withMessageContaining("'0.0.0.0' is not loopback, so the node needs a cluster secret");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "host", "host:", ":1", "host:70000", "http://host:1", "host:1/path"})
   void malformedAddressIsRefused(String address) {
@@ -70,7 +77,14 @@ class NodeStartTest {
     List<String> coordinators = TestCluster.allocateAddresses(1);
     NodeOptions options =
         new NodeOptions(
-            id, nodeAddress, FREE_PORT, coordinators, directory.toUri(), directory.resolve(id));
+            id,
+            nodeAddress,
+            FREE_PORT,
+            coordinators,
+            directory.toUri(),
+            directory.resolve(id),
+            null,
+            List.of());
     return WorkerNode.start(new WorkerOptions(options, "rack", 1));
   }
 }

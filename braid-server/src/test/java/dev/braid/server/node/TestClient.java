@@ -10,14 +10,18 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 
-/** Calls one node's HTTP routes. */
-record TestClient(Node node) {
+/** Calls one node's HTTP routes. {@code token} may be null. */
+record TestClient(Node node, HttpClient http, String token) {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   record Reply(int status, HttpHeaders headers, String text) {
     JsonNode parseJson() {
       return Json.parseObject(text.getBytes(StandardCharsets.UTF_8));
     }
+  }
+
+  TestClient(Node node) {
+    this(node, HTTP, null);
   }
 
   Reply get(String path) {
@@ -33,13 +37,15 @@ record TestClient(Node node) {
   }
 
   private Reply sendRequest(String method, String path, byte[] body) {
-    HttpRequest request =
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(node.getUrl() + path))
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-            .timeout(Duration.ofMinutes(2))
-            .build();
+            .timeout(Duration.ofMinutes(2));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
     HttpResponse<String> response =
-        HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+        http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
     return new Reply(response.statusCode(), response.headers(), response.body());
   }
 }

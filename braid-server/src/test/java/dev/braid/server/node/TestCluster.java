@@ -3,8 +3,10 @@ package dev.braid.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
+import dev.braid.connectors.kafka.KafkaSettings;
 import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.localkafka.LocalKafka;
+import dev.braid.server.security.SecuritySettings;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -27,30 +29,52 @@ final class TestCluster implements AutoCloseable {
 
   private final Path directory;
 
+  /** The settings of the nodes that start from now on. */
+  SecuritySettings security;
+
+  List<KafkaSettings> kafkaSettings = List.of();
+
   TestCluster(Path directory) throws IOException {
+    this(directory, LocalKafka.startCluster(directory.resolve("kafka"), 1));
+  }
+
+  TestCluster(Path directory, LocalKafka kafka) {
     this.directory = directory;
-    kafka = LocalKafka.startCluster(directory.resolve("kafka"), 1);
+    this.kafka = kafka;
   }
 
   void startNodes() throws IOException {
     Files.createDirectory(directory.resolve("storage"));
     List<String> addresses = allocateAddresses(3);
-    for (String address : addresses) {
-      String id = "coordinator-" + coordinators.size();
-      coordinators.add(
-          CoordinatorNode.start(
-              createOptions(id, ListenAddress.parse(address, null), addresses),
-              CoordinatorSettings.DEFAULT));
+    for (int index = 0; index < addresses.size(); index++) {
+      coordinators.add(startCoordinator(index, addresses));
     }
     for (int index = 0; index < 2; index++) {
       workers.add(startWorker("worker-" + index, addresses));
     }
-    await().atMost(Duration.ofMinutes(1)).until(() -> listNodes().stream().allMatch(Node::isReady));
+    waitUntilReady();
   }
 
   Node startWorker(String id, List<String> coordinatorAddresses) throws IOException {
     NodeOptions options = createOptions(id, ListenAddress.ofLoopback(0), coordinatorAddresses);
     return WorkerNode.start(new WorkerOptions(options, "rack-of-" + id, 2));
+  }
+
+  /** Restarts one node after another, and runs {@code check} when each is ready again. */
+  void restartNodes(Runnable check) throws IOException {
+    List<String> addresses = coordinators.stream().map(Node::getNodeAddress).toList();
+    for (int index = 0; index < coordinators.size(); index++) {
+      coordinators.get(index).close();
+      coordinators.set(index, startCoordinator(index, addresses));
+      waitUntilReady();
+      check.run();
+    }
+    for (int index = 0; index < workers.size(); index++) {
+      workers.get(index).close();
+      workers.set(index, startWorker("worker-" + index, addresses));
+      waitUntilReady();
+      check.run();
+    }
   }
 
   List<Node> listNodes() {
@@ -92,6 +116,16 @@ final class TestCluster implements AutoCloseable {
     kafka.close();
   }
 
+  private Node startCoordinator(int index, List<String> addresses) throws IOException {
+    ListenAddress address = ListenAddress.parse(addresses.get(index), null);
+    return CoordinatorNode.start(
+        createOptions("coordinator-" + index, address, addresses), CoordinatorSettings.DEFAULT);
+  }
+
+  private void waitUntilReady() {
+    await().atMost(Duration.ofMinutes(1)).until(() -> listNodes().stream().allMatch(Node::isReady));
+  }
+
   private NodeOptions createOptions(String id, ListenAddress address, List<String> coordinators) {
     return new NodeOptions(
         id,
@@ -99,6 +133,8 @@ final class TestCluster implements AutoCloseable {
         ListenAddress.ofLoopback(0),
         coordinators,
         directory.resolve("storage").toUri(),
-        directory.resolve(id));
+        directory.resolve(id),
+        security,
+        kafkaSettings);
   }
 }

@@ -3,6 +3,7 @@ package dev.braid.server.transport;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.runtime.SystemClock;
+import dev.braid.server.security.NodeTls;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,13 +25,13 @@ final class TestPeer implements TransportOwner, AutoCloseable {
   private final CompletableFuture<Void> resumption = new CompletableFuture<>();
   private final String scope;
 
-  TestPeer(String scope, int requestedPort) throws IOException {
+  TestPeer(String scope, int requestedPort, NodeTls tls) throws IOException {
     this.scope = scope;
     SocketAcceptor acceptor =
         SocketAcceptor.bind(loop, new InetSocketAddress(NetUtil.LOCALHOST4, requestedPort));
     port = acceptor.getBoundAddress().getPort();
     address = "127.0.0.1:" + port;
-    transport = new Transport(loop, Runnable::run, this);
+    transport = new Transport(loop, Runnable::run, this, tls);
     transport.acceptConnections(acceptor);
   }
 

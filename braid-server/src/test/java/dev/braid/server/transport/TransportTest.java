@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.PacketSender;
+import dev.braid.server.security.NodeTls;
+import dev.braid.server.security.TestSecrets;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.Socket;
@@ -13,13 +15,22 @@ import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
+@ParameterizedClass(name = "hasTls={0}")
+@ValueSource(booleans = {false, true})
 class TransportTest {
-  @AutoClose private final TestPeer sender = new TestPeer("cluster", 0);
-  @AutoClose private final TestPeer receiver = new TestPeer("cluster", 0);
+  private final NodeTls tls;
+  @AutoClose private final TestPeer sender;
+  @AutoClose private final TestPeer receiver;
 
-  TransportTest() throws IOException {}
+  TransportTest(boolean hasTls) throws IOException {
+    tls = hasTls ? TestSecrets.createTls("a") : null;
+    sender = new TestPeer("cluster", 0, tls);
+    receiver = new TestPeer("cluster", 0, tls);
+  }
 
   @Test
   void packetsOfAllSizesArriveUnalteredOnTheirStreams() throws InterruptedException {
@@ -53,7 +64,7 @@ class TransportTest {
     assertThat(sender.disconnects.take()).isEqualTo(receiver.address);
     assertThat(sender.sendUntilEvent(receiver, 1, sender.brokenLinks)).isEqualTo(receiver.address);
 
-    try (TestPeer successor = new TestPeer("cluster", receiver.port)) {
+    try (TestPeer successor = new TestPeer("cluster", receiver.port, tls)) {
       assertThat(sender.sendUntilEvent(successor, 1, successor.received).payload()).hasSize(1);
     }
   }
@@ -81,7 +92,7 @@ class TransportTest {
     }
     assertThat(sender.transport.getCounters().droppedPackets().sum()).isGreaterThan(100);
 
-    try (TestPeer other = new TestPeer("cluster", 0)) {
+    try (TestPeer other = new TestPeer("cluster", 0, tls)) {
       sender.transport.sendPacket(other.address, 7, mebibyte);
       assertThat(other.received.take().stream()).isEqualTo(7);
     }
@@ -89,7 +100,7 @@ class TransportTest {
 
   @Test
   void nodeOfAnotherClusterGetsNoPacket() throws Exception {
-    try (TestPeer foreign = new TestPeer("other cluster", 0)) {
+    try (TestPeer foreign = new TestPeer("other cluster", 0, tls)) {
       assertThat(sender.sendUntilEvent(foreign, 1, sender.brokenLinks)).isEqualTo(foreign.address);
       assertThat(foreign.received).isEmpty();
     }
@@ -100,7 +111,7 @@ class TransportTest {
     try (Socket socket = new Socket(NetUtil.LOCALHOST4, receiver.port)) {
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
       assertThat(socket.getInputStream().readAllBytes())
-          .hasSize(receiver.createHandshake().encodeFrame().getSizeBytes());
+          .hasSize(tls != null ? 0 : receiver.createHandshake().encodeFrame().getSizeBytes());
     }
     assertThat(receiver.received).isEmpty();
   }

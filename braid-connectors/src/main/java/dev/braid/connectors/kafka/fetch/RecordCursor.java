@@ -136,7 +136,7 @@ public final class RecordCursor {
       int second = array[position + 1];
       if ((first & second) >= 0) {
         int secondMask = first >> 7;
-        int bits = (first & 0x7F) | ((second << 7) & secondMask);
+        long bits = (first & 0x7F) | ((second << 7) & secondMask);
         position += 1 - secondMask;
         return (bits >>> 1) ^ -(bits & 1);
       }
