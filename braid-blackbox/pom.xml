@@ -14,6 +14,10 @@
       <groupId>dev.braid</groupId>
       <artifactId>braid-local-kafka</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.braid</groupId>
+      <artifactId>braid-local-minio</artifactId>
+    </dependency>
     <!-- Only the class path of the node processes. This module cannot import the product. -->
     <dependency>
       <groupId>dev.braid</groupId>

@@ -1,10 +1,10 @@
 package dev.braid.blackbox;
 
+import dev.braid.blackbox.cluster.ClusterSettings;
 import dev.braid.blackbox.scenario.RunSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -27,15 +27,8 @@ final class LoadOptions {
       description = "For the output. The default is a new temporary directory.")
   private @Nullable Path outputDirectory;
 
-  RunSettings createRunSettings(int workerCount, int brokerCount, List<String> coordinatorOptions) {
-    return new RunSettings(
-        workerCount,
-        brokerCount,
-        partitionCount,
-        parallelism,
-        eventsPerSecond,
-        seed,
-        coordinatorOptions);
+  RunSettings createRunSettings(ClusterSettings cluster) {
+    return new RunSettings(cluster, partitionCount, parallelism, eventsPerSecond, seed);
   }
 
   Path createOutputDirectory() throws IOException {

@@ -1,6 +1,7 @@
 package dev.braid.blackbox;
 
 import dev.braid.blackbox.check.Report;
+import dev.braid.blackbox.cluster.ClusterSettings;
 import dev.braid.blackbox.fault.FaultKind;
 import dev.braid.blackbox.fault.RandomFaults;
 import dev.braid.blackbox.scenario.Bursts;
@@ -41,6 +42,11 @@ final class RunCommand implements Callable<Integer> {
   private int brokerCount = 3;
 
   @Option(
+      names = "--s3",
+      description = "Store in MinIO, which must be on PATH, not in a directory.")
+  private boolean usesS3;
+
+  @Option(
       names = "--coordinator-option",
       paramLabel = "OPTION",
       description = "Repeatable. The default lets planned moves meet the faults.")
@@ -65,7 +71,8 @@ final class RunCommand implements Callable<Integer> {
     Report report =
         LocalRun.executeRun(
             "random faults with seed " + load.seed,
-            load.createRunSettings(workerCount, brokerCount, coordinatorOptions),
+            load.createRunSettings(
+                new ClusterSettings(workerCount, brokerCount, usesS3, coordinatorOptions)),
             load.createOutputDirectory(),
             run ->
                 Bursts.runWithBursts(

@@ -12,8 +12,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "scenario", description = "Checks named scenarios, each on a new local cluster.")
 final class ScenarioCommand implements Callable<Integer> {
-  private static final int WORKER_COUNT = 4;
-
   @Mixin private LoadOptions load;
 
   @Parameters(
@@ -29,7 +27,7 @@ final class ScenarioCommand implements Callable<Integer> {
       Report report =
           LocalRun.executeRun(
               "scenario " + scenario,
-              load.createRunSettings(WORKER_COUNT, 1, List.of()),
+              load.createRunSettings(scenario.getClusterSettings()),
               directory.resolve(scenario.toString()),
               scenario::runScript);
       System.out.print(report.formatText());

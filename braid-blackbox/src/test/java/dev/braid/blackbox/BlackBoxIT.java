@@ -3,6 +3,7 @@ package dev.braid.blackbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.blackbox.check.Report;
+import dev.braid.blackbox.cluster.ClusterSettings;
 import dev.braid.blackbox.fault.FaultKind;
 import dev.braid.blackbox.fault.RandomFaults;
 import dev.braid.blackbox.scenario.LocalRun;
@@ -32,7 +33,7 @@ class BlackBoxIT {
     Report report =
         LocalRun.executeRun(
             "short run",
-            new RunSettings(3, 1, 2, 4, 1500, SEED, List.of()),
+            new RunSettings(new ClusterSettings(3, 1, false, List.of()), 2, 4, 1500, SEED),
             directory,
             run -> RandomFaults.injectEachFault(run.getInjector(), FAULTS, SEED));
     System.out.print(report.formatText());

@@ -29,12 +29,16 @@ record FaultWindow(Fault fault, long startMicros, long endMicros, Set<String> fa
     return fromMicros <= endMicros && toMicros >= startMicros;
   }
 
-  boolean affectsTask(String task) {
+  boolean mayRestartTask(String task) {
     return fault.global() || failedTasks.contains(task);
   }
 
+  boolean affectsTask(String task) {
+    return fault.kafka() || mayRestartTask(task);
+  }
+
   boolean affectsAnyTask() {
-    return fault.global() || !failedTasks.isEmpty();
+    return fault.global() || fault.kafka() || !failedTasks.isEmpty();
   }
 
   private static FaultWindow createWindow(Fault fault, List<TaskSample> samples) {

@@ -29,6 +29,7 @@ final class IsolationChecker {
   private final Findings findings = new Findings("IsolationChecker (P3)");
   private final Map<Integer, String> sourcesByPartition = new HashMap<>();
   private final FreshnessTable freshness;
+  private final KafkaStalls kafkaStalls;
   private final List<Delay> longDelays = new ArrayList<>();
   private long maxCompletenessAgeMicros;
 
@@ -37,6 +38,7 @@ final class IsolationChecker {
     this.windows = windows;
     this.clockTolerance = clockTolerance;
     freshness = new FreshnessTable(windows);
+    kafkaStalls = new KafkaStalls(history);
     history.taskSamples().stream()
         .flatMap(sample -> sample.tasks().stream())
         .filter(task -> task.partition() != null)
@@ -62,8 +64,9 @@ final class IsolationChecker {
     long topicLimitMicros = LIMIT_MICROS + freshness.getNormalMedianMicros(true);
     for (Delay delay : longDelays) {
       boolean isTopic = delay.reader().equals(Observation.TOPIC_READER);
-      if (delay.micros() > (isTopic ? topicLimitMicros : httpLimitMicros)) {
-        long startMicros = delay.event().acknowledgedMicros();
+      long startMicros = delay.event().acknowledgedMicros();
+      long stalledMicros = kafkaStalls.sumStalledMicros(startMicros, startMicros + delay.micros());
+      if (delay.micros() - stalledMicros > (isTopic ? topicLimitMicros : httpLimitMicros)) {
         findings.addViolation(
             "an event off the failed paths is late " + (isTopic ? "in the topic" : "over HTTP"),
             delay,
@@ -74,6 +77,10 @@ final class IsolationChecker {
     findings.addFigure(
         "complete_through was at most %d ms old while no task had failed"
             .formatted(maxCompletenessAgeMicros / 1000));
+    long stalledMicros = kafkaStalls.sumStalledMicros(0, Long.MAX_VALUE);
+    if (stalledMicros > 0) {
+      findings.addFigure("Kafka stalled the producers for " + stalledMicros / 1000 + " ms");
+    }
     return findings;
   }
 
@@ -147,7 +154,10 @@ final class IsolationChecker {
       return;
     }
     long ageMicros =
-        read.startMicros() - row.completeThroughMicros() - clockTolerance.getMaxBehindMicros(read);
+        read.startMicros()
+            - row.completeThroughMicros()
+            - clockTolerance.getMaxBehindMicros(read)
+            - kafkaStalls.sumStalledMicros(row.completeThroughMicros(), read.startMicros());
     maxCompletenessAgeMicros = Math.max(maxCompletenessAgeMicros, ageMicros);
     if (ageMicros > LIMIT_MICROS) {
       findings.addViolation(

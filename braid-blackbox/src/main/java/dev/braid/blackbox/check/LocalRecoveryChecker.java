@@ -32,7 +32,7 @@ final class LocalRecoveryChecker {
         if (windows.stream()
             .noneMatch(
                 window ->
-                    window.affectsTask(task.id())
+                    window.mayRestartTask(task.id())
                         && window.overlapsInterval(previous.startMicros(), sample.endMicros()))) {
           findings.addViolation(
               "a task restarted that no fault had hit",

@@ -40,6 +40,10 @@ public final class Node {
     return url;
   }
 
+  public Path getDataDirectory() {
+    return dataDirectory;
+  }
+
   public synchronized void killProcess(boolean deletesData)
       throws IOException, InterruptedException {
     Process oldProcess = process;
@@ -95,7 +99,7 @@ public final class Node {
     }
   }
 
-  OptionalLong findPid() {
+  public OptionalLong findPid() {
     Process currentProcess = process;
     return currentProcess != null && currentProcess.isAlive()
         ? OptionalLong.of(currentProcess.pid())

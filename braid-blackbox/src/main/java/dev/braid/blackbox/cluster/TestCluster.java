@@ -4,6 +4,7 @@ import dev.braid.blackbox.record.ClientThreads.Step;
 import dev.braid.localkafka.DetachedJvm;
 import dev.braid.localkafka.KafkaBroker;
 import dev.braid.localkafka.LocalKafka;
+import dev.braid.localminio.LocalMinio;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -19,7 +20,8 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Kafka, coordinators and workers as local processes. Closing it or ending this JVM kills them. */
 public final class TestCluster implements AutoCloseable {
@@ -28,7 +30,6 @@ public final class TestCluster implements AutoCloseable {
       System.getenv().getOrDefault("BRAID_CLUSTER_SECRET", "").isEmpty() ? "http://" : "https://";
 
   private static final int COORDINATOR_COUNT = 3;
-  private static final int RACK_COUNT = 2;
   // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
   private static final int MIN_PORT = 10_000;
   private static final int MAX_PORT = 32_000;
@@ -37,6 +38,7 @@ public final class TestCluster implements AutoCloseable {
   private record Ports(int node, int nodeProxy, int http, int httpProxy) {}
 
   private final Path directory;
+  private final ClusterSettings settings;
   private final LocalKafka kafka;
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final Network network = new Network(nodes);
@@ -45,40 +47,39 @@ public final class TestCluster implements AutoCloseable {
   // other.
   private final Object storageLock = new Object();
   private int nextPort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
+  private @Nullable LocalMinio minio;
+  private String coordinatorsOption = "";
 
-  public TestCluster(Path directory, int brokerCount) throws IOException {
+  public TestCluster(Path directory, ClusterSettings settings) throws IOException {
+    this.settings = settings;
     this.directory = directory.toAbsolutePath();
-    kafka = LocalKafka.openCluster(this.directory.resolve("data/kafka"), brokerCount);
+    kafka = LocalKafka.openCluster(this.directory.resolve("data/kafka"), settings.brokerCount());
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
-  public void startCluster(int workerCount, List<String> coordinatorOptions) throws Exception {
+  public void startCluster() throws Exception {
     Files.createDirectories(getStorageDirectory());
+    if (settings.usesS3()) {
+      minio = LocalMinio.startServer(getStorageDirectory());
+    }
     List<Ports> coordinatorPorts = new ArrayList<>();
     for (int index = 0; index < COORDINATOR_COUNT; index++) {
       coordinatorPorts.add(findFreePorts());
     }
-    String coordinators =
+    coordinatorsOption =
         coordinatorPorts.stream()
             .map(ports -> formatAddress(ports.nodeProxy()))
-            .collect(Collectors.joining(","));
+            .collect(Collectors.joining(",", "--coordinators=", ""));
     for (int index = 0; index < COORDINATOR_COUNT; index++) {
       addNode(
           "coordinator",
           index,
           coordinatorPorts.get(index),
-          Stream.concat(Stream.of("--coordinators=" + coordinators), coordinatorOptions.stream())
-              .toList());
+          ClusterSettings.DEFAULT_HEAP_MEBIBYTES,
+          settings.coordinatorOptions());
     }
-    for (int index = 0; index < workerCount; index++) {
-      addNode(
-          "worker",
-          index,
-          findFreePorts(),
-          List.of(
-              "--coordinators=" + coordinators,
-              "--threads=2",
-              "--rack=rack-" + index % RACK_COUNT));
+    for (int index = 0; index < settings.workerCount(); index++) {
+      addWorker();
     }
     for (Node node : nodes) {
       node.startProcess();
@@ -90,6 +91,17 @@ public final class TestCluster implements AutoCloseable {
       broker.waitUntilReady();
     }
     waitUntilReady();
+  }
+
+  /** Returns a new worker in the next rack, which has not been started. */
+  public Node addWorker() throws IOException {
+    int index = nodes.size() - COORDINATOR_COUNT;
+    return addNode(
+        "worker",
+        index,
+        findFreePorts(),
+        settings.workerHeapMebibytes(),
+        List.of("--threads=2", "--rack=rack-" + index % settings.rackCount()));
   }
 
   /** Starts those of {@code stoppedNodes} that do not run, and waits until they serve HTTP. */
@@ -111,15 +123,17 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Renames the storage directory while {@code action} runs. Fails if a node has recreated it. */
+  /**
+   * Pauses MinIO or renames the storage directory while {@code action} runs. Fails if a node has
+   * recreated the directory.
+   */
   public void runWithoutStorage(Step action) throws Exception {
-    Path hiddenDirectory = directory.resolve("data/storage-unavailable");
     synchronized (storageLock) {
-      Files.move(getStorageDirectory(), hiddenDirectory);
+      setStorageAvailable(false);
       try {
         action.run();
       } finally {
-        Files.move(hiddenDirectory, getStorageDirectory());
+        setStorageAvailable(true);
       }
     }
   }
@@ -134,6 +148,14 @@ public final class TestCluster implements AutoCloseable {
 
   public List<Node> getWorkers() {
     return getNodes().subList(COORDINATOR_COUNT, nodes.size());
+  }
+
+  public List<Node> getRack(int rack) {
+    List<Node> workers = getWorkers();
+    return IntStream.range(0, workers.size())
+        .filter(index -> index % settings.rackCount() == rack)
+        .mapToObj(workers::get)
+        .toList();
   }
 
   public Map<String, URI> getWorkerUrls() {
@@ -158,28 +180,47 @@ public final class TestCluster implements AutoCloseable {
   public void close() throws IOException {
     killProcesses();
     network.close();
+    if (minio != null) {
+      minio.close();
+    }
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
   }
 
-  private void addNode(String role, int index, Ports ports, List<String> options)
+  private void setStorageAvailable(boolean isAvailable) throws IOException, InterruptedException {
+    Path hiddenDirectory = directory.resolve("data/storage-unavailable");
+    if (minio != null) {
+      (isAvailable ? Signal.CONT : Signal.STOP).sendToProcess(minio.getPid());
+    } else if (isAvailable) {
+      Files.move(hiddenDirectory, getStorageDirectory());
+    } else {
+      Files.move(getStorageDirectory(), hiddenDirectory);
+    }
+  }
+
+  private Node addNode(String role, int index, Ports ports, int heapMebibytes, List<String> options)
       throws IOException {
     String id = role + "-" + index;
     Path dataDirectory = directory.resolve("data").resolve(id);
     String home = Objects.requireNonNull(System.getProperty("braid.home"), "braid.home is not set");
     List<String> arguments =
-        new ArrayList<>(
-            List.of(
-                "@" + Path.of(home, "bin/lib/node-jvm.options").toAbsolutePath(),
-                "-Xmx768m",
-                "dev.braid.cli.Braid",
-                role,
-                "--id=" + id,
-                "--storage=" + getStorageDirectory().toUri(),
-                "--data-directory=" + dataDirectory,
-                "--listen=" + formatAddress(ports.node()),
-                "--advertise=" + formatAddress(ports.nodeProxy()),
-                "--http-listen=" + formatAddress(ports.http()),
-                "--http-advertise=" + formatAddress(ports.httpProxy())));
+        new ArrayList<>(minio == null ? List.of() : minio.listJvmOptions(minio.getEndpoint()));
+    arguments.addAll(
+        List.of(
+            "@" + Path.of(home, "bin/lib/node-jvm.options").toAbsolutePath(),
+            "-Xmx" + heapMebibytes + "m",
+            "dev.braid.cli.Braid",
+            role,
+            "--id=" + id,
+            coordinatorsOption,
+            "--storage="
+                + (minio == null
+                    ? getStorageDirectory().toUri()
+                    : "s3://" + LocalMinio.BUCKET + "/cluster"),
+            "--data-directory=" + dataDirectory,
+            "--listen=" + formatAddress(ports.node()),
+            "--advertise=" + formatAddress(ports.nodeProxy()),
+            "--http-listen=" + formatAddress(ports.http()),
+            "--http-advertise=" + formatAddress(ports.httpProxy())));
     arguments.addAll(options);
     DetachedJvm jvm =
         new DetachedJvm(
@@ -194,6 +235,7 @@ public final class TestCluster implements AutoCloseable {
     nodes.add(node);
     network.startProxy(ports.nodeProxy(), node, ports.node());
     network.startProxy(ports.httpProxy(), node, ports.http());
+    return node;
   }
 
   private void killProcesses() {

@@ -179,7 +179,8 @@ public final class FaultInjector {
           (pauses ? "pause" : "kill") + " Kafka leader " + leaderId,
           List.of(),
           List.of(),
-          true,
+          /* isGlobal= */ false,
+          /* isKafka= */ true,
           () -> {
             if (pauses) {
               long pid = broker.findPid().orElseThrow();
@@ -210,13 +211,25 @@ public final class FaultInjector {
   public void recordFault(
       String name, List<String> workers, List<String> tasks, boolean isGlobal, Step action)
       throws Exception {
+    recordFault(name, workers, tasks, isGlobal, /* isKafka= */ false, action);
+  }
+
+  private void recordFault(
+      String name,
+      List<String> workers,
+      List<String> tasks,
+      boolean isGlobal,
+      boolean isKafka,
+      Step action)
+      throws Exception {
     LOGGER.info("Fault: {}", name);
     long startMillis = RecorderClock.getMillis();
     try {
       action.run();
     } finally {
       recorder.recordFault(
-          new Fault(name, startMillis, RecorderClock.getMillis(), workers, tasks, isGlobal));
+          new Fault(
+              name, startMillis, RecorderClock.getMillis(), workers, tasks, isGlobal, isKafka, 0));
     }
   }
 

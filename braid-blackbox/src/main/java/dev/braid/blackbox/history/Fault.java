@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param workers the workers whose tasks and readers may fail
  * @param tasks further tasks that may fail
- * @param global whether every task may stop, as without Kafka or a majority of the coordinators
+ * @param global whether every task may stop, as without a majority of the coordinators
+ * @param kafka whether a broker failed, which may delay every event but restart no task
  * @param clockSkewMs how far workers' wall clocks were set ahead, or if negative behind
  */
 public record Fault(
@@ -17,6 +18,7 @@ public record Fault(
     List<String> workers,
     List<String> tasks,
     boolean global,
+    boolean kafka,
     long clockSkewMs) {
   public Fault {
     if (name == null || startMs <= 0 || endMs < startMs) {
@@ -28,7 +30,7 @@ public record Fault(
     tasks = tasks == null ? List.of() : List.copyOf(tasks);
   }
 
-  /** Creates a fault that changes no clock. */
+  /** Creates a fault that affects no clock and no broker. */
   public Fault(
       String name,
       long startMs,
@@ -36,6 +38,6 @@ public record Fault(
       List<String> workers,
       List<String> tasks,
       boolean global) {
-    this(name, startMs, endMs, workers, tasks, global, 0);
+    this(name, startMs, endMs, workers, tasks, global, false, 0);
   }
 }

@@ -19,6 +19,10 @@ public final class JobClient {
   private static final TypeReference<List<TaskSample.Task>> TASK_LIST = new TypeReference<>() {};
   private static final TypeReference<List<String>> STRING_LIST = new TypeReference<>() {};
 
+  private interface Request {
+    Optional<Reply> sendTo(NodeClient worker) throws InterruptedException;
+  }
+
   private final RecorderSettings settings;
   private final String jobPath;
   private final List<NodeClient> workers;
@@ -84,8 +88,8 @@ public final class JobClient {
 
   public Optional<TaskSample> getTasks() throws InterruptedException {
     long startMicros = RecorderClock.getMicros();
-    return getJson(jobPath + "/tasks")
-        .map(reply -> NodeClient.JSON.convertValue(reply.path("tasks"), TASK_LIST))
+    return getTaskDetails()
+        .map(tasks -> NodeClient.JSON.convertValue(tasks, TASK_LIST))
         .map(tasks -> new TaskSample(startMicros, RecorderClock.getMicros(), tasks));
   }
 
@@ -103,6 +107,20 @@ public final class JobClient {
   /** Returns the reply of any status, for keys that the history does not track. */
   public Optional<Reply> readRow(String key) throws InterruptedException {
     return sendGet(formatKeyPath("rows", key) + "?timeout_ms=100");
+  }
+
+  /** Returns the batch's results, for keys that the history does not track. */
+  public Optional<JsonNode> readRows(List<String> keys) throws InterruptedException {
+    String path = jobPath + "/views/" + TrackedJob.VIEW + "/batch-get";
+    return sendRequest(
+            worker -> worker.sendPost(path, Map.of("keys", keys, "timeout_ms", 1000), TIMEOUT))
+        .filter(reply -> reply.status() == 200)
+        .map(reply -> reply.parseJson().path("results"));
+  }
+
+  /** Returns the task list with all its fields. */
+  public Optional<JsonNode> getTaskDetails() throws InterruptedException {
+    return getJson(jobPath + "/tasks").map(reply -> reply.path("tasks"));
   }
 
   /** Returns whether the restart was confirmed. An unconfirmed one may still happen. */
@@ -138,8 +156,12 @@ public final class JobClient {
   }
 
   private Optional<Reply> sendGet(String path) throws InterruptedException {
+    return sendRequest(worker -> worker.sendGet(path, TIMEOUT));
+  }
+
+  private Optional<Reply> sendRequest(Request request) throws InterruptedException {
     int oldFailureCount = failureCount.get();
-    Optional<Reply> reply = getWorker().sendGet(path, TIMEOUT);
+    Optional<Reply> reply = request.sendTo(getWorker());
     if (reply.isEmpty() || reply.get().status() == 503) {
       failureCount.compareAndSet(oldFailureCount, oldFailureCount + 1);
     }

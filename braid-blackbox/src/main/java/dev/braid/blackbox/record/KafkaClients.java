@@ -28,7 +28,7 @@ public final class KafkaClients {
   }
 
   /** Creates a {@code read_committed} consumer at the start of all partitions of {@code topic}. */
-  static KafkaConsumer<byte[], byte[]> createConsumer(TrackedJob job, String topic) {
+  public static KafkaConsumer<byte[], byte[]> createConsumer(TrackedJob job, String topic) {
     Map<String, Object> settings = createSettings(job);
     settings.putAll(
         Map.of(

@@ -18,7 +18,7 @@ import java.util.Optional;
 
 /** HTTP requests to one node. */
 public final class NodeClient {
-  static final ObjectMapper JSON =
+  public static final ObjectMapper JSON =
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);

@@ -4,7 +4,6 @@ import dev.braid.blackbox.history.Ending;
 import dev.braid.blackbox.history.Fault;
 import dev.braid.blackbox.history.HistoryWriter;
 import dev.braid.blackbox.history.Observation;
-import dev.braid.blackbox.history.Observation.Kind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,14 +130,24 @@ public final class Recorder {
     threads.startLoop(
         "poll-" + id,
         POLL_INTERVAL_MILLIS,
-        () -> recordBatch(reader, Kind.POLL, workload.getWatchedKeys()));
+        () -> reader.pollKeys(workload.getWatchedKeys()).forEach(this::recordObservation));
+    if (settings.batchTimeout().compareTo(RecorderSettings.DEFAULT_BATCH_TIMEOUT) > 0) {
+      // A longer timeout must not leave fewer reads of a recovery for the safety checkers.
+      threads.startLoop(
+          "extra-poll-" + id,
+          POLL_INTERVAL_MILLIS,
+          () -> {
+            if (reader.isPollWaiting()) {
+              recordBatch(reader, workload.getWatchedKeys());
+            }
+          });
+    }
     threads.startLoop(
         "batch-" + id,
         RANDOM_BATCH_INTERVAL_MILLIS,
         () ->
             recordBatch(
                 reader,
-                Kind.BATCH,
                 Stream.generate(() -> workload.drawKeyName(batchRandom))
                     .limit(RANDOM_BATCH_SIZE)
                     .toList()));
@@ -146,11 +155,8 @@ public final class Recorder {
         "single-" + id, SINGLE_READ_INTERVAL_MILLIS, () -> recordSingleRead(reader, singleRandom));
   }
 
-  private void recordBatch(WorkerReader reader, Kind kind, List<String> keys)
-      throws InterruptedException {
-    if (!keys.isEmpty()) {
-      reader.readBatch(kind, keys).forEach(this::recordObservation);
-    }
+  private void recordBatch(WorkerReader reader, List<String> keys) throws InterruptedException {
+    reader.readBatch(keys).forEach(this::recordObservation);
   }
 
   /** One read in five asks for the highest version that any client has seen, or the next one. */
@@ -212,7 +218,7 @@ public final class Recorder {
     List<Observation> observations = new ArrayList<>();
     for (int start = 0; start < keys.size(); start += FINAL_BATCH_SIZE) {
       List<String> batch = keys.subList(start, Math.min(keys.size(), start + FINAL_BATCH_SIZE));
-      observations.addAll(reader.readBatch(Kind.FINAL, batch));
+      observations.addAll(reader.readFinalRows(batch));
     }
     return observations;
   }

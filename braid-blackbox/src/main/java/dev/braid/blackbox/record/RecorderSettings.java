@@ -9,7 +9,7 @@ import java.util.Map;
  *
  * @param workerUrls the HTTP address of each worker, by its id
  * @param parallelism the number of aggregate tasks
- * @param batchTimeout how long a worker may wait for the owners of a batch's keys
+ * @param batchTimeout how long a worker may wait for the owners of the keys that measure freshness
  */
 public record RecorderSettings(
     TrackedJob job,

@@ -20,18 +20,21 @@ final class WorkerReader {
   private static final Duration SINGLE_TIMEOUT = Duration.ofMillis(700);
   private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(5);
   private static final long SINGLE_SERVER_TIMEOUT_MILLIS = 300;
+  private static final long DEFAULT_SERVER_TIMEOUT_MILLIS =
+      RecorderSettings.DEFAULT_BATCH_TIMEOUT.toMillis();
   private static final long FINAL_SERVER_TIMEOUT_MILLIS = 3000;
 
   private final String workerId;
   private final NodeClient client;
   private final String viewPath;
-  private final long batchServerTimeoutMillis;
+  private final long pollServerTimeoutMillis;
+  private volatile long pollStartMillis = Long.MAX_VALUE;
 
   WorkerReader(String workerId, URI url, RecorderSettings settings) {
     this.workerId = workerId;
     client = new NodeClient(url);
     viewPath = "/v1/jobs/" + settings.job().name() + "/views/" + TrackedJob.VIEW;
-    batchServerTimeoutMillis = settings.batchTimeout().toMillis();
+    pollServerTimeoutMillis = settings.batchTimeout().toMillis();
   }
 
   Observation readRow(String key, long minVersion) throws InterruptedException {
@@ -54,9 +57,32 @@ final class WorkerReader {
         : request.classifyError(key, reply);
   }
 
-  List<Observation> readBatch(Kind kind, List<String> keys) throws InterruptedException {
-    long timeoutMillis =
-        kind == Kind.FINAL ? FINAL_SERVER_TIMEOUT_MILLIS : batchServerTimeoutMillis;
+  /** Returns whether a poll has been waiting for longer than the default timeout would let it. */
+  boolean isPollWaiting() {
+    return RecorderClock.getMillis() - pollStartMillis > DEFAULT_SERVER_TIMEOUT_MILLIS;
+  }
+
+  /** Reads the keys that measure freshness, with the configured timeout. */
+  List<Observation> pollKeys(List<String> keys) throws InterruptedException {
+    pollStartMillis = RecorderClock.getMillis();
+    List<Observation> observations = readBatch(Kind.POLL, keys, pollServerTimeoutMillis);
+    pollStartMillis = Long.MAX_VALUE;
+    return observations;
+  }
+
+  List<Observation> readBatch(List<String> keys) throws InterruptedException {
+    return readBatch(Kind.BATCH, keys, DEFAULT_SERVER_TIMEOUT_MILLIS);
+  }
+
+  List<Observation> readFinalRows(List<String> keys) throws InterruptedException {
+    return readBatch(Kind.FINAL, keys, FINAL_SERVER_TIMEOUT_MILLIS);
+  }
+
+  private List<Observation> readBatch(Kind kind, List<String> keys, long timeoutMillis)
+      throws InterruptedException {
+    if (keys.isEmpty()) {
+      return List.of();
+    }
     long startMicros = RecorderClock.getMicros();
     Optional<Reply> reply =
         client.sendPost(

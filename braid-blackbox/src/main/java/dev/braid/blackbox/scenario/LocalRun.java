@@ -55,8 +55,8 @@ public final class LocalRun {
     }
     LOGGER.info("Starting {} in {}", name, directory);
     LocalRun run;
-    try (TestCluster cluster = new TestCluster(directory, settings.brokerCount())) {
-      cluster.startCluster(settings.workerCount(), settings.coordinatorOptions());
+    try (TestCluster cluster = new TestCluster(directory, settings.cluster())) {
+      cluster.startCluster();
       RecorderSettings recorderSettings =
           new RecorderSettings(
               new TrackedJob("blackbox", cluster.getKafka().getBootstrapServers()),

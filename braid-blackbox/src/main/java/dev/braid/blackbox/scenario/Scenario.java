@@ -1,5 +1,7 @@
 package dev.braid.blackbox.scenario;
 
+import dev.braid.blackbox.cluster.ClusterSettings;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
@@ -19,15 +21,32 @@ public enum Scenario {
   OFFSETS_DELETED(TopicScenarios::deleteUnreadOffsets),
   INPUT_RECREATED(TopicScenarios::recreateInputTopic),
   INPUT_COMPACTED(TopicScenarios::compactInputTopic),
-  RESULT_PARTITIONS_ADDED(TopicScenarios::addResultPartitions);
+  RESULT_PARTITIONS_ADDED(TopicScenarios::addResultPartitions),
+  LARGE_STATE(LargeStateScenarios::returnToColdKeys, LargeStateScenarios.THREE_WORKERS),
+  DISK_FAULTS(LargeStateScenarios::damageDisks, LargeStateScenarios.THREE_WORKERS),
+  RACKS_LOST(LargeStateScenarios::loseTwoRacks, LargeStateScenarios.THREE_RACKS),
+  WORKERS_ADDED_AND_DRAINED(
+      LargeStateScenarios::addAndDrainWorkers, LargeStateScenarios.REBALANCED_WORKERS);
 
   private static final long STEADY_STATE_MILLIS = 8000;
 
   @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.
   private final LocalRun.Script script;
 
+  @SuppressWarnings("ImmutableEnumChecker") // Its list is unmodifiable.
+  private final ClusterSettings clusterSettings;
+
   Scenario(LocalRun.Script script) {
+    this(script, new ClusterSettings(4, 1, false, List.of()));
+  }
+
+  Scenario(LocalRun.Script script, ClusterSettings clusterSettings) {
     this.script = script;
+    this.clusterSettings = clusterSettings;
+  }
+
+  public ClusterSettings getClusterSettings() {
+    return clusterSettings;
   }
 
   /** Runs the scenario after a time without faults, which gives the normal freshness. */

@@ -104,6 +104,39 @@ final class HistoryFixture {
     faults.add(new Fault("fault", startSeconds * 1000L, endSeconds * 1000L, workers, tasks, false));
   }
 
+  void addKafkaFault(int startSeconds, int endSeconds) {
+    faults.add(
+        new Fault(
+            "broker",
+            startSeconds * 1000L,
+            endSeconds * 1000L,
+            List.of(),
+            List.of(),
+            false,
+            true,
+            0));
+  }
+
+  /**
+   * Adds an invalid event that Kafka took from {@code startSeconds} to {@code endSeconds} to
+   * acknowledge.
+   */
+  void addSlowAcknowledgement(double startSeconds, double endSeconds) {
+    events.add(
+        new Event(
+            KEY,
+            6,
+            AMOUNT,
+            false,
+            3,
+            6,
+            Event.Outcome.ACKNOWLEDGED,
+            toMicros(startSeconds),
+            toMicros(endSeconds)));
+    inputRecords.add(new InputRecord(KEY, 6, 6));
+    rejectedCounts.add(new RejectedCountSample(toMicros(91), 2));
+  }
+
   /** Replaces the task samples. Each task is on a worker of its own, such as "on-owner". */
   void setRestart(String restartedTask, int restartSeconds) {
     taskSamples.clear();

@@ -90,6 +90,37 @@ class IsolationCheckerTest {
   }
 
   @Test
+  void subtractsAStallOfKafkaOnlyAfterABrokersFault() {
+    history.removeRow(Kind.POLL, 2);
+    history.addRow(Kind.POLL, 25, "0-2");
+    history.addSlowAcknowledgement(19, 24);
+    assertThat(history.findViolatedRules())
+        .containsExactly("an event off the failed paths is late over HTTP");
+    history.addKafkaFault(11, 12);
+    assertThat(history.findViolatedRules()).isEmpty();
+  }
+
+  @Test
+  void findsADelayThatOutlastsAStallOfKafka() {
+    history.removeRow(Kind.POLL, 2);
+    history.addRow(Kind.POLL, 25, "0-2");
+    history.addSlowAcknowledgement(19, 22);
+    history.addKafkaFault(11, 12);
+    assertThat(history.findViolatedRules())
+        .containsExactly("an event off the failed paths is late over HTTP");
+  }
+
+  @Test
+  void acceptsADelayButNoRestartWhileABrokerIsDown() {
+    history.removeRow(Kind.POLL, 2);
+    history.addRow(Kind.POLL, 25, "0-2");
+    history.addKafkaFault(19, 24);
+    history.setRestart("owner", 22);
+    assertThat(history.findViolatedRules())
+        .containsExactly("a task restarted that no fault had hit");
+  }
+
+  @Test
   void findsAnOldCompleteThroughUnlessATaskHasFailed() {
     history.addRow(Kind.SINGLE, 50, new Row(4, 4, 28, "0-4", toMicros(47)));
     history.addFault(45, 55, List.of(), List.of());

@@ -84,10 +84,13 @@ class NeverWrongCheckerTest {
   @Test
   void toleratesAClockSkewOnlyDuringItsFaultAndInItsDirection() {
     history.addRow(Kind.SINGLE, 50, new Row(4, 4, 28, "0-4", toMicros(79)));
-    history.faults.add(new Fault("over", 41_000, 48_000, List.of(), List.of(), false, 30_000));
-    history.faults.add(new Fault("behind", 49_000, 55_000, List.of(), List.of(), false, -30_000));
+    history.faults.add(
+        new Fault("over", 41_000, 48_000, List.of(), List.of(), false, false, 30_000));
+    history.faults.add(
+        new Fault("behind", 49_000, 55_000, List.of(), List.of(), false, false, -30_000));
     assertThat(history.findViolatedRules()).containsExactly("complete_through is in the future");
-    history.faults.add(new Fault("ahead", 49_000, 55_000, List.of(), List.of(), false, 30_000));
+    history.faults.add(
+        new Fault("ahead", 49_000, 55_000, List.of(), List.of(), false, false, 30_000));
     assertThat(history.findViolatedRules()).isEmpty();
   }
 
