@@ -132,7 +132,11 @@ final class IsolationChecker {
                         || (isTopic && window.affectsTask(path.sink())))
             .toList();
     boolean isOnPath = !windowsOnPath.isEmpty();
-    freshness.addDelay(isOnPath ? windowsOnPath : activeWindows, isOnPath, isTopic, delay.micros());
+    // A stall of Kafka must not raise the normal median, on which the limit depends.
+    if (!activeWindows.isEmpty() || kafkaStalls.sumStalledMicros(startMicros, endMicros) == 0) {
+      freshness.addDelay(
+          isOnPath ? windowsOnPath : activeWindows, isOnPath, isTopic, delay.micros());
+    }
     if (!isOnPath && delay.micros() > LIMIT_MICROS) {
       longDelays.add(delay);
     }

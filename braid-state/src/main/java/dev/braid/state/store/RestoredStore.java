@@ -144,8 +144,10 @@ final class RestoredStore {
         : deadline;
   }
 
+  /** Changed rows count twice, because the next checkpoint copies them all at once. */
   private void reportMemory() {
-    context.memory.reportTableBytes(table.rows.getMemoryBytes() + resident.getMemoryBytes());
+    context.memory.reportTableBytes(
+        table.rows.getMemoryBytes() + table.getDirtyBytes() + resident.getMemoryBytes());
   }
 
   static List<Run> restoreRuns(StoreContext context, CheckpointLoader.Checkpoint checkpoint) {

@@ -112,6 +112,8 @@ class MemoryBudgetTest {
       if (!isWriting && task.store.isCheckpointNeeded()) {
         task.beginCheckpoint();
         isWriting = true;
+        // The step reports the snapshot, which may be gone again by the next sample.
+        task.store.step(loop.getNanos());
       }
       peakMemoryBytes = Math.max(peakMemoryBytes, worker.resources.getUsedMemoryBytes());
       loop.runFor(2 * TestLoop.MILLISECOND);
