@@ -12,6 +12,7 @@ import dev.braid.simulation.checker.IsolationChecker;
 import dev.braid.simulation.cluster.SimulatedCluster;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.state.store.StoreSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,22 @@ class OutageTest {
     }
     System.out.println("spill ended after " + (job.getNanos() - startNanos) / MILLISECOND + " ms");
     assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isZero();
+  }
+
+  @Test
+  void heldSinkMakesItsOwnerSpillBelowTheRowLimitOnceMemoryIsExhausted() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> options.store = new StoreSettings(32 << 10, 2048, 128, 100 * MILLISECOND));
+    job.faults.restartTask(job.sink, 60 * SECOND);
+    job.runWithLoad(5 * SECOND);
+    for (int index = 0; index < 5000; index++) {
+      var producer = job.simulation.getProducer();
+      producer.produceEvent(1, List.of(producer.getKey(0, "new-" + index)), false);
+      job.simulation.runFor(2 * MILLISECOND);
+    }
+    assertThat(job.getMetric(job.owner, TaskMetric.UNCONFIRMED_ROWS)).isLessThan(1000);
+    job.assertConverges();
   }
 
   @Test

@@ -162,6 +162,7 @@ final class ColdKeys {
   private void writeEvents(KafkaProducer<byte[], byte[]> producer, List<Integer> keys)
       throws Exception {
     String topic = run.recorder.getJob().getInputTopic();
+    int partitionCount = producer.partitionsFor(topic).size();
     List<Future<?>> acknowledgements = new ArrayList<>();
     for (int key : keys) {
       String value =
@@ -173,7 +174,7 @@ final class ColdKeys {
               + "}";
       acknowledgements.add(
           producer.send(
-              new ProducerRecord<>(topic, (PREFIX + key).getBytes(UTF_8), value.getBytes(UTF_8))));
+              new ProducerRecord<>(topic, key % partitionCount, null, value.getBytes(UTF_8))));
     }
     for (Future<?> acknowledgement : acknowledgements) {
       acknowledgement.get();

@@ -113,9 +113,12 @@ final class SinkOutput implements UnconfirmedRows.Table {
     long deadline = isPublishing ? sender.sendRows(nowNanos, 0) : Clock.NEVER;
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
       boolean isStalled = nowNanos - sender.getReadyNanos(edge) > stallTimeoutNanos;
+      boolean isReady = isPublishing && !isStalled;
+      boolean hasManyRows = rows.countRows(edge) >= spillRowCount;
+      // Wide rows on many edges can exhaust the budget while every edge is below the row limit.
       spillingEdges.set(
-          edge, rows.countRows(edge) >= spillRowCount && (isStalled || store.isOverBudget()));
-      readyEdges.set(edge, isPublishing && !isStalled);
+          edge, store.isOverBudget() ? hasManyRows || !isReady : hasManyRows && isStalled);
+      readyEdges.set(edge, isReady);
     }
     return isScanning
         ? Math.min(deadline, nowNanos + context.getSettings().retryIntervalNanos())
