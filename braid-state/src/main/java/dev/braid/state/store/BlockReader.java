@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads single blocks for lookups. Lookups of one block share a read. A read that misses the disk
@@ -35,6 +36,7 @@ final class BlockReader {
     private final SegmentRange<byte[]> range;
     private final List<Lookup> lookups = new ArrayList<>(1);
     private LookupPriority priority = LookupPriority.BACKGROUND;
+    private SegmentCache.@Nullable Read<byte[]> cacheRead;
     private boolean isAwaitingFetch;
 
     private BlockRead(Segment segment, int block, SegmentRange<byte[]> range) {
@@ -68,8 +70,13 @@ final class BlockReader {
       reads.put(block, created);
       created.lookups.add(lookup);
       created.priority = lookup.priority;
-      cache.readRange(
-          segment, created.range, bytes -> completeRead(created, bytes), () -> queueFetch(created));
+      created.cacheRead =
+          cache.readRange(
+              segment,
+              created.range,
+              created.priority,
+              bytes -> completeRead(created, bytes),
+              () -> queueFetch(created));
       return created;
     }
     read.lookups.add(lookup);
@@ -80,6 +87,7 @@ final class BlockReader {
   void raisePriority(BlockRead read, LookupPriority priority) {
     if (priority.isAbove(read.priority)) {
       read.priority = priority;
+      cache.raisePriority(read.cacheRead, priority);
       if (read.isAwaitingFetch) {
         queueFetch(read);
       }

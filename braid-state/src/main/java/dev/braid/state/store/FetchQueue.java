@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** GETs that wait to start, by priority and then in order of arrival. */
+/** Reads or lookups that wait for their turn, by priority and then in order of arrival. */
 final class FetchQueue<T> {
   /** Has no empty queue. */
   private final TreeMap<LookupPriority, ArrayDeque<T>> queues = new TreeMap<>();
@@ -17,6 +17,10 @@ final class FetchQueue<T> {
   /** Returns whether there is a fetch whose priority allows it to join the running ones. */
   boolean canStartFetch(int runningFetchCount) {
     return !queues.isEmpty() && runningFetchCount < queues.firstKey().maxRunningFetches;
+  }
+
+  boolean isEmpty() {
+    return queues.isEmpty();
   }
 
   boolean hasReaderFetch() {

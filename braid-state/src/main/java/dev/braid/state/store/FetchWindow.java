@@ -29,7 +29,7 @@ final class FetchWindow {
   enum Lane {
     /** Segments, which count once for each eighth of the full size. */
     DOWNLOAD(1),
-    READER_LOOKUP(2),
+    READER_LOOKUP(8),
     LOOKUP(1),
     /** Lookups that only anticipate a download, and that no reader or active key waits for. */
     OPTIONAL_LOOKUP(1.0 / 16);

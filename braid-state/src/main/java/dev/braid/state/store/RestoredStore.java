@@ -58,6 +58,9 @@ final class RestoredStore {
     this.downloader = new RunDownloader(context, table, segments, blocks, runs);
     this.compactor = new Compactor(context, runSet, cache, segments, blocks);
     this.collector = new GarbageCollector(context);
+    if (!runs.isEmpty()) {
+      cache.probeSegments(runs.stream().flatMap(run -> run.segments.stream()).toList());
+    }
   }
 
   long step(long nowNanos) {

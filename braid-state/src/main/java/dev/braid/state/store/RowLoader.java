@@ -33,9 +33,9 @@ final class RowLoader {
   private final RunSet runSet;
   private final SegmentReader segments;
   private final BlockReader blocks;
-  private final ArrayDeque<Lookup> resumableLookups = new ArrayDeque<>(0);
+  private final FetchQueue<Lookup> resumableLookups = new FetchQueue<>();
   private final ArrayDeque<Lookup> lookupsAfterSnapshot = new ArrayDeque<>(0);
-  private final Consumer<Lookup> onResumable = resumableLookups::add;
+  private final Consumer<Lookup> onResumable = this::queueResumable;
   private final ByteWriter keyBuffer = new ByteWriter(0);
   private final long[] entryValue;
   private final IntArrayList requestedRows = new IntArrayList(0);
@@ -123,11 +123,11 @@ final class RowLoader {
   boolean resumeLookups(long nowNanos) {
     searchCount = 0;
     if (!table.hasOpenSnapshot()) {
-      resumableLookups.addAll(lookupsAfterSnapshot);
+      lookupsAfterSnapshot.forEach(onResumable);
       lookupsAfterSnapshot.clear();
     }
     for (int count = 0; count < RESUMED_LOOKUPS_PER_STEP && !resumableLookups.isEmpty(); count++) {
-      Lookup lookup = resumableLookups.remove();
+      Lookup lookup = resumableLookups.removeFirst();
       if (lookup.isFinished) {
         continue;
       }
@@ -138,6 +138,10 @@ final class RowLoader {
       }
     }
     return !resumableLookups.isEmpty();
+  }
+
+  private void queueResumable(Lookup lookup) {
+    resumableLookups.addFetch(lookup.priority, lookup);
   }
 
   private Lookup createLookup(int row) {

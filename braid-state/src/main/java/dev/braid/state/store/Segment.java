@@ -39,6 +39,7 @@ final class Segment {
 
   boolean isIndexFetchQueued;
   boolean isIndexFetchRunning;
+  SegmentCache.@Nullable Read<SegmentIndex> indexCacheRead;
 
   Segment(SegmentDescriptor descriptor, StoreContext context) {
     this.descriptor = descriptor;

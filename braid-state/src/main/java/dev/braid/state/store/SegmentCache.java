@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,12 +15,12 @@ import org.slf4j.LoggerFactory;
 final class SegmentCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCache.class);
   private static final int MAX_BATCH_READS = 128;
-  private static final int MAX_BATCH_BYTES = 512 << 10;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_RUNNING_BATCHES = 4;
 
   private final StoreContext context;
   private final DiskCache disk;
-  private final ArrayDeque<Read<?>> queuedReads = new ArrayDeque<>(0);
+  private final FetchQueue<Read<?>> queuedReads = new FetchQueue<>();
   private int runningBatchCount;
 
   /** These run one at a time, so that a lookup's read finds a free background thread. */
@@ -27,21 +28,62 @@ final class SegmentCache {
 
   private boolean isLargeReadRunning;
 
-  private record Read<T>(
-      Segment segment, SegmentRange<T> range, Consumer<T> onHit, Runnable onMiss) {}
+  /** A read of a range. One whose priority was raised is in the queue twice, and runs once. */
+  static final class Read<T> {
+    private final Segment segment;
+    private final SegmentRange<T> range;
+    private final Consumer<T> onHit;
+    private final Runnable onMiss;
+    private boolean isQueued;
+
+    private Read(Segment segment, SegmentRange<T> range, Consumer<T> onHit, Runnable onMiss) {
+      this.segment = segment;
+      this.range = range;
+      this.onHit = onHit;
+      this.onMiss = onMiss;
+    }
+  }
 
   SegmentCache(StoreContext context) {
     this.context = context;
     this.disk = context.resources.diskCache;
   }
 
+  /**
+   * Finds the segments that the disk lacks, in one job. On an empty disk, each would otherwise cost
+   * its first lookup a turn in the queue and on a background thread.
+   */
+  void probeSegments(List<Segment> segments) {
+    context.runInBackground(
+        () -> segments.stream().filter(segment -> !isCached(segment.cacheEntryName)).toList(),
+        missing ->
+            missing.stream()
+                .filter(segment -> segment.cacheWriteCount == 0)
+                .forEach(segment -> segment.mayBeCached = false));
+  }
+
   /** Queues a read for the next step. {@code onMiss} may run during this call. */
-  <T> void readRange(Segment segment, SegmentRange<T> range, Consumer<T> onHit, Runnable onMiss) {
-    if (segment.mayBeCached) {
-      (range.length() > MAX_BATCH_BYTES ? queuedLargeReads : queuedReads)
-          .add(new Read<>(segment, range, onHit, onMiss));
-    } else {
+  <T> Read<T> readRange(
+      Segment segment,
+      SegmentRange<T> range,
+      LookupPriority priority,
+      Consumer<T> onHit,
+      Runnable onMiss) {
+    Read<T> read = new Read<>(segment, range, onHit, onMiss);
+    read.isQueued = segment.mayBeCached;
+    if (!read.isQueued) {
       onMiss.run();
+    } else if (range.length() > MAX_BATCH_BYTES) {
+      queuedLargeReads.add(read);
+    } else {
+      queuedReads.addFetch(priority, read);
+    }
+    return read;
+  }
+
+  void raisePriority(@Nullable Read<?> read, LookupPriority priority) {
+    if (read != null && read.isQueued) {
+      queuedReads.addFetch(priority, read);
     }
   }
 
@@ -53,9 +95,14 @@ final class SegmentCache {
       while (!queuedReads.isEmpty()
           && batch.size() < MAX_BATCH_READS
           && batchBytes < MAX_BATCH_BYTES) {
-        Read<?> read = queuedReads.remove();
-        batch.add(prepareRead(read));
-        batchBytes += read.range().length();
+        Read<?> read = queuedReads.removeFirst();
+        if (claimRead(read)) {
+          batch.add(prepareRead(read));
+          batchBytes += read.range.length();
+        }
+      }
+      if (batch.isEmpty()) {
+        break;
       }
       runningBatchCount++;
       context.runInBackground(
@@ -65,10 +112,14 @@ final class SegmentCache {
             continuations.forEach(Runnable::run);
           });
     }
-    if (!queuedLargeReads.isEmpty() && !isLargeReadRunning) {
+    while (!queuedLargeReads.isEmpty() && !isLargeReadRunning) {
+      Read<?> read = queuedLargeReads.remove();
+      if (!claimRead(read)) {
+        continue;
+      }
       isLargeReadRunning = true;
       context.runInBackground(
-          prepareRead(queuedLargeReads.remove())::get,
+          prepareRead(read)::get,
           continuation -> {
             isLargeReadRunning = false;
             continuation.run();
@@ -110,17 +161,39 @@ final class SegmentCache {
         deleted -> {});
   }
 
+  /** Returns whether a read from the queue needs the disk. A known miss ends here. */
+  private static boolean claimRead(Read<?> read) {
+    if (!read.isQueued) {
+      return false;
+    }
+    read.isQueued = false;
+    if (read.segment.mayBeCached) {
+      return true;
+    }
+    read.onMiss.run();
+    return false;
+  }
+
+  private boolean isCached(String name) {
+    try {
+      return disk.read(name, 0, 0) != null;
+    } catch (IOException exception) {
+      LOGGER.debug("disk cache cannot read {}", name, exception);
+      return false;
+    }
+  }
+
   /** Returns the background part of a read, which returns the part for the event loop. */
   private <T> Supplier<Runnable> prepareRead(Read<T> read) {
-    Segment segment = read.segment();
+    Segment segment = read.segment;
     String name = segment.cacheEntryName;
     int cacheWriteCount = segment.cacheWriteCount;
     return () -> {
       try {
-        byte[] bytes = disk.read(name, read.range().offset(), read.range().length());
+        byte[] bytes = disk.read(name, read.range.offset(), read.range.length());
         if (bytes != null) {
-          T result = read.range().decoder().apply(bytes);
-          return () -> read.onHit().accept(result);
+          T result = read.range.decoder().apply(bytes);
+          return () -> read.onHit.accept(result);
         }
       } catch (IOException | FormatException exception) {
         LOGGER.debug("disk cache cannot read {}", name, exception);
@@ -128,9 +201,9 @@ final class SegmentCache {
       return () -> {
         if (segment.cacheWriteCount == cacheWriteCount) {
           segment.mayBeCached = false;
-          read.onMiss().run();
+          read.onMiss.run();
         } else {
-          readRange(segment, read.range(), read.onHit(), read.onMiss());
+          readRange(segment, read.range, LookupPriority.ACTIVE, read.onHit, read.onMiss);
         }
       };
     };

@@ -56,11 +56,13 @@ final class SegmentReader {
         indexWaiters.computeIfAbsent(segment, absent -> new ArrayList<>());
     waiters.add(waiter);
     if (waiters.size() == 1) {
-      cache.readRange(
-          segment,
-          SegmentRange.ofIndex(segment.descriptor),
-          loaded -> completeIndexRead(segment, loaded),
-          () -> queueIndexFetch(segment));
+      segment.indexCacheRead =
+          cache.readRange(
+              segment,
+              SegmentRange.ofIndex(segment.descriptor),
+              segment.indexPriority,
+              loaded -> completeIndexRead(segment, loaded),
+              () -> queueIndexFetch(segment));
     }
   }
 
@@ -70,6 +72,7 @@ final class SegmentReader {
       return;
     }
     segment.indexPriority = priority;
+    cache.raisePriority(segment.indexCacheRead, priority);
     if (segment.isIndexFetchQueued) {
       queueIndexFetch(segment);
     } else {
@@ -105,6 +108,7 @@ final class SegmentReader {
     cache.readRange(
         segment,
         range,
+        LookupPriority.BACKGROUND,
         onContent,
         segment.isDownloadPending
             ? () ->
@@ -279,6 +283,7 @@ final class SegmentReader {
   private void completeIndexRead(Segment segment, SegmentIndex index) {
     if (!segment.isRetired) {
       segment.isIndexFetchQueued = false;
+      segment.indexCacheRead = null;
       segment.setIndex(index);
       takeIndexWaiters(segment).forEach(waiter -> waiter.handleRead(index));
     }

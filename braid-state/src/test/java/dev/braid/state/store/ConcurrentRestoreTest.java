@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many tasks restore on one worker, as after the loss of a rack. */
 class ConcurrentRestoreTest {
@@ -92,6 +94,27 @@ class ConcurrentRestoreTest {
     loop.runFor(TestLoop.SECOND);
 
     assertThat(task.pollRow(KEY_COUNT - 1, row)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReaderDoesNotQueueBehindOtherLookupsDiskReads(boolean isCached) {
+    StoreSettings settings = new StoreSettings(1L << 30, 256, 64, TestLoop.SECOND);
+    worker.replaceMachine(settings);
+    TestTask writer = worker.restoreTask();
+    writer.repeatCheckpoints(1, 0, 4 * KEY_COUNT);
+    writer.close();
+    if (!isCached) {
+      worker.replaceMachine(settings);
+    }
+    loop.maxBackgroundNanos = 100 * TestLoop.MILLISECOND;
+    TestTask task = worker.restoreTask();
+    IntStream.range(0, 8_000).forEach(key -> task.pollRow(key, task.mergeKey(key)));
+    long startNanos = loop.getNanos();
+
+    task.awaitKeys(List.of(4 * KEY_COUNT - 1));
+
+    assertThat(loop.getNanos() - startNanos).isLessThan(400 * TestLoop.MILLISECOND);
   }
 
   private List<TestTask> restoreTasks() {
