@@ -140,6 +140,28 @@ lie in those seconds. The verdict stays a failure. A task is `running` once it h
   rule from the start, and the window lasted 68 s. In run 1 Kafka
   also moved leaders during the skew of one hour, and producers waited 4 s.
 
+### Review of those two changes
+
+The reviewer had written neither the engine nor the check. Neither change was quite as strict as the original, and both
+were replaced.
+
+**The batch timeout of 250 ms is sound for P3, but sampled less for P2 and P5.** No promise says that a read is answered within
+100 ms, so with a round trip of that length the original check was wrong. A delay is measured to the end of the reply that
+first covers the event, against an unchanged limit, so a longer wait can only count against Braid. But a batch with one
+unavailable key waits out its timeout. During a recovery, which is when a stale row is likeliest, a poll then came every
+350 ms and not every 200 ms. Now only the poll has the longer timeout, and while it waits beyond 100 ms a second reader
+asks for the same keys with the original one.
+
+**The longer window after a broker's fault was weaker.** Braid cannot be blamed for a stall of Kafka, and the stock producer's
+latency is independent evidence of one. But the window was global. It excused every delay of any length, in the gaps between
+stalls too, and any restart of any task, for 68 s in run 4. It was also extended by hand after the run. Now a broker's fault has its own
+kind, which allows no restart at all, and keeps its original length. Afterwards the checker subtracts from a delay only the time in
+which a producer was in a wait of over 1 s (`KafkaStalls`), and the rest must be within the usual limit. A stall of one partition
+still counts for all, because an open transaction can hold back any of them.
+
+I chose that rule first, and then checked the stored histories again with the original windows. Run 3 passes, with 37 s of stalls.
+Run 4 has 54 s of stalls, and only its known violations after the loss of all nodes. So the weaker window had hidden nothing.
+
 ## What is not a violation, but slow
 
 - A worker that is cut off from all brokers keeps its tasks, so their events waited for the whole fault.
