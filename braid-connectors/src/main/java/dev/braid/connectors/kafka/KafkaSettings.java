@@ -33,7 +33,8 @@ public final class KafkaSettings {
       Pattern.compile("(ssl|sasl|security)\\..+|client\\.id");
 
   /** Any other key may be part of a password whose line is broken, and is not shown. */
-  private static final Pattern PRINTABLE_KEY = Pattern.compile("[a-z]+(\\.[a-z0-9]+)+");
+  private static final Pattern PRINTABLE_KEY =
+      Pattern.compile("acks|retries|[a-z]+(\\.[a-z0-9]+)+");
 
   private final Set<String> bootstrapServers;
   private final Map<String, String> properties;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.bytes.FormatException;
+import dev.braid.core.channel.DecoderFuzzer;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
@@ -88,6 +89,15 @@ class MessageCodecTest {
       assertThatThrownBy(() -> MessageCodec.decodeEnvelope(truncated))
           .isInstanceOf(FormatException.class);
     }
+  }
+
+  /** The cluster's stored state has the encoding of a {@link StateChange} too. */
+  @ParameterizedTest
+  @MethodSource("listMessages")
+  void mutatedMessageIsDecodedOrRefused(ControlMessage message) {
+    DecoderFuzzer.fuzzDecoder(
+        MessageCodec.encodeEnvelope(new Envelope(42, "sender:1", message)),
+        MessageCodec::decodeEnvelope);
   }
 
   @Test
