@@ -16,6 +16,7 @@
   </licenses>
 
   <modules>
+    <module>braid-api</module>
     <module>braid-base</module>
     <module>braid-state</module>
     <module>braid-core</module>
@@ -42,6 +43,11 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>dev.braid</groupId>
+        <artifactId>braid-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
       <dependency>
         <groupId>dev.braid</groupId>
         <artifactId>braid-base</artifactId>
@@ -161,6 +167,11 @@
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcpkix-jdk18on</artifactId>
         <version>1.87</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.datasketches</groupId>
+        <artifactId>datasketches-java</artifactId>
+        <version>7.0.1</version>
       </dependency>
       <dependency>
         <groupId>org.apache.httpcomponents.core5</groupId>

@@ -12,6 +12,14 @@
   <dependencies>
     <dependency>
       <groupId>dev.braid</groupId>
+      <artifactId>braid-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.datasketches</groupId>
+      <artifactId>datasketches-java</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.braid</groupId>
       <artifactId>braid-state</artifactId>
     </dependency>
     <dependency>

@@ -1,21 +1,33 @@
 package dev.braid.sql;
 
 import static dev.braid.core.plan.ColumnType.BIGINT;
+import static dev.braid.core.plan.ColumnType.VARCHAR;
 
+import dev.braid.core.accumulator.Accumulator;
+import dev.braid.core.accumulator.DistinctSketch;
+import dev.braid.core.accumulator.TextSelection;
+import dev.braid.core.accumulator.UserAccumulator;
 import dev.braid.core.plan.Aggregate.Function;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.Operation;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds an aggregate to a view's row, and returns the expression that reads its result. */
 final class AggregateTranslator {
-  static final Set<String> NAMES = Set.of("COUNT", "SUM", "AVG", "MIN", "MAX", "LATEST");
+  static final Set<String> NAMES =
+      Set.of("COUNT", "SUM", "AVG", "MIN", "MAX", "LATEST", "APPROX_COUNT_DISTINCT");
 
   private final ExpressionTranslator records;
   private final RowBuilder row;
+  private final Map<String, DeclaredFunction> functions;
 
-  AggregateTranslator(ExpressionTranslator records, RowBuilder row) {
+  AggregateTranslator(
+      ExpressionTranslator records, RowBuilder row, Map<String, DeclaredFunction> functions) {
+    this.functions = functions;
     this.records = records;
     this.row = row;
   }
@@ -24,6 +36,18 @@ final class AggregateTranslator {
   @Nullable TypedExpression translateAggregate(Call call) throws JobFileException {
     if (call.name().equals("COALESCE")) {
       return translateDefault(call);
+    }
+    DeclaredFunction declared = functions.get(call.name());
+    if (declared != null && declared.isAggregate()) {
+      TypedExpression blob =
+          declared.translateCall(call, records.translateValues(call.arguments()));
+      Expression result =
+          row.addBlob(
+              new UserAccumulator(declared.reference()),
+              blob.expression(),
+              records.translateCondition(call.filter()),
+              blob.resolveType());
+      return new TypedExpression(result, blob.type(), blob.scale(), call.syntax());
     }
     if (!NAMES.contains(call.name())) {
       return null;
@@ -49,6 +73,7 @@ final class AggregateTranslator {
             new TypedExpression(count, BIGINT, call.syntax()),
             call.syntax());
       }
+      case "APPROX_COUNT_DISTINCT" -> addDistinctCount(argument, filter, call.syntax());
       default -> addSelection(call, argument, filter);
     };
   }
@@ -83,6 +108,22 @@ final class AggregateTranslator {
     return new TypedExpression(sum, addend.type(), addend.scale(), syntax);
   }
 
+  private TypedExpression addDistinctCount(
+      TypedExpression argument, Expression filter, Syntax syntax) {
+    Operation operation =
+        argument.resolveType() == VARCHAR ? Operation.SKETCH_TEXT : Operation.SKETCH_NUMBER;
+    Expression estimate =
+        row.addBlob(
+            new DistinctSketch(),
+            Expression.Call.of(operation, argument.expression()),
+            filter,
+            BIGINT);
+    return new TypedExpression(
+        new Expression.Coalesce(List.of(estimate, new Expression.NumberLiteral(0))),
+        BIGINT,
+        syntax);
+  }
+
   /** Adds MIN, MAX or LATEST, whose result is one of its arguments. */
   private TypedExpression addSelection(Call call, TypedExpression argument, Expression filter)
       throws JobFileException {
@@ -92,8 +133,14 @@ final class AggregateTranslator {
       TypedExpression order = records.translateValue(call.arguments().get(1));
       time = order.convertTo(order.type() == BIGINT ? BIGINT : ColumnType.TIMESTAMP);
     }
-    if (argument.resolveType() == ColumnType.VARCHAR) {
-      throw call.syntax().createError(call.name() + " of a VARCHAR is not supported");
+    if (argument.resolveType() == VARCHAR) {
+      Expression blob =
+          time == null
+              ? Expression.Call.of(Operation.STORE_TEXT, argument.expression())
+              : Expression.Call.of(Operation.STORE_TIMED_TEXT, argument.expression(), time);
+      Accumulator selection = new TextSelection(TextSelection.Order.valueOf(call.name()));
+      return new TypedExpression(
+          row.addBlob(selection, blob, filter, VARCHAR), VARCHAR, call.syntax());
     }
     Expression result = row.addSelection(function, argument.expression(), time, filter);
     return new TypedExpression(result, argument.resolveType(), argument.scale(), call.syntax());

@@ -12,6 +12,7 @@ import dev.braid.core.plan.Operation;
 import dev.braid.sql.TypedExpression.Operands;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.CaseExpression;
 import net.sf.jsqlparser.expression.CastExpression;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionTranslator {
   private final ColumnScope scope;
   private final JobParameters parameters;
+  private final Map<String, DeclaredFunction> functions;
   private final RepetitionBudget repetitions;
   private final PredicateTranslator predicates;
 
@@ -36,10 +38,12 @@ final class ExpressionTranslator {
   ExpressionTranslator(
       ColumnScope scope,
       JobParameters parameters,
+      Map<String, DeclaredFunction> functions,
       RepetitionBudget repetitions,
       @Nullable AggregateTranslator aggregates) {
     this.scope = scope;
     this.parameters = parameters;
+    this.functions = functions;
     this.repetitions = repetitions;
     this.aggregates = aggregates;
     this.predicates = new PredicateTranslator(this, repetitions);
@@ -121,18 +125,22 @@ final class ExpressionTranslator {
       return aggregate;
     }
     Syntax syntax = call.syntax();
-    if (AggregateTranslator.NAMES.contains(call.name())) {
+    DeclaredFunction declared = functions.get(call.name());
+    if (AggregateTranslator.NAMES.contains(call.name())
+        || (declared != null && declared.isAggregate())) {
       throw syntax.createError(
           call.name() + " is allowed only in an output column, and not in another aggregate");
     }
-    if (!BuiltInFunctions.NAMES.contains(call.name())) {
+    if (declared == null && !BuiltInFunctions.NAMES.contains(call.name())) {
       throw syntax.createError("function " + quoteText(call.name()) + " is not supported");
     }
     if (call.filter() != null) {
       throw syntax.createError(call.name() + " is no aggregate, and takes no FILTER");
     }
-    return new BuiltInFunctions(call, translateValues(call.arguments()), repetitions)
-        .translateCall();
+    List<TypedExpression> arguments = translateValues(call.arguments());
+    return declared != null
+        ? declared.translateCall(call, arguments)
+        : new BuiltInFunctions(call, arguments, repetitions).translateCall();
   }
 
   /** Returns null if the operator is not arithmetic. */

@@ -2,6 +2,7 @@ package dev.braid.sql;
 
 import static dev.braid.sql.JobFileException.quoteText;
 
+import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
@@ -9,7 +10,9 @@ import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.ViewPlan;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,26 +33,45 @@ public final class JobCompiler {
   private final Set<String> objectNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final List<ViewPlan> views = new ArrayList<>();
   private final List<SinkPlan> sinks = new ArrayList<>();
+  private final @Nullable FunctionLibrary library;
+
+  /** By name in upper case. */
+  private final Map<String, DeclaredFunction> functions = new HashMap<>();
+
   private @Nullable SourcePlan source;
 
-  private JobCompiler(String jobText, JobParameters parameters) throws JobFileException {
+  private JobCompiler(String jobText, JobParameters parameters, @Nullable FunctionLibrary library)
+      throws JobFileException {
+    this.library = library;
     this.tokens = new TokenCursor(JobLexer.readTokens(jobText));
     this.parameters = parameters;
   }
 
-  /** Compiles a job for a cluster, with {@code parameters} as the values of {@code ${name}}. */
+  /** Compiles a job for a cluster that has no user-defined functions. */
   public static JobPlan compileJob(String jobText, Map<String, String> parameters)
       throws JobFileException {
-    return new JobCompiler(jobText, new JobParameters(parameters, true)).readJob();
+    return compileJob(jobText, parameters, null);
+  }
+
+  /**
+   * Compiles a job for a cluster, with {@code parameters} as the values of {@code ${name}}. The
+   * plan is linked to {@code library}. Without one, CREATE FUNCTION throws {@link
+   * MissingLibraryException}.
+   */
+  public static JobPlan compileJob(
+      String jobText, Map<String, String> parameters, @Nullable FunctionLibrary library)
+      throws JobFileException {
+    return new JobCompiler(jobText, new JobParameters(parameters, true), library).readJob();
   }
 
   /**
    * Compiles a job that runs on a file. Parameters in {@code bootstrap_servers} and {@code topic}
    * need no value, and are not filled in.
    */
-  public static JobPlan compileLocalJob(String jobText, Map<String, String> parameters)
+  public static JobPlan compileLocalJob(
+      String jobText, Map<String, String> parameters, @Nullable FunctionLibrary library)
       throws JobFileException {
-    return new JobCompiler(jobText, new JobParameters(parameters, false)).readJob();
+    return new JobCompiler(jobText, new JobParameters(parameters, false), library).readJob();
   }
 
   private JobPlan readJob() throws JobFileException {
@@ -72,10 +94,12 @@ public final class JobCompiler {
     } else if (tokens.acceptKeyword("MATERIALIZED")) {
       tokens.expectKeyword("VIEW");
       readView(start);
+    } else if (tokens.acceptKeyword("FUNCTION")) {
+      readFunction(start);
     } else if (tokens.acceptKeyword("SINK")) {
       readSink(start);
     } else {
-      throw tokens.createExpectationError("SOURCE, MATERIALIZED VIEW or SINK");
+      throw tokens.createExpectationError("SOURCE, FUNCTION, MATERIALIZED VIEW or SINK");
     }
     if (!tokens.isAtEnd()) {
       tokens.expectKeyword(";");
@@ -96,13 +120,26 @@ public final class JobCompiler {
             name, options.getBootstrapServers(), options.getTopic(), columns, strictTypes);
   }
 
+  private void readFunction(Token start) throws JobFileException {
+    if (library == null) {
+      throw new MissingLibraryException(start);
+    }
+    Token position = tokens.peekToken();
+    String name = declareName("function");
+    String key = name.toUpperCase(Locale.ROOT);
+    if (BuiltInFunctions.NAMES.contains(key) || AggregateTranslator.NAMES.contains(key)) {
+      throw new JobFileException(position, "name " + quoteText(name) + " is a built-in function");
+    }
+    functions.put(key, DeclaredFunction.readDeclaration(name, tokens, parameters, library));
+  }
+
   private void readView(Token start) throws JobFileException {
     checkStageCount(views.size(), "views", start);
     SourcePlan input = getSource(start);
     String name = declareName("view");
     tokens.expectKeyword("AS");
     try {
-      views.add(ViewPlanner.planView(name, Query.readQuery(tokens), input, parameters));
+      views.add(ViewPlanner.planView(name, Query.readQuery(tokens), input, parameters, functions));
     } catch (StackOverflowError error) {
       // JSqlParser recurses on chains of operators, and has no limit of its own.
       throw new JobFileException(start, "an expression of view " + name + " is too complex");

@@ -3,7 +3,7 @@ package dev.braid.sql;
 import net.sf.jsqlparser.parser.Token;
 
 /** A mistake in a job file, or a construct that Braid cannot run exactly. */
-public final class JobFileException extends Exception {
+public sealed class JobFileException extends Exception permits MissingLibraryException {
   private static final int MAX_QUOTED_LENGTH = 60;
 
   private final int line;

@@ -1,5 +1,6 @@
 package dev.braid.sql;
 
+import dev.braid.core.accumulator.Accumulator;
 import dev.braid.core.plan.Aggregate;
 import dev.braid.core.plan.Aggregate.Function;
 import dev.braid.core.plan.ColumnType;
@@ -23,6 +24,8 @@ final class RowBuilder {
   private record Input(
       Function function, Expression argument, @Nullable Expression time, Expression filter) {}
 
+  private record BlobInput(Accumulator accumulator, Input input) {}
+
   private record SumResult(int sum, int countWord, @Nullable Long emptyValue) {}
 
   /** The first counter is the version, which is {@code COUNT(*)}. */
@@ -32,6 +35,7 @@ final class RowBuilder {
   private final List<Input> sums = new ArrayList<>();
   private final List<Input> extrema = new ArrayList<>();
   private final List<Input> latestValues = new ArrayList<>();
+  private final List<BlobInput> blobs = new ArrayList<>();
   private final Map<Expression, SumResult> sumResults = new HashMap<>();
   private final ColumnScope scope;
 
@@ -79,8 +83,24 @@ final class RowBuilder {
         addDistinct(function == Function.LATEST ? latestValues : extrema, input));
   }
 
+  /** Adds an aggregate with a blob, of which {@code blob} computes that of one record. */
+  Expression addBlob(
+      Accumulator accumulator, Expression blob, Expression filter, ColumnType resultType) {
+    int index =
+        addDistinct(
+            blobs, new BlobInput(accumulator, new Input(Function.BLOB, blob, null, filter)));
+    return new RowValue(
+        resultType == ColumnType.VARCHAR ? RowValue.Part.TEXT_BLOB : RowValue.Part.NUMBER_BLOB,
+        index);
+  }
+
   RowLayout buildLayout() {
-    return new RowLayout(counters.size(), sums.size(), extrema.size(), latestValues.size());
+    return new RowLayout(
+        counters.size(),
+        sums.size(),
+        extrema.size(),
+        latestValues.size(),
+        blobs.stream().map(BlobInput::accumulator).toList());
   }
 
   List<Aggregate> buildAggregates() {
@@ -90,6 +110,7 @@ final class RowBuilder {
     appendAggregates(sums, layout::getSumWord, aggregates);
     appendAggregates(extrema, layout::getExtremumWord, aggregates);
     appendAggregates(latestValues, layout::getLatestWord, aggregates);
+    appendAggregates(blobs.stream().map(BlobInput::input).toList(), blob -> blob, aggregates);
     return aggregates;
   }
 

@@ -11,6 +11,7 @@ import dev.braid.core.plan.ViewPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import net.sf.jsqlparser.expression.LongValue;
@@ -23,6 +24,7 @@ final class ViewPlanner {
   private static final List<String> RESERVED_NAMES = List.of("version", "complete_through", "view");
 
   private static final int MAX_ROW_WIDTH = 1024;
+  private static final int MAX_BLOB_COUNT = 16;
 
   private final Query query;
   private final ColumnScope scope;
@@ -35,18 +37,31 @@ final class ViewPlanner {
   private final List<KeyColumn> keyColumns = new ArrayList<>();
   private final Set<String> outputNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-  private ViewPlanner(Query query, SourcePlan source, JobParameters parameters) {
+  private ViewPlanner(
+      Query query,
+      SourcePlan source,
+      JobParameters parameters,
+      Map<String, DeclaredFunction> functions) {
     this.query = query;
     scope = new ColumnScope(source, query.qualifier());
     row = new RowBuilder(scope);
     RepetitionBudget repetitions = new RepetitionBudget();
-    translator = new ExpressionTranslator(scope, parameters, repetitions, null);
+    translator = new ExpressionTranslator(scope, parameters, functions, repetitions, null);
     outputTranslator =
         new ExpressionTranslator(
-            scope, parameters, repetitions, new AggregateTranslator(translator, row));
+            scope,
+            parameters,
+            functions,
+            repetitions,
+            new AggregateTranslator(translator, row, functions));
   }
 
-  static ViewPlan planView(String name, Query query, SourcePlan source, JobParameters parameters)
+  static ViewPlan planView(
+      String name,
+      Query query,
+      SourcePlan source,
+      JobParameters parameters,
+      Map<String, DeclaredFunction> functions)
       throws JobFileException {
     if (!query.table().matchesText(source.name())) {
       throw new JobFileException(
@@ -54,7 +69,7 @@ final class ViewPlanner {
           "a view selects from the source %s, but found %s"
               .formatted(source.name(), quoteText(query.table().text())));
     }
-    return new ViewPlanner(query, source, parameters).buildPlan(name);
+    return new ViewPlanner(query, source, parameters, functions).buildPlan(name);
   }
 
   private ViewPlan buildPlan(String name) throws JobFileException {
@@ -65,11 +80,12 @@ final class ViewPlanner {
     List<TypedExpression> values =
         outputTranslator.translateValues(query.items().stream().map(Query.Item::value).toList());
     RowLayout layout = row.buildLayout();
-    if (layout.getWidth() > MAX_ROW_WIDTH) {
+    if (layout.getWidth() > MAX_ROW_WIDTH || layout.getBlobCount() > MAX_BLOB_COUNT) {
       throw new JobFileException(
           query.table().position(),
-          "the aggregates of view %s need %s words, and the limit is %s"
-              .formatted(name, layout.getWidth(), MAX_ROW_WIDTH));
+          "view %s needs %s words and %s aggregates of variable size, and the limits are %s and %s"
+              .formatted(
+                  name, layout.getWidth(), layout.getBlobCount(), MAX_ROW_WIDTH, MAX_BLOB_COUNT));
     }
     List<OutputColumn> outputColumns = new ArrayList<>();
     for (int index = 0; index < values.size(); index++) {
@@ -134,6 +150,11 @@ final class ViewPlanner {
       throw output.createError(
           quoteText(scope.source().columns().get(column.index()).name())
               + " must be in GROUP BY or inside an aggregate");
+    }
+    if (expression instanceof Expression.UserCall call) {
+      throw output.createError(
+          "function %s is allowed only in WHERE, GROUP BY and inside an aggregate, where a failure can reject its record"
+              .formatted(call.function().getDeclaration().name()));
     }
     for (Expression operand : expression.listOperands()) {
       checkGrouping(operand, output);

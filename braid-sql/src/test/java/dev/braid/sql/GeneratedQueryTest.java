@@ -9,6 +9,7 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.record.RowFormatter;
+import dev.braid.state.table.Blobs;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -107,7 +108,7 @@ class GeneratedQueryTest {
               record,
               0,
               record.length,
-              (viewIndex, key, offset, length, delta) -> {
+              (viewIndex, key, offset, length, delta, blobs) -> {
                 ByteBuffer copy = ByteBuffer.wrap(Arrays.copyOfRange(key, offset, offset + length));
                 long[] row = totals.computeIfAbsent(copy, unused -> new long[delta.length]);
                 view.layout().merge(row, 0, delta, 0);
@@ -120,7 +121,7 @@ class GeneratedQueryTest {
           byte[] keyBytes = new byte[key.remaining()];
           key.get(0, keyBytes);
           ByteWriter json = new ByteWriter();
-          new RowFormatter(view).writeFields(keyBytes, 0, keyBytes.length, row, json);
+          new RowFormatter(view).writeFields(keyBytes, 0, keyBytes.length, row, Blobs.NONE, json);
           rows.add("{" + new String(json.toByteArray(), UTF_8) + "}");
         });
     return rows;

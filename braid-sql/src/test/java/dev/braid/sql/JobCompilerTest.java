@@ -84,10 +84,10 @@ class JobCompilerTest {
   void localJobNeedsOnlyTheParametersThatAffectItsResults() throws Exception {
     String job = SOURCE.replace("h:1", "${kafka}") + "SELECT k FROM s WHERE n > '${n}' GROUP BY k";
 
-    assertThat(JobCompiler.compileLocalJob(job, Map.of("n", "-5")).views())
+    assertThat(JobCompiler.compileLocalJob(job, Map.of("n", "-5"), null).views())
         .containsExactly(compileView("SELECT k FROM s WHERE n > -5 GROUP BY k", Map.of()));
     assertThatExceptionOfType(JobFileException.class)
-        .isThrownBy(() -> JobCompiler.compileLocalJob(job, Map.of()))
+        .isThrownBy(() -> JobCompiler.compileLocalJob(job, Map.of(), null))
         .withMessageContaining("parameter 'n' has no value");
   }
 

@@ -138,7 +138,7 @@ class JobFileErrorTest {
           """
           ^ | a job needs a CREATE SOURCE
           ^DROP SOURCE s | expected CREATE
-          CREATE ^TABLE s (k VARCHAR) | expected SOURCE, MATERIALIZED VIEW or SINK
+          CREATE ^TABLE s (k VARCHAR) | expected SOURCE, FUNCTION, MATERIALIZED VIEW or SINK
           ^CREATE SINK o FROM v | the first statement must be CREATE SOURCE
           CREATE SOURCE s (k ^DOUBLE) | expected a type
           CREATE SOURCE s (k DECIMAL^) | needs a precision and a scale

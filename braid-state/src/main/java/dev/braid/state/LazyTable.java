@@ -20,6 +20,9 @@ public interface LazyTable {
     return mergeRow(KeyHash.hashKey(key, offset, length), key, offset, length, delta);
   }
 
+  /** Completes the delta for which {@link #mergeRow} has just returned {@code row}. */
+  void mergeBlobs(int row, byte[][] blobs);
+
   /** Brings the rows of the first {@code count} key hashes into the processor's cache. */
   void prefetchKeys(long[] hashes, int count);
 
@@ -46,8 +49,11 @@ public interface LazyTable {
    */
   boolean readRow(int row, long[] target);
 
-  /** Like {@link #readRow}, for a waiting reader, whose loads go first. */
-  boolean readKey(byte[] key, int offset, int length, long[] target);
+  /** Gets the blobs of a row for which {@link #readRow} has just returned true. */
+  void readBlobs(int row, byte[][] target);
+
+  /** Like {@link #readRow} and {@link #readBlobs}, for a waiting reader, whose loads go first. */
+  boolean readKey(byte[] key, int offset, int length, long[] target, byte[][] blobs);
 
   /** Appends the row's key to {@code target}, without a length prefix. */
   void copyKey(int row, ByteWriter target);

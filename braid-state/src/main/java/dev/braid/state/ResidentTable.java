@@ -19,6 +19,10 @@ public interface ResidentTable {
 
   void writeRow(int row, long[] value);
 
+  void readBlobs(int row, byte[][] target);
+
+  void writeBlobs(int row, byte[][] blobs);
+
   /** Appends the row's key to {@code target}, without a length prefix. */
   void copyKey(int row, ByteWriter target);
 }

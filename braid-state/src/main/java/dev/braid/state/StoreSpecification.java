@@ -8,5 +8,12 @@ import dev.braid.state.table.RowMerger;
  * @param prefix the task's object name prefix, ending with a slash; the store uses no other
  * @param merger the width and merge operation of {@link LazyTable} rows
  * @param residentWidth the number of words in a {@link ResidentTable} row
+ * @param residentBlobCount the number of blobs in such a row
  */
-public record StoreSpecification(String prefix, int epoch, RowMerger merger, int residentWidth) {}
+public record StoreSpecification(
+    String prefix, int epoch, RowMerger merger, int residentWidth, int residentBlobCount) {
+  /** Specifies a store whose resident rows have only words. */
+  public StoreSpecification(String prefix, int epoch, RowMerger merger, int residentWidth) {
+    this(prefix, epoch, merger, residentWidth, 0);
+  }
+}

@@ -12,6 +12,7 @@ import dev.braid.state.TaskStore;
 import dev.braid.state.store.LogStructuredStores;
 import dev.braid.state.store.StoreResources;
 import dev.braid.state.store.StoreSettings;
+import dev.braid.state.table.Blobs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -102,7 +103,7 @@ final class BraidWorker implements TaskState.Opener {
 
     @Override
     public long readRow(byte[] key) throws IOException {
-      runUntil(() -> store.getLazyTable().readKey(key, 0, key.length, value));
+      runUntil(() -> store.getLazyTable().readKey(key, 0, key.length, value, Blobs.NONE));
       return value[0];
     }
 

@@ -8,6 +8,7 @@ import dev.braid.state.format.Manifest;
 import dev.braid.state.format.ObjectName;
 import dev.braid.state.format.RowBatch;
 import dev.braid.state.format.SegmentDescriptor;
+import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
@@ -147,7 +148,7 @@ final class StateSeeder {
 
   private SegmentDescriptor writeSegment(
       Target target, int run, long[] accounts, int from, int to) {
-    RowBatch batch = new RowBatch(target.rowWidth(), to - from);
+    RowBatch batch = new RowBatch(target.rowWidth(), 0, to - from);
     long[] row = new long[target.rowWidth()];
     for (int index = from; index < to; index++) {
       int rank = getRank(accounts[index]);
@@ -157,7 +158,7 @@ final class StateSeeder {
       Arrays.fill(row, 0, countWords, totals.version());
       row[countWords] = totals.amount();
       batch.getKeyWriter().writeBytes(key, 0, key.length);
-      batch.addRow(row, 0, false);
+      batch.addRow(row, 0, Blobs.NONE, false);
     }
     EncodedSegment segment = batch.encodeRun(Integer.MAX_VALUE, blockBytes).get(0);
     ObjectName name =

@@ -11,6 +11,7 @@ import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.Manifest;
 import dev.braid.state.format.ObjectName;
 import dev.braid.state.format.SegmentDescriptor;
+import dev.braid.state.table.Blobs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,7 +65,7 @@ class StateSeederTest {
       EntryCursor entry = new EntryCursor(content, 0, segment.dataBytes());
       while (entry.advanceEntry()) {
         hashes.add(entry.hashKey());
-        entry.readValue(row, 0, WIDTH);
+        entry.readValue(row, 0, WIDTH, Blobs.NONE);
         int keyOffset = entry.getKeyOffset();
         byte[] key = Arrays.copyOfRange(content, keyOffset, keyOffset + entry.getKeyLength());
         newestTotals.putIfAbsent(ACCOUNTS.decodeRank(key), new Totals(row[0], row[amountWord]));

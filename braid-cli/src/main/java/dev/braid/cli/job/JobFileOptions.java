@@ -56,7 +56,7 @@ public final class JobFileOptions {
   /** Compiles the file to run without Kafka, so that the Kafka options need no values. */
   public JobPlan compileLocalJob() {
     try {
-      return JobCompiler.compileLocalJob(getText(), parameters);
+      return JobCompiler.compileLocalJob(getText(), parameters, null);
     } catch (JobFileException e) {
       throw describeMistake(e);
     }

@@ -24,8 +24,8 @@ final class ChunkEvaluator {
     evaluator = new RecordEvaluator(plan);
     localRows = plan.views().stream().map(ViewRows::new).toArray(ViewRows[]::new);
     deltas =
-        (view, key, offset, length, delta) ->
-            localRows[view].mergeRow(key, offset, length, delta, 0);
+        (view, key, offset, length, delta, blobs) ->
+            localRows[view].mergeRow(key, offset, length, delta, 0, blobs);
   }
 
   /** Evaluates the lines in the first {@code length} bytes, which end in a line feed. */

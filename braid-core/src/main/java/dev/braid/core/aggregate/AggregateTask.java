@@ -14,6 +14,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.RowLayout;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadServer;
 import dev.braid.core.task.Checkpointer;
@@ -32,7 +33,7 @@ import java.util.Optional;
  */
 public final class AggregateTask implements Task, RowReceiver.Listener, Checkpointer.Subject {
   private final TaskContext context;
-  private final int rowWidth;
+  private final RowLayout rowLayout;
   private final LazyTable table;
   private final Slots slots;
   private final OwnedRows ownedRows;
@@ -52,7 +53,7 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
     OwnedRowLayout layout = OwnedRowLayout.of(plan, view);
     Optional<ByteReader> metadata = Checkpointer.openMetadata(store);
     this.context = context;
-    this.rowWidth = layout.view().getWidth();
+    this.rowLayout = layout.view();
     this.table = store.getLazyTable();
     this.candidates = context.getRouter().listCandidates(context.getId());
     this.slots = new Slots(store.getResidentTable(), layout.view(), candidates.size());
@@ -96,9 +97,10 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
     int candidate = candidates.indexOf(partials.getSender(edge));
     EntryCodec.readEntries(
         frame.rows(),
-        rowWidth,
-        (key, offset, length, value) -> {
-          if (slots.replaceSlot(candidate, key, offset, length, value) && outputs.length > 0) {
+        rowLayout,
+        (key, offset, length, value, blobs) -> {
+          if (slots.replaceSlot(candidate, key, offset, length, value, blobs)
+              && outputs.length > 0) {
             queueRow(table.acquireRow(key, offset, length), key, offset, length);
           }
         });

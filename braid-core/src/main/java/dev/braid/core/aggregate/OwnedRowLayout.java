@@ -34,4 +34,14 @@ public record OwnedRowLayout(RowLayout view, int markCount) implements RowMerger
       target[targetOffset + word] += source[sourceOffset + word];
     }
   }
+
+  @Override
+  public int getBlobCount() {
+    return view.getBlobCount();
+  }
+
+  @Override
+  public byte[] mergeBlob(int index, byte[] left, byte[] right) {
+    return view.mergeBlob(index, left, right);
+  }
 }

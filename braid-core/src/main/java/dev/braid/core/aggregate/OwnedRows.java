@@ -8,6 +8,7 @@ import dev.braid.core.plan.RowLayout;
 import dev.braid.core.read.ReadResult;
 import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
+import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,11 @@ final class OwnedRows {
 
   private final LazyTable table;
   private final Slots slots;
+  private final RowLayout viewLayout;
   private final int viewWidth;
   private final ByteWriter keyBuffer = new ByteWriter();
   private final long[] rowBuffer;
+  private final byte[][] blobBuffer;
   private final EntryGroup deltas;
   private final long[] hashes = new long[EntryGroup.CAPACITY];
 
@@ -32,7 +35,9 @@ final class OwnedRows {
     this.slots = slots;
     this.viewWidth = layout.view().getWidth();
     this.rowBuffer = new long[layout.getWidth()];
-    this.deltas = new EntryGroup(viewWidth, layout.getWidth());
+    this.deltas = new EntryGroup(viewWidth, layout.getWidth(), layout.getBlobCount());
+    this.viewLayout = layout.view();
+    this.blobBuffer = Blobs.createBlobs(layout.getBlobCount());
   }
 
   /** Merges all remaining deltas of {@code entries}, and returns their number. */
@@ -59,6 +64,9 @@ final class OwnedRows {
     int length = deltas.getKeyLength(index);
     long[] delta = deltas.getValue(index);
     int row = table.mergeRow(hashes[index], keys, offset, length, delta);
+    if (blobBuffer.length > 0) {
+      table.mergeBlobs(row, deltas.getBlobs(index));
+    }
     if (delta[RowLayout.VERSION] > 1) {
       table.prioritizeRow(row);
     }
@@ -69,15 +77,18 @@ final class OwnedRows {
    * Returns the key's current value, or {@link ReadResult#UNAVAILABLE} while it is being loaded.
    */
   ReadResult readKey(byte[] key, long completeThroughMillis) {
-    if (!table.readKey(key, 0, key.length, rowBuffer)) {
+    if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)) {
       return ReadResult.UNAVAILABLE;
     }
-    int candidateMask = slots.mergeSlots(key, 0, key.length, rowBuffer);
+    int candidateMask = slots.mergeSlots(key, 0, key.length, rowBuffer, blobBuffer);
+    viewLayout.computeResults(blobBuffer);
     return rowBuffer[RowLayout.VERSION] == 0
-        ? new ReadResult(ReadResult.Status.ABSENT, new long[0], completeThroughMillis, 0)
+        ? new ReadResult(
+            ReadResult.Status.ABSENT, new long[0], Blobs.NONE, completeThroughMillis, 0)
         : new ReadResult(
             ReadResult.Status.OK,
             Arrays.copyOf(rowBuffer, viewWidth),
+            blobBuffer.length == 0 ? Blobs.NONE : blobBuffer.clone(),
             completeThroughMillis,
             candidateMask);
   }
@@ -92,9 +103,11 @@ final class OwnedRows {
     }
     keyBuffer.clear();
     table.copyKey(row, keyBuffer);
-    slots.mergeSlots(keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer);
+    table.readBlobs(row, blobBuffer);
+    slots.mergeSlots(keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, blobBuffer);
+    viewLayout.computeResults(blobBuffer);
     EntryCodec.writeEntry(
-        entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, viewWidth);
+        entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, viewWidth, blobBuffer);
     if (rowBuffer[viewWidth + mark] != 0) {
       addToMark(mark, -rowBuffer[viewWidth + mark], keyBuffer.getArray(), 0, keyBuffer.size());
     }

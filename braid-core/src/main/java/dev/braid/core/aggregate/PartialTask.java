@@ -16,6 +16,7 @@ import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.ResidentTable;
 import dev.braid.state.TaskStore;
+import dev.braid.state.table.Blobs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
@@ -35,6 +36,7 @@ public final class PartialTask implements Task, UnconfirmedRows.Table {
 
   private final ByteWriter keyBuffer = new ByteWriter();
   private final long[] rowBuffer;
+  private final byte[][] blobBuffer;
   private long nextFlushNanos;
 
   public PartialTask(TaskContext context, TaskStore store) {
@@ -42,13 +44,14 @@ public final class PartialTask implements Task, UnconfirmedRows.Table {
     this.layout = context.getTopology().plan().views().get(context.getId().stage()).layout();
     this.table = store.getResidentTable();
     this.rowBuffer = new long[layout.getWidth()];
+    this.blobBuffer = Blobs.createBlobs(layout.getBlobCount());
     this.owners = new RowSender(context, context.getRouter().listOwners(context.getId()), this);
     this.deltas =
         new DeltaReceiver(
             context,
             store,
             Checkpointer.openMetadata(store),
-            entries -> EntryCodec.readEntries(entries, layout.getWidth(), this::applyDelta));
+            entries -> EntryCodec.readEntries(entries, layout, this::applyDelta));
     this.checkpointer = new Checkpointer(context, store, deltas);
     assignNewRows();
   }
@@ -128,16 +131,27 @@ public final class PartialTask implements Task, UnconfirmedRows.Table {
   public boolean writeRow(int row, ByteWriter entries) {
     loadKey(row);
     table.readRow(row, rowBuffer);
+    table.readBlobs(row, blobBuffer);
     EntryCodec.writeEntry(
-        entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, rowBuffer.length);
+        entries,
+        keyBuffer.getArray(),
+        0,
+        keyBuffer.size(),
+        rowBuffer,
+        0,
+        rowBuffer.length,
+        blobBuffer);
     return true;
   }
 
-  private void applyDelta(byte[] key, int offset, int length, long[] delta) {
+  private void applyDelta(byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
     int row = table.findOrInsertRow(key, offset, length);
     table.readRow(row, rowBuffer);
     layout.merge(rowBuffer, 0, delta, 0);
     table.writeRow(row, rowBuffer);
+    table.readBlobs(row, blobBuffer);
+    layout.mergeBlobs(blobBuffer, blobs, 0);
+    table.writeBlobs(row, blobBuffer);
     assignNewRows();
     owners.getRows().addRow(rowEdges.getInt(row), row);
   }

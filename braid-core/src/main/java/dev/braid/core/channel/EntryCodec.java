@@ -2,12 +2,17 @@ package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.plan.RowLayout;
+import dev.braid.state.table.Blobs;
 
-/** A delta or a row on the wire: the key with its length, then the words as zigzag varints. */
+/**
+ * A delta or a row on the wire: the key with its length, the words as zigzag varints, then the
+ * {@link Blobs}.
+ */
 public final class EntryCodec {
-  /** Receives one entry. The arrays are valid during the call only. */
+  /** Receives one entry. The arrays, except each blob, are valid during the call only. */
   public interface EntryConsumer {
-    void acceptEntry(byte[] key, int offset, int length, long[] words);
+    void acceptEntry(byte[] key, int offset, int length, long[] words, byte[][] blobs);
   }
 
   private EntryCodec() {}
@@ -19,20 +24,24 @@ public final class EntryCodec {
       int keyLength,
       long[] words,
       int wordOffset,
-      int width) {
+      int width,
+      byte[][] blobs) {
     writer.writeSizedBytes(key, keyOffset, keyLength);
     writer.writeWords(words, wordOffset, width);
+    Blobs.writeBlobs(blobs, writer);
   }
 
-  /** Reads all remaining entries of {@code width} words, and returns their number. */
-  public static int readEntries(ByteReader reader, int width, EntryConsumer consumer) {
-    long[] words = new long[width];
+  /** Reads all remaining entries, which are rows of {@code layout}, and returns their number. */
+  public static int readEntries(ByteReader reader, RowLayout layout, EntryConsumer consumer) {
+    long[] words = new long[layout.getWidth()];
+    byte[][] blobs = Blobs.createBlobs(layout.getBlobCount());
     int entryCount = 0;
     while (reader.hasRemaining()) {
       int keyLength = reader.readVarInt();
       int keyOffset = reader.skipBytes(keyLength);
-      reader.readWords(words, 0, width);
-      consumer.acceptEntry(reader.getArray(), keyOffset, keyLength, words);
+      reader.readWords(words, 0, words.length);
+      Blobs.readBlobs(reader, blobs);
+      consumer.acceptEntry(reader.getArray(), keyOffset, keyLength, words, blobs);
       entryCount++;
     }
     return entryCount;

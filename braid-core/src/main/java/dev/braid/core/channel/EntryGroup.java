@@ -1,6 +1,8 @@
 package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
+import dev.braid.state.table.Blobs;
+import java.util.Arrays;
 
 /**
  * A few decoded entries of a frame. Handling them together lets the processor overlap the cache
@@ -13,9 +15,11 @@ public final class EntryGroup {
   private final int[] keyOffsets = new int[CAPACITY];
   private final int[] keyLengths = new int[CAPACITY];
   private final long[][] values;
+  private final byte[][][] blobs = new byte[CAPACITY][][];
 
   /** Entries have {@code width} words, and {@link #getValue} pads them with zeros. */
-  public EntryGroup(int width, int paddedWidth) {
+  public EntryGroup(int width, int paddedWidth, int blobCount) {
+    Arrays.setAll(blobs, entry -> Blobs.createBlobs(blobCount));
     this.width = width;
     this.values = new long[CAPACITY][paddedWidth];
   }
@@ -27,6 +31,7 @@ public final class EntryGroup {
       keyLengths[entryCount] = reader.readVarInt();
       keyOffsets[entryCount] = reader.skipBytes(keyLengths[entryCount]);
       reader.readWords(values[entryCount], 0, width);
+      Blobs.readBlobs(reader, blobs[entryCount]);
     }
     return entryCount;
   }
@@ -42,5 +47,9 @@ public final class EntryGroup {
 
   public long[] getValue(int entry) {
     return values[entry];
+  }
+
+  public byte[][] getBlobs(int entry) {
+    return blobs[entry];
   }
 }

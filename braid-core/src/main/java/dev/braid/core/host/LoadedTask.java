@@ -125,6 +125,10 @@ final class LoadedTask {
     OwnedRowLayout layout = OwnedRowLayout.of(topology.plan(), id.stage());
     int residentRowCount = id.kind() == TaskKind.AGGREGATE ? topology.parallelism().fanOut() : 1;
     return new StoreSpecification(
-        topology.getStoragePrefix(id), epoch, layout, residentRowCount * layout.view().getWidth());
+        topology.getStoragePrefix(id),
+        epoch,
+        layout,
+        residentRowCount * layout.view().getWidth(),
+        residentRowCount * layout.getBlobCount());
   }
 }

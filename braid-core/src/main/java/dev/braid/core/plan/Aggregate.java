@@ -1,13 +1,14 @@
 package dev.braid.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some words of a view's row, which cover the records for which {@code filter} is true and neither
+ * A part of a view's row, which covers the records for which {@code filter} is true and neither
  * {@code argument} nor {@code time} is NULL. {@code COUNT(*)} has a constant argument.
  *
- * @param word the index of the aggregate's first word in the {@link RowLayout}
+ * @param word the index of the aggregate's first word in the {@link RowLayout}, or of its blob
  * @param time what orders the arguments of LATEST; null for the other functions
  */
 public record Aggregate(
@@ -22,10 +23,17 @@ public record Aggregate(
     SUM,
     MIN,
     MAX,
-    LATEST
+    LATEST,
+    /** The argument is the blob of one record, which the layout's accumulator merges. */
+    BLOB
   }
 
   public Aggregate(Function function, Expression argument, Expression filter, int word) {
     this(function, argument, filter, word, null);
+  }
+
+  /** Returns the argument and, if there is one, the time. */
+  public List<Expression> listArguments() {
+    return time == null ? List.of(argument) : List.of(argument, time);
   }
 }

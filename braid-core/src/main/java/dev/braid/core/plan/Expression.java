@@ -2,6 +2,7 @@ package dev.braid.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.braid.core.function.FunctionReference;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(value = Expression.Case.class, name = "case"),
   @JsonSubTypes.Type(value = Expression.Extremum.class, name = "extremum"),
   @JsonSubTypes.Type(value = Expression.Call.class, name = "call"),
+  @JsonSubTypes.Type(value = Expression.UserCall.class, name = "user_call"),
   @JsonSubTypes.Type(value = Expression.RowValue.class, name = "row_value")
 })
 public sealed interface Expression {
@@ -153,7 +155,17 @@ public sealed interface Expression {
       SUM,
       MIN,
       MAX,
-      LATEST
+      LATEST,
+      TEXT_BLOB,
+      NUMBER_BLOB
+    }
+  }
+
+  /** A user-defined scalar function, or the blob of one record for a user-defined aggregate. */
+  record UserCall(FunctionReference function, List<Expression> arguments) implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return arguments;
     }
   }
 }

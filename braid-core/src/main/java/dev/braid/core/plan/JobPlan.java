@@ -1,6 +1,12 @@
 package dev.braid.core.plan;
 
+import dev.braid.core.function.FunctionLibrary;
 import java.util.List;
 
 /** What a job computes, independent of its parallelism and placement. */
-public record JobPlan(SourcePlan source, List<ViewPlan> views, List<SinkPlan> sinks) {}
+public record JobPlan(SourcePlan source, List<ViewPlan> views, List<SinkPlan> sinks) {
+  /** Lets a plan that was read from JSON load its user-defined functions from {@code library}. */
+  public void linkFunctions(FunctionLibrary library) {
+    views.forEach(view -> view.listFunctions().forEach(function -> function.linkTo(library)));
+  }
+}

@@ -56,14 +56,22 @@ public enum Operation {
   DAY_OF_MONTH(Group.CALENDAR),
   DAY_OF_YEAR(Group.CALENDAR),
   /** (timestamp, monthCount): the start of the month, quarter or year, for 1, 3 or 12. */
-  TRUNCATE_MONTHS(Group.CALENDAR);
+  TRUNCATE_MONTHS(Group.CALENDAR),
+
+  /** The blob of MIN or MAX. */
+  STORE_TEXT(Group.BLOB),
+  /** (text, time): the blob of LATEST. */
+  STORE_TIMED_TEXT(Group.BLOB),
+  SKETCH_TEXT(Group.BLOB),
+  SKETCH_NUMBER(Group.BLOB);
 
   /** The operations that one class implements. */
   public enum Group {
     ARITHMETIC,
     CONVERSION,
     TEXT,
-    CALENDAR
+    CALENDAR,
+    BLOB
   }
 
   private final Group group;

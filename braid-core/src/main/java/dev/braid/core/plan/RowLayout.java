@@ -2,12 +2,16 @@ package dev.braid.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.braid.core.accumulator.Accumulator;
 import dev.braid.state.table.RowMerger;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * The words of a view's row, in four groups. Word {@link #VERSION} counts the events that the row
- * covers.
+ * The words of a view's row, in four groups, and one blob for each of {@code accumulators}. Word
+ * {@link #VERSION} counts the events that the row covers.
  *
  * <pre>
  * counter   count
@@ -23,7 +27,9 @@ public record RowLayout(
     int countWords,
     int sumCount,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int extremumCount,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int latestCount)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int latestCount,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Accumulator> accumulators)
     implements RowMerger {
   public static final int VERSION = 0;
 
@@ -33,7 +39,7 @@ public record RowLayout(
 
   /** Creates a layout of counters and sums. */
   public RowLayout(int countWords, int sumCount) {
-    this(countWords, sumCount, 0, 0);
+    this(countWords, sumCount, 0, 0, List.of());
   }
 
   public int getSumWord(int sum) {
@@ -70,6 +76,26 @@ public record RowLayout(
     }
     if ((extremumCount | latestCount) != 0) {
       mergeMaxima(target, targetOffset, source, sourceOffset);
+    }
+  }
+
+  @JsonIgnore
+  @Override
+  public int getBlobCount() {
+    return accumulators.size();
+  }
+
+  @Override
+  public byte[] mergeBlob(int index, byte[] left, byte[] right) {
+    return accumulators.get(index).mergeBlobs(left, right);
+  }
+
+  /** Replaces the blobs of a whole row by their results, which are what a published row holds. */
+  public void computeResults(byte[][] blobs) {
+    for (int index = 0; index < blobs.length; index++) {
+      if (blobs[index] != null) {
+        blobs[index] = accumulators.get(index).computeResult(blobs[index]);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.braid.core.read;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.Payload;
+import dev.braid.state.table.Blobs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -30,6 +31,8 @@ record ReadReply(long readId, IntList indexes, List<ReadResult> results) impleme
       writer.writeBoolean(isAvailable);
       if (isAvailable) {
         writer.writeSizedWords(result.row());
+        writer.writeVarLong(result.blobs().length);
+        Blobs.writeBlobs(result.blobs(), writer);
         writer.writeVarLong(result.completeThroughMillis());
         writer.writeVarLong(result.candidateMask());
       }
@@ -38,7 +41,9 @@ record ReadReply(long readId, IntList indexes, List<ReadResult> results) impleme
 
   private static ReadResult readAvailableResult(ByteReader reader) {
     long[] row = reader.readSizedWords();
+    byte[][] blobs = Blobs.createBlobs(reader.readCount());
+    Blobs.readBlobs(reader, blobs);
     ReadResult.Status status = row.length == 0 ? ReadResult.Status.ABSENT : ReadResult.Status.OK;
-    return new ReadResult(status, row, reader.readVarLong(), reader.readVarInt());
+    return new ReadResult(status, row, blobs, reader.readVarLong(), reader.readVarInt());
   }
 }

@@ -1,17 +1,21 @@
 package dev.braid.core.read;
 
+import dev.braid.state.table.Blobs;
+
 /**
  * The outcome of reading one key.
  *
  * @param row the row's words; empty unless the status is {@code OK}
+ * @param blobs the results of the row's blobs
  * @param completeThroughMillis every event acknowledged before this time is included; zero while
  *     unknown
  * @param candidateMask bit {@code i} is set if the owner's candidate partial task {@code i} holds a
  *     part of the key
  */
-public record ReadResult(Status status, long[] row, long completeThroughMillis, int candidateMask) {
+public record ReadResult(
+    Status status, long[] row, byte[][] blobs, long completeThroughMillis, int candidateMask) {
   public static final ReadResult UNAVAILABLE =
-      new ReadResult(Status.UNAVAILABLE, new long[0], 0, 0);
+      new ReadResult(Status.UNAVAILABLE, new long[0], Blobs.NONE, 0, 0);
 
   /** Whether the key has a row. */
   public enum Status {

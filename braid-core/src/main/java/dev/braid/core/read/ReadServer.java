@@ -13,14 +13,23 @@ import java.util.function.Function;
  * waiting.
  */
 public final class ReadServer {
+  /** Later keys are unavailable in this reply, and the asking side repeats them. */
+  private static final int MAX_REPLY_BLOB_BYTES = 4 << 20;
+
   private ReadServer() {}
 
   public static void answerQuery(
       Outbox outbox, Message message, Function<byte[], ReadResult> keyReader) {
     ReadQuery query = ReadQuery.readFrom(message.payload());
     List<ReadResult> results = new ArrayList<>(query.keys().size());
+    int blobBytes = 0;
     for (byte[] key : query.keys()) {
-      results.add(keyReader.apply(key));
+      ReadResult result =
+          blobBytes < MAX_REPLY_BLOB_BYTES ? keyReader.apply(key) : ReadResult.UNAVAILABLE;
+      results.add(result);
+      for (byte[] blob : result.blobs()) {
+        blobBytes += blob == null ? 0 : blob.length;
+      }
     }
     MessageHeader header =
         new MessageHeader(MessageType.READ_REPLY, message.header().jobId(), message.target());

@@ -25,7 +25,7 @@ final class ConversionOperator implements Operator {
   public @Nullable String computeResult() {
     result.copyFrom(source);
     return switch (operation) {
-      case CHECK_64_BITS -> source.wide == null ? null : "a number exceeds 64 bits";
+      case CHECK_64_BITS -> source.wide == null ? null : Value.TOO_WIDE;
       case CHECK_PRECISION ->
           DecimalText.fitsPrecision(source.number, (int) parameter.number)
               ? null

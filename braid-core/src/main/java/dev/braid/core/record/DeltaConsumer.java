@@ -4,11 +4,12 @@ package dev.braid.core.record;
 @FunctionalInterface
 public interface DeltaConsumer {
   /**
-   * Accepts a delta. Both arrays are read-only, and valid only during the call.
+   * Accepts a delta. All arrays are read-only, and valid only during the call.
    *
    * @param view the view's index in the plan
    * @param length the length of the encoded key, which is zero for an empty string
    * @param delta a row of the view's layout whose version is 1
+   * @param blobs the delta's blobs, each of which the consumer may keep
    */
-  void acceptDelta(int view, byte[] key, int offset, int length, long[] delta);
+  void acceptDelta(int view, byte[] key, int offset, int length, long[] delta, byte[][] blobs);
 }

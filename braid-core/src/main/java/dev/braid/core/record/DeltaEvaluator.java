@@ -4,7 +4,9 @@ import dev.braid.core.plan.Aggregate;
 import dev.braid.core.plan.Aggregate.Function;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.state.table.Blobs;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Builds a record's delta from the results of an {@link ExpressionProgram}. */
@@ -15,18 +17,26 @@ final class DeltaEvaluator {
   /** The input of an extremum or a latest value. */
   private record Candidate(Value argument, Value time, Value filter, int word, Function function) {}
 
+  private record BlobInput(Value argument, Value filter) {}
+
   private final Addend[] addends;
+  private final BlobInput[] blobInputs;
   private final Candidate[] candidates;
   private final long[] delta;
+  private final byte[][] blobs;
 
   DeltaEvaluator(ViewPlan view, ExpressionProgram program) {
+    blobs = Blobs.createBlobs(view.layout().getBlobCount());
+    blobInputs = new BlobInput[blobs.length];
     List<Addend> addendList = new ArrayList<>();
     List<Candidate> candidateList = new ArrayList<>();
     for (Aggregate aggregate : view.aggregates()) {
       Function function = aggregate.function();
       Value argument = program.addStoredValue(aggregate.argument()).value;
       Value filter = program.addExpression(aggregate.filter()).value;
-      if (function == Function.COUNT || function == Function.SUM) {
+      if (function == Function.BLOB) {
+        blobInputs[aggregate.word()] = new BlobInput(argument, filter);
+      } else if (function == Function.COUNT || function == Function.SUM) {
         addendList.add(new Addend(argument, filter, aggregate.word(), function == Function.SUM));
       } else {
         Value time =
@@ -45,6 +55,11 @@ final class DeltaEvaluator {
     return delta;
   }
 
+  /** Returns the array in which {@link #evaluateDelta} leaves its blobs. */
+  byte[][] getBlobs() {
+    return blobs;
+  }
+
   void evaluateDelta() {
     for (Addend addend : addends) {
       long amount = addend.isSum ? addend.argument.number : 1;
@@ -54,6 +69,11 @@ final class DeltaEvaluator {
     }
     for (Candidate candidate : candidates) {
       writeCandidate(candidate);
+    }
+    for (int index = 0; index < blobs.length; index++) {
+      Value blob = blobInputs[index].argument;
+      boolean isPresent = blobInputs[index].filter.isTrue() && !blob.isNull;
+      blobs[index] = isPresent ? Arrays.copyOfRange(blob.bytes, blob.offset, blob.getEnd()) : null;
     }
   }
 

@@ -91,6 +91,9 @@ final class ExpressionProgram {
     if (expression instanceof Expression.Call call) {
       return compileCall(bindOperation(call, operands, result), operands, node);
     }
+    if (expression instanceof Expression.UserCall call) {
+      return compileCall(new UserOperator(call.function(), operands, result), operands, node);
+    }
     if (expression instanceof Expression.Comparison comparison) {
       return compileComparison(comparison, operands[0], operands[1], result);
     }
@@ -125,6 +128,7 @@ final class ExpressionProgram {
     return switch (call.operation().getGroup()) {
       case ARITHMETIC -> new ArithmeticOperator(call.operation(), arguments, result);
       case CONVERSION -> new ConversionOperator(call.operation(), arguments, result);
+      case BLOB -> new BlobOperator(call.operation(), arguments, result);
       case TEXT -> new TextOperator(call.operation(), arguments, result);
       case CALENDAR -> new CalendarOperator(call.operation(), arguments, result);
     };

@@ -31,11 +31,8 @@ final class FailureCheck {
     List<Expression> keys = view.keyColumns().stream().map(KeyColumn::value).toList();
     keyGuard = createGuard(view.filter(), keys, program);
     for (Aggregate aggregate : view.aggregates()) {
-      List<Expression> arguments =
-          aggregate.time() == null
-              ? List.of(aggregate.argument())
-              : List.of(aggregate.argument(), aggregate.time());
-      aggregateGuards.add(createGuard(aggregate.filter(), arguments, program));
+
+      aggregateGuards.add(createGuard(aggregate.filter(), aggregate.listArguments(), program));
     }
   }
 

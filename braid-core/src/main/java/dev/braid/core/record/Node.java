@@ -25,6 +25,7 @@ final class Node {
     this.operands = operands;
     this.canFail =
         expression instanceof Expression.Call
+            || expression instanceof Expression.UserCall
             || Arrays.stream(operands).anyMatch(operand -> operand.canFail);
   }
 

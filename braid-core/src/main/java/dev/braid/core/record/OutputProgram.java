@@ -1,5 +1,6 @@
 package dev.braid.core.record;
 
+import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
@@ -39,12 +40,12 @@ final class OutputProgram {
     }
   }
 
-  void evaluateRow(byte[] key, int offset, int length, long[] row) {
+  void evaluateRow(byte[] key, int offset, int length, long[] row, byte[][] blobs) {
     if (needsKey) {
       keyCodec.readValues(Arrays.copyOfRange(key, offset, offset + length), keyValues);
     }
     for (int index = 0; index < rowInputs.size(); index++) {
-      readInput(rowInputs.get(index).source, row, rowInputs.get(index).value);
+      readInput(rowInputs.get(index).source, row, blobs, rowInputs.get(index).value);
     }
     program.evaluateExpressions();
   }
@@ -72,7 +73,7 @@ final class OutputProgram {
     return index >= 0 ? keyValues[index] : null;
   }
 
-  private void readInput(Expression.RowValue source, long[] row, Value target) {
+  private void readInput(Expression.RowValue source, long[] row, byte[][] blobs, Value target) {
     RowLayout layout = view.layout();
     switch (source.part()) {
       case COUNT -> target.setNumber(row[source.index()]);
@@ -85,6 +86,16 @@ final class OutputProgram {
         boolean isMinimum = source.part() == Expression.RowValue.Part.MIN;
         target.setNumber(isMinimum ? ~row[word + 1] : row[word + 1]);
         target.isNull = row[word] == 0;
+      }
+      case TEXT_BLOB, NUMBER_BLOB -> {
+        byte[] result = blobs[source.index()];
+        if (result == null) {
+          target.isNull = true;
+        } else if (source.part() == Expression.RowValue.Part.TEXT_BLOB) {
+          target.setText(result, 0, result.length);
+        } else {
+          target.setNumber(ByteWords.readWord(result, 0));
+        }
       }
       case LATEST -> {
         int word = layout.getLatestWord(source.index());

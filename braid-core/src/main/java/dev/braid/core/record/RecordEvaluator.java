@@ -31,7 +31,7 @@ public final class RecordEvaluator {
       DeltaEvaluator delta =
           deltasByAggregates.computeIfAbsent(
               view.aggregates(), unused -> new DeltaEvaluator(view, program));
-      views[index] = new ViewEvaluator(index, view, program, delta.getDelta());
+      views[index] = new ViewEvaluator(index, view, program, delta);
     }
     deltaEvaluators = deltasByAggregates.values().toArray(DeltaEvaluator[]::new);
     failureChecks =
@@ -42,7 +42,7 @@ public final class RecordEvaluator {
 
   /**
    * Emits the record's deltas in the order of the views. No content of {@code value} causes an
-   * exception.
+   * exception, unless a user-defined function throws an {@link Error}.
    *
    * @return null, or the reason for the rejection, in which case nothing was emitted
    */

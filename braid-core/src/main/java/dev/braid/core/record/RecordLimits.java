@@ -13,5 +13,8 @@ public final class RecordLimits {
   /** The limit on text that a function builds, as opposed to a range that it selects. */
   public static final int MAX_COMPUTED_TEXT_BYTES = 1 << 20;
 
+  /** The limit on the text that MIN, MAX or LATEST keeps in a row. */
+  public static final int MAX_STORED_TEXT_BYTES = 16 << 10;
+
   private RecordLimits() {}
 }

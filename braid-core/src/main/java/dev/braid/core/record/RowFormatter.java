@@ -30,10 +30,15 @@ public final class RowFormatter {
     program = hasComputed ? new OutputProgram(view, keyCodec) : null;
   }
 
-  /** Appends the row's fields without braces, with {@code version} last. */
-  public void writeFields(byte[] key, int offset, int length, long[] row, ByteWriter json) {
+  /**
+   * Appends the row's fields without braces, with {@code version} last.
+   *
+   * @param blobs after {@link RowLayout#computeResults}
+   */
+  public void writeFields(
+      byte[] key, int offset, int length, long[] row, byte[][] blobs, ByteWriter json) {
     if (program != null) {
-      program.evaluateRow(key, offset, length, row);
+      program.evaluateRow(key, offset, length, row, blobs);
     }
     for (int index = 0; index < columns.length; index++) {
       JsonText.writeRaw(prefixes[index], json);

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * bytes. Every other type is a number, with 0 and 1 for a BOOLEAN.
  */
 final class Value {
+  static final String TOO_WIDE = "a number exceeds 64 bits";
+
   private static final byte[] NO_BYTES = {};
 
   boolean isNull = true;

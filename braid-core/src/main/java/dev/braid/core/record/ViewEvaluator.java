@@ -11,14 +11,16 @@ final class ViewEvaluator {
   private final Value filter;
   private final Value[] keyValues;
   private final long[] delta;
+  private final byte[][] blobs;
   private final ByteWriter encodedKey = new ByteWriter();
 
   /** Whether the current record's key is the text of its only column, which is not copied. */
   private boolean isKeyText;
 
-  ViewEvaluator(int viewIndex, ViewPlan view, ExpressionProgram program, long[] delta) {
+  ViewEvaluator(int viewIndex, ViewPlan view, ExpressionProgram program, DeltaEvaluator evaluator) {
     this.viewIndex = viewIndex;
-    this.delta = delta;
+    this.delta = evaluator.getDelta();
+    this.blobs = evaluator.getBlobs();
     keyCodec = new KeyCodec(view);
     filter = program.addExpression(view.filter()).value;
     keyValues =
@@ -46,7 +48,8 @@ final class ViewEvaluator {
           isKeyText ? text.bytes : encodedKey.getArray(),
           isKeyText ? text.offset : 0,
           isKeyText ? text.length : encodedKey.size(),
-          delta);
+          delta,
+          blobs);
     }
   }
 }

@@ -19,7 +19,7 @@ final class ResultEncoder {
   record Transaction(ResultBatch batch, int frameCount) {}
 
   private final int sink;
-  private final int rowWidth;
+  private final RowLayout layout;
   private final KeyRouter router;
 
   /** The partitions of the task. If it has only one, a key needs no hashing. */
@@ -33,7 +33,7 @@ final class ResultEncoder {
     this.partitions = topology.results().get(sink).listPartitions(task.index());
     ViewPlan view = topology.plan().views().get(topology.plan().sinks().get(sink).view());
 
-    this.rowWidth = view.layout().getWidth();
+    this.layout = view.layout();
     this.router = new KeyRouter(topology);
     this.formatter = new RowFormatter(view);
   }
@@ -50,13 +50,13 @@ final class ResultEncoder {
       WrittenVersions written = sinkFrame.writtenVersions();
       EntryCodec.readEntries(
           sinkFrame.frame().rows(),
-          rowWidth,
-          (key, offset, length, row) -> {
+          layout,
+          (key, offset, length, row, blobs) -> {
             if (written == null
                 || !written.isWritten(key, offset, length, row[RowLayout.VERSION])) {
               json.clear();
               json.writeByte('{');
-              formatter.writeFields(key, offset, length, row, json);
+              formatter.writeFields(key, offset, length, row, blobs, json);
               json.writeByte('}');
               int partition =
                   partitions.length == 1

@@ -131,7 +131,8 @@ final class BatchBuilder implements DeltaConsumer {
   }
 
   @Override
-  public void acceptDelta(int view, byte[] key, int offset, int length, long[] delta) {
+  public void acceptDelta(
+      int view, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
     long hash = KeyHash.hashKey(key, offset, length);
     boolean isHot = hotSet.contains(view, hash);
     if (isSampled) {
@@ -139,7 +140,7 @@ final class BatchBuilder implements DeltaConsumer {
     }
     sizeBytes +=
         combiners[view].addDelta(
-            isHot ? candidate : Combiner.OWNER, hash, key, offset, length, delta);
+            isHot ? candidate : Combiner.OWNER, hash, key, offset, length, delta, blobs);
   }
 
   /** Returns everything added since the last batch. */

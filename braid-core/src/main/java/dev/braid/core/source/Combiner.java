@@ -7,6 +7,8 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.routing.KeyRouter;
+import dev.braid.state.table.BlobTable;
+import dev.braid.state.table.Blobs;
 import dev.braid.state.table.RowTable;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -24,6 +26,8 @@ final class Combiner {
   private final KeyRouter router;
   private final ReceiverIndex receiverIndex;
   private final RowTable table;
+  private final BlobTable blobTable;
+  private final byte[][] blobBuffer;
 
   /** The rows of one receiver form a linked list. */
   private final Int2IntOpenHashMap firstRows = new Int2IntOpenHashMap();
@@ -36,6 +40,8 @@ final class Combiner {
     this.router = new KeyRouter(topology);
     this.receiverIndex = ReceiverIndex.of(topology);
     this.table = new RowTable(layout.getWidth());
+    this.blobTable = new BlobTable(layout.getBlobCount());
+    this.blobBuffer = Blobs.createBlobs(layout.getBlobCount());
     firstRows.defaultReturnValue(END_OF_LIST);
   }
 
@@ -47,7 +53,8 @@ final class Combiner {
    * Adds a delta for the key's owner, or for one of the owner's candidate partial tasks. Returns
    * the bytes that this adds to the table.
    */
-  int addDelta(int candidate, long hash, byte[] key, int offset, int length, long[] delta) {
+  int addDelta(
+      int candidate, long hash, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
     // The table compares the upper half of hashes, so this gives a key one row for each receiver.
     int row = table.findOrInsertRow(hash + ((long) candidate << 32), key, offset, length);
     boolean isNewRow = row == nextRows.size();
@@ -58,7 +65,8 @@ final class Combiner {
       nextRows.add(firstRows.put(receiverIndex.getReceiver(receiver), row));
     }
     layout.merge(table.getWords(), table.getValueOffset(row), delta, 0);
-    return isNewRow ? length + Long.BYTES * layout.getWidth() : 0;
+    int blobBytes = blobs.length == 0 ? 0 : blobTable.mergeRow(row, blobs, layout);
+    return blobBytes + (isNewRow ? length + Long.BYTES * layout.getWidth() : 0);
   }
 
   /** Appends one section for each receiver, in ascending order, and empties the combiner. */
@@ -70,6 +78,7 @@ final class Combiner {
       receivers.add(receiver);
       sectionStarts.add(bytes.size());
       for (int row = firstRows.get(receiver); row != END_OF_LIST; row = nextRows.getInt(row)) {
+        blobTable.readRow(row, blobBuffer);
         EntryCodec.writeEntry(
             bytes,
             table.getKeyArray(),
@@ -77,10 +86,12 @@ final class Combiner {
             table.getKeyLength(row),
             table.getWords(),
             table.getValueOffset(row),
-            width);
+            width,
+            blobBuffer);
       }
     }
     table.clear();
+    blobTable.clear();
     firstRows.clear();
     nextRows.clear();
   }

@@ -1,6 +1,7 @@
 package dev.braid.core.task;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Payload;
@@ -149,6 +150,9 @@ public final class TaskContext {
             createCallback(
                 onResult,
                 failure -> {
+                  if (failure instanceof PermanentFailureException permanent) {
+                    throw permanent;
+                  }
                   throw new IllegalStateException(
                       "background computation failed: " + failure, failure);
                 }));

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.plan.RowLayout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -38,6 +39,6 @@ class PacketFuzzTest {
   }
 
   private static void decodeEntries(ByteReader entries) {
-    EntryCodec.readEntries(entries, 1, (key, offset, length, words) -> {});
+    EntryCodec.readEntries(entries, new RowLayout(1, 0), (key, offset, length, words, blobs) -> {});
   }
 }

@@ -47,7 +47,7 @@ class RecordEvaluatorTest {
         bytes,
         0,
         bytes.length,
-        (view, key, offset, length, delta) ->
+        (view, key, offset, length, delta, blobs) ->
             deltas.add(
                 view
                     + " "

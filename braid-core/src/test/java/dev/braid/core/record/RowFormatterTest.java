@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.SamplePlans;
+import dev.braid.state.table.Blobs;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -65,7 +66,7 @@ class RowFormatterTest {
     byte[] paddedKey = ("__" + key + "__").getBytes(UTF_8);
     ByteWriter json = new ByteWriter();
     new RowFormatter(SamplePlans.createMainJob().views().get(0))
-        .writeFields(paddedKey, 2, paddedKey.length - 4, row, json);
+        .writeFields(paddedKey, 2, paddedKey.length - 4, row, Blobs.NONE, json);
     return "{" + new String(json.toByteArray(), UTF_8) + "}";
   }
 }

@@ -13,6 +13,7 @@ import dev.braid.core.job.SampleTopologies;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.state.table.Blobs;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,7 @@ class ResultEncoderTest {
     ByteWriter entries = new ByteWriter();
     for (int index = 0; index < FRAME_ROW_COUNT; index++) {
       byte[] key = ("s-" + (10_000 + edge * FRAME_ROW_COUNT + index)).getBytes(UTF_8);
-      EntryCodec.writeEntry(entries, key, 0, key.length, row, 0, row.length);
+      EntryCodec.writeEntry(entries, key, 0, key.length, row, 0, row.length, Blobs.NONE);
     }
     ByteReader rows = new ByteReader(entries.toByteArray());
     return new SinkFrame(

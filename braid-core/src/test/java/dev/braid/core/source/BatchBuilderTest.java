@@ -57,8 +57,8 @@ class BatchBuilderTest {
         String taskName = TOPOLOGY.getTaskName(ReceiverIndex.of(TOPOLOGY).getTask(receiver));
         EntryCodec.readEntries(
             batch.openSection(batch.findSection(receiver)),
-            6,
-            (key, offset, length, delta) ->
+            TOPOLOGY.plan().views().get(0).layout(),
+            (key, offset, length, delta, blobs) ->
                 counts.merge(
                     taskName + "/" + new String(key, offset, length, StandardCharsets.UTF_8),
                     delta[RowLayout.VERSION],

@@ -42,7 +42,7 @@ final class ViewCodec {
 
   void writeRow(byte[] key, ReadResult result, ByteWriter json) {
     json.writeByte('{');
-    rowFormatter.writeFields(key, 0, key.length, result.row(), json);
+    rowFormatter.writeFields(key, 0, key.length, result.row(), result.blobs(), json);
     writeRaw(TIME_FIELD, json);
     if (result.completeThroughMillis() <= 0) {
       writeRaw(NULL, json);

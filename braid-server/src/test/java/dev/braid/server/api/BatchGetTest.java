@@ -11,6 +11,7 @@ import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Json;
 import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
+import dev.braid.state.table.Blobs;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -45,7 +46,7 @@ class BatchGetTest {
             createRow(Instant.parse("2027-01-06T12:20:00.007Z").toEpochMilli()),
             createRow(Instant.parse("2027-01-06T12:20:01.120Z").toEpochMilli()),
             createRow(0),
-            new ReadResult(Status.ABSENT, new long[0], 0, 0),
+            new ReadResult(Status.ABSENT, new long[0], Blobs.NONE, 0, 0),
             ReadResult.UNAVAILABLE);
 
     assertThat(new String(batch.formatReply(results, codec), UTF_8))
@@ -66,7 +67,7 @@ class BatchGetTest {
   @Test
   void repeatedKeyIsReadOnceAndAnsweredAtEachPosition() {
     BatchGet batch = parseBody("{\"keys\": [\"a\", \"b\", \"a\", \"c\", \"b\"]}");
-    ReadResult absent = new ReadResult(Status.ABSENT, new long[0], 0, 0);
+    ReadResult absent = new ReadResult(Status.ABSENT, new long[0], Blobs.NONE, 0, 0);
     assertThat(batch.encodedKeys())
         .map(key -> new String(key, UTF_8))
         .containsExactly("a", "b", "c");
@@ -106,6 +107,6 @@ class BatchGetTest {
   private ReadResult createRow(long completeThroughMillis) {
     long[] row = new long[view.layout().getWidth()];
     Arrays.fill(row, 3);
-    return new ReadResult(Status.OK, row, completeThroughMillis, 0);
+    return new ReadResult(Status.OK, row, Blobs.NONE, completeThroughMillis, 0);
   }
 }

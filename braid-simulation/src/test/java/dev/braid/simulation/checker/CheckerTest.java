@@ -25,6 +25,7 @@ import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.IdentityJob;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.state.StoreSpecification;
+import dev.braid.state.table.Blobs;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -157,7 +158,7 @@ class CheckerTest {
   private void observeReadCompleteThrough(long wallMillis, int... events) {
     context.scheduler().runFor(MILLISECOND);
     ReadResult.Status status = events.length == 0 ? ReadResult.Status.ABSENT : ReadResult.Status.OK;
-    ReadResult result = new ReadResult(status, new long[0], wallMillis, 0);
+    ReadResult result = new ReadResult(status, new long[0], Blobs.NONE, wallMillis, 0);
     checkers.checkObservation(
         new Observation.Read(key, "worker-0", context.getNanos(), 0, result, createRow(events)));
   }

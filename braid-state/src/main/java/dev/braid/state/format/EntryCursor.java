@@ -2,6 +2,7 @@ package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.FormatException;
+import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import java.util.Arrays;
 
@@ -13,7 +14,7 @@ import java.util.Arrays;
  * varint  key length * 2, plus 1 for a delta
  * bytes   key
  * varint  value length in bytes
- * bytes   the row's words as zigzag varints, without trailing zeros
+ * bytes   the row's words as zigzag varints, then its blobs, if rows have any; otherwise without trailing zeros
  * </pre>
  */
 public final class EntryCursor {
@@ -77,14 +78,19 @@ public final class EntryCursor {
     return isDelta;
   }
 
-  /** Decodes the value into the {@code width} words of {@code target} from {@code offset} on. */
-  public void readValue(long[] target, int offset, int width) {
+  /**
+   * Decodes the value into the {@code width} words of {@code target} from {@code offset} on, and
+   * into {@code blobs}.
+   */
+  public void readValue(long[] target, int offset, int width, byte[][] blobs) {
     ByteReader value = new ByteReader(getArray(), valueOffset, reader.getPosition() - valueOffset);
     for (int word = 0; word < width; word++) {
       target[offset + word] = value.hasRemaining() ? value.readSignedVarLong() : 0;
     }
+    Blobs.readBlobs(value, blobs);
     if (value.hasRemaining()) {
-      throw new FormatException("entry has more than " + width + " words");
+      throw new FormatException(
+          "entry has more than " + width + " words and " + blobs.length + " blobs");
     }
   }
 

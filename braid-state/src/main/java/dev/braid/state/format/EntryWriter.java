@@ -1,6 +1,7 @@
 package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.table.Blobs;
 
 /** Appends entries in the encoding that {@link EntryCursor} reads. */
 final class EntryWriter {
@@ -20,12 +21,12 @@ final class EntryWriter {
     target.writeBytes(key, offset, length);
   }
 
-  void writeValue(long[] words, int offset, int width) {
+  void writeValue(long[] words, int offset, int width, byte[][] blobs) {
     int wordCount = width;
-    while (wordCount > 0 && words[offset + wordCount - 1] == 0) {
+    while (blobs.length == 0 && wordCount > 0 && words[offset + wordCount - 1] == 0) {
       wordCount--;
     }
-    if (wordCount <= MAX_SHORT_VALUE_WORDS) {
+    if (blobs.length == 0 && wordCount <= MAX_SHORT_VALUE_WORDS) {
       int lengthOffset = target.size();
       target.writeByte(0);
       target.writeWords(words, offset, wordCount);
@@ -34,6 +35,7 @@ final class EntryWriter {
     }
     value.clear();
     value.writeWords(words, offset, wordCount);
+    Blobs.writeBlobs(blobs, value);
     target.writeSizedBytes(value.getArray(), 0, value.size());
   }
 }

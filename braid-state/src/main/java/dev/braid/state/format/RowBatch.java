@@ -1,6 +1,8 @@
 package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.table.BlobTable;
+import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
@@ -14,10 +16,14 @@ public final class RowBatch {
   private final ByteWriter keys;
   private final int[] keyOffsets;
   private final long[] words;
+  private final BlobTable blobs;
+  private final byte[][] blobBuffer;
   private final BitSet deltaRows = new BitSet();
   private int rowCount;
 
-  public RowBatch(int width, int rowCapacity) {
+  public RowBatch(int width, int blobCount, int rowCapacity) {
+    this.blobs = new BlobTable(blobCount);
+    this.blobBuffer = Blobs.createBlobs(blobCount);
     this.width = width;
     this.keys = new ByteWriter(Math.multiplyExact(rowCapacity, EXPECTED_KEY_BYTES));
     this.keyOffsets = new int[rowCapacity + 1];
@@ -29,7 +35,8 @@ public final class RowBatch {
     return keys;
   }
 
-  public void addRow(long[] source, int offset, boolean isDelta) {
+  public void addRow(long[] source, int offset, byte[][] rowBlobs, boolean isDelta) {
+    blobs.writeRow(rowCount, rowBlobs);
     System.arraycopy(source, offset, words, rowCount * width, width);
     if (isDelta) {
       deltaRows.set(rowCount);
@@ -58,7 +65,9 @@ public final class RowBatch {
    * order reads one short range for each row.
    */
   public List<EncodedSegment> encodeRun(int segmentBytes, int blockBytes) {
-    ByteWriter encoded = new ByteWriter(keys.size() + rowCount * (2 * width + 2));
+    ByteWriter encoded =
+        new ByteWriter(
+            Math.toIntExact(keys.size() + rowCount * (2 * width + 2) + blobs.getMemoryBytes()));
     EntryWriter entries = new EntryWriter(encoded);
     long[] hashes = new long[rowCount];
     long[] ranges = new long[rowCount];
@@ -108,7 +117,8 @@ public final class RowBatch {
 
   private void writeEntry(int row, EntryWriter entries) {
     entries.writeKey(keys.getArray(), keyOffsets[row], getKeyLength(row), deltaRows.get(row));
-    entries.writeValue(words, row * width, width);
+    blobs.readRow(row, blobBuffer);
+    entries.writeValue(words, row * width, width, blobBuffer);
   }
 
   private int getKeyLength(int row) {

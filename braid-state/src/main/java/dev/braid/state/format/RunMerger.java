@@ -1,6 +1,7 @@
 package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.table.Blobs;
 import dev.braid.state.table.RowMerger;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,8 @@ public final class RunMerger {
 
   private final long[] mergedValue;
   private final long[] entryValue;
+  private final byte[][] mergedBlobs;
+  private final byte[][] entryBlobs;
   private final ByteWriter mergedEntry = new ByteWriter();
   private final EntryWriter mergedEntryWriter = new EntryWriter(mergedEntry);
 
@@ -45,6 +48,8 @@ public final class RunMerger {
     this.inputsWithMoreSegments = (1 << inputCount) - 1;
     this.mergedValue = new long[merger.getWidth()];
     this.entryValue = new long[merger.getWidth()];
+    this.mergedBlobs = Blobs.createBlobs(merger.getBlobCount());
+    this.entryBlobs = Blobs.createBlobs(merger.getBlobCount());
   }
 
   public boolean isSegmentNeeded(int input) {
@@ -118,11 +123,12 @@ public final class RunMerger {
     EntryCursor entry = getCursor(holders);
     long hash = hashes[Integer.numberOfTrailingZeros(holders)];
     if (entry.isDelta()) {
-      entry.readValue(mergedValue, 0, mergedValue.length);
+      entry.readValue(mergedValue, 0, mergedValue.length, mergedBlobs);
       boolean isDelta = true;
       for (int older = holders & (holders - 1); older != 0 && isDelta; older &= older - 1) {
-        getCursor(older).readValue(entryValue, 0, entryValue.length);
+        getCursor(older).readValue(entryValue, 0, entryValue.length, entryBlobs);
         merger.merge(mergedValue, 0, entryValue, 0);
+        merger.mergeBlobs(mergedBlobs, entryBlobs, 0);
         isDelta = getCursor(older).isDelta();
       }
       mergedEntry.clear();
@@ -131,7 +137,7 @@ public final class RunMerger {
           entry.getKeyOffset(),
           entry.getKeyLength(),
           isDelta && !includesOldestRun);
-      mergedEntryWriter.writeValue(mergedValue, 0, mergedValue.length);
+      mergedEntryWriter.writeValue(mergedValue, 0, mergedValue.length, mergedBlobs);
       output.addEntry(hash, mergedEntry.getArray(), 0, mergedEntry.size());
     } else {
       entry.copyEntry(hash, output);

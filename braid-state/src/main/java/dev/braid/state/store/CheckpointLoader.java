@@ -68,8 +68,7 @@ final class CheckpointLoader {
     if (orphan.isPresent()) {
       rejectCandidate(orphan.get() + " exists, but the checkpoint object before it does not");
     } else {
-      onLoaded.accept(
-          new Result(listing, null, new ResidentRows(context.specification.residentWidth())));
+      onLoaded.accept(new Result(listing, null, new ResidentRows(context.specification)));
     }
   }
 
@@ -131,9 +130,9 @@ final class CheckpointLoader {
   private void loadResidentSections(Checkpoint checkpoint, List<byte[]> contents, int attempt) {
     List<Section> sections = checkpoint.manifest().residentSections();
     if (contents.size() == sections.size()) {
-      int width = context.specification.residentWidth();
+
       context.decodeInBackground(
-          () -> ResidentRows.decodeRows(width, sections, contents),
+          () -> ResidentRows.decodeRows(context.specification, sections, contents),
           resident -> onLoaded.accept(new Result(listing, checkpoint, resident)),
           corruption -> handleCorruption(sections.get(0).object(), corruption, attempt));
       return;

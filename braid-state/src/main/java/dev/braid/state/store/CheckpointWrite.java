@@ -55,12 +55,13 @@ final class CheckpointWrite {
     this.cache = cache;
     this.metadata = metadata.clone();
     this.onStored = onStored;
+    long blobBytes = table.getDirtyBlobBytes();
     RowBatch lazyRows = table.beginSnapshot();
     this.snapshot =
         new Snapshot(
             lazyRows,
             resident.takeSnapshot(context.settings.blockBytes() / BLOCK_BYTES_PER_RESIDENT_ROW));
-    this.snapshotBytes = lazyRows.getMemoryBytes();
+    this.snapshotBytes = lazyRows.getMemoryBytes() + blobBytes;
     context.memory.addBufferBytes(snapshotBytes);
   }
 

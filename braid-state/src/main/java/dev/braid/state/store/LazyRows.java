@@ -41,6 +41,11 @@ final class LazyRows implements LazyTable {
   }
 
   @Override
+  public void mergeBlobs(int row, byte[][] blobs) {
+    table.mergeBlobs(row, blobs);
+  }
+
+  @Override
   public void prefetchKeys(long[] hashes, int count) {
     table.rows.prefetchKeys(hashes, count);
   }
@@ -88,17 +93,26 @@ final class LazyRows implements LazyTable {
   }
 
   @Override
-  public boolean readKey(byte[] key, int offset, int length, long[] target) {
+  public void readBlobs(int row, byte[][] target) {
+    table.blobs.readRow(row, target);
+  }
+
+  @Override
+  public boolean readKey(byte[] key, int offset, int length, long[] target, byte[][] blobs) {
     long hash = KeyHash.hashKey(key, offset, length);
     int row = table.rows.findRow(hash, key, offset, length);
     if (row == PagedRowTable.NO_ROW) {
       if (table.hasAllKeys()) {
         Arrays.fill(target, 0, width, 0);
+        Arrays.fill(blobs, null);
         return true;
       }
       row = table.acquireRow(hash, key, offset, length);
     }
-    return table.readValue(row, target) || loadAndRead(row, target, LookupPriority.READER);
+    boolean isWhole =
+        table.readValue(row, target) || loadAndRead(row, target, LookupPriority.READER);
+    readBlobs(row, blobs);
+    return isWhole;
   }
 
   @Override

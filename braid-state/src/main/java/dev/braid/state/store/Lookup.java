@@ -2,7 +2,9 @@ package dev.braid.state.store;
 
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.SegmentIndex;
+import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
+import dev.braid.state.table.RowMerger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,6 +22,8 @@ final class Lookup implements SegmentReader.Waiter<SegmentIndex> {
   /** The merge of the entries found, and of the row's deltas that went to runs newer than these. */
   final long[] value;
 
+  final byte[][] blobs;
+
   private final Consumer<Lookup> onResumable;
 
   /** The runs as they were when the search began, or null if it has to begin. */
@@ -36,11 +40,12 @@ final class Lookup implements SegmentReader.Waiter<SegmentIndex> {
   boolean hasFoundDelta;
   boolean isFinished;
 
-  Lookup(int row, byte[] key, int width, Consumer<Lookup> onResumable) {
+  Lookup(int row, byte[] key, RowMerger merger, Consumer<Lookup> onResumable) {
     this.row = row;
     this.key = key;
     this.hash = KeyHash.hashKey(key, 0, key.length);
-    this.value = new long[width];
+    this.value = new long[merger.getWidth()];
+    this.blobs = Blobs.createBlobs(merger.getBlobCount());
     this.onResumable = onResumable;
   }
 
@@ -53,6 +58,7 @@ final class Lookup implements SegmentReader.Waiter<SegmentIndex> {
     runIndex = 0;
     index = null;
     Arrays.fill(value, 0);
+    Arrays.fill(blobs, null);
   }
 
   void advanceRun() {

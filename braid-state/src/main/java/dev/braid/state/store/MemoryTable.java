@@ -11,6 +11,8 @@ import static dev.braid.state.store.RowFlags.WHOLE;
 
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.RowBatch;
+import dev.braid.state.table.BlobTable;
+import dev.braid.state.table.Blobs;
 import dev.braid.state.table.PagedRowTable;
 import dev.braid.state.table.RowMerger;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -32,8 +34,10 @@ final class MemoryTable {
   private static final int CAPTURED_ROWS_PER_GROUP = 32;
 
   final PagedRowTable rows;
+  final BlobTable blobs;
   private final RowMerger merger;
   private final int width;
+  private final byte[][] blobBuffer;
   private final MemoryAccount memory;
   private final Int2ObjectMap<Lookup> lookups = new Int2ObjectOpenHashMap<>(0);
 
@@ -41,6 +45,7 @@ final class MemoryTable {
   private BitSet dirtyRows = new BitSet();
 
   private int dirtyRowCount;
+  private long dirtyBlobBytes;
   private int dirtyFlag = DIRTY_EVEN;
   private BitSet snapshotRows = new BitSet();
   private int nextSnapshotRow;
@@ -57,6 +62,8 @@ final class MemoryTable {
     this.memory = memory;
     this.hasAllKeys = hasAllKeys;
     this.rows = new PagedRowTable(width);
+    this.blobs = new BlobTable(merger.getBlobCount());
+    this.blobBuffer = Blobs.createBlobs(merger.getBlobCount());
   }
 
   int acquireRow(long hash, byte[] key, int offset, int length) {
@@ -83,6 +90,11 @@ final class MemoryTable {
     merger.merge(rows.getPage(row), rows.getValueOffset(row), delta, 0);
   }
 
+  void mergeBlobs(int row, byte[][] source) {
+    int growthBytes = blobs.mergeRow(row, source, merger);
+    dirtyBlobBytes += hasFlag(row, dirtyFlag) ? growthBytes : 0;
+  }
+
   /** Copies the row's value if it is known. */
   boolean readValue(int row, long[] target) {
     int flags = rows.getFlags(row);
@@ -102,9 +114,18 @@ final class MemoryTable {
     return (rows.getFlags(row) & flag) != 0;
   }
 
+  long getMemoryBytes() {
+    return rows.getMemoryBytes() + blobs.getMemoryBytes();
+  }
+
+  /** Returns the size of the blobs that the next snapshot will keep alive. */
+  long getDirtyBlobBytes() {
+    return dirtyBlobBytes;
+  }
+
   /** Returns an estimate of the memory that a checkpoint would make evictable. */
   long getDirtyBytes() {
-    return rows.getMemoryBytes() * dirtyRowCount / Math.max(1, rows.getRowCount());
+    return rows.getMemoryBytes() * dirtyRowCount / Math.max(1, rows.getRowCount()) + dirtyBlobBytes;
   }
 
   @Nullable Lookup getLookup(int row) {
@@ -125,9 +146,10 @@ final class MemoryTable {
    * Merges the key's stored value into its row and ends its lookup. If that value came from several
    * entries, the row becomes dirty, so that the next run holds it whole.
    */
-  void completeRow(int row, long[] storedValue, boolean includesDelta) {
+  void completeRow(int row, long[] storedValue, byte[][] storedBlobs, boolean includesDelta) {
     int flags = rows.getFlags(row);
     merger.merge(rows.getPage(row), rows.getValueOffset(row), storedValue, 0);
+    mergeBlobs(row, storedBlobs);
     if ((flags & LOADING) != 0) {
       Lookup lookup = lookups.remove(row);
       lookup.isFinished = true;
@@ -161,8 +183,8 @@ final class MemoryTable {
     if (entry.isDelta()) {
       rows.setFlags(row, flags | STORED_DELTA | ((flags & DIRTY) != 0 ? RowFlags.REPEATED : 0));
     } else {
-      entry.readValue(scratch, 0, width);
-      completeRow(row, scratch, false);
+      entry.readValue(scratch, 0, width, blobBuffer);
+      completeRow(row, scratch, blobBuffer, false);
     }
   }
 
@@ -180,11 +202,13 @@ final class MemoryTable {
     hasEvicted = true;
     hasAllKeys = false;
     rows.removeRow(row);
+    blobs.clearRow(row);
   }
 
   /** Moves the row to a lower number if that helps to free a page. Needs no snapshot to be open. */
   boolean compactRow(int row) {
     int target = rows.compactRow(row);
+    blobs.moveRow(row, target);
     if (target != row && hasFlag(target, DIRTY)) {
       dirtyRows.clear(row);
       dirtyRows.set(target);
@@ -194,12 +218,13 @@ final class MemoryTable {
 
   /** Returns the batch that {@link #captureRows} fills with the dirty rows as they are now. */
   RowBatch beginSnapshot() {
-    RowBatch batch = new RowBatch(width, dirtyRowCount);
+    RowBatch batch = new RowBatch(width, blobBuffer.length, dirtyRowCount);
     snapshot = batch;
     snapshotRows = dirtyRows;
     nextSnapshotRow = snapshotRows.nextSetBit(0);
     dirtyRows = new BitSet(snapshotRows.length());
     dirtyRowCount = 0;
+    dirtyBlobBytes = 0;
     dirtyFlag ^= DIRTY;
     return batch;
   }
@@ -236,6 +261,7 @@ final class MemoryTable {
   private void addDirtyRow(int row) {
     dirtyRows.set(row);
     dirtyRowCount++;
+    dirtyBlobBytes += blobs.getRowBytes(row);
   }
 
   private void captureRow(int row) {
@@ -245,12 +271,15 @@ final class MemoryTable {
     int flags = rows.getFlags(row) & ~DIRTY;
     boolean isDelta = !isWhole(flags);
     rows.copyKey(row, batch.getKeyWriter());
-    batch.addRow(page, offset, isDelta);
+    blobs.readRow(row, blobBuffer);
+    batch.addRow(page, offset, blobBuffer, isDelta);
     if (isDelta) {
       if ((flags & LOADING) != 0) {
         merger.merge(lookups.get(row).value, 0, page, offset);
+        merger.mergeBlobs(lookups.get(row).blobs, blobBuffer, 0);
       }
       Arrays.fill(page, offset, offset + width, 0);
+      blobs.clearRow(row);
       rows.setFlags(row, flags | STORED_DELTA);
     } else {
       rows.setFlags(row, flags | WHOLE);

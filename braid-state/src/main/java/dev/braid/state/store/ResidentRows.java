@@ -2,10 +2,13 @@ package dev.braid.state.store;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.ResidentTable;
+import dev.braid.state.StoreSpecification;
 import dev.braid.state.format.CheckpointObject;
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.RowBatch;
 import dev.braid.state.format.Section;
+import dev.braid.state.table.BlobTable;
+import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import dev.braid.state.table.RowTable;
 import java.util.BitSet;
@@ -21,8 +24,13 @@ final class ResidentRows implements ResidentTable {
   /** The buckets of a row, and the slack of arrays that grow by doubling. */
   private static final int ROW_OVERHEAD_BYTES = 32;
 
+  /** A table with more bytes in blobs than this is large, whatever its row count. */
+  private static final int MAX_BLOB_BYTES_WITHOUT_BASE = 64 << 10;
+
   private final int width;
   private final RowTable rows;
+  private final BlobTable blobs;
+  private final byte[][] blobBuffer;
   private final BitSet changedRows = new BitSet();
   private @Nullable Section base;
 
@@ -32,14 +40,17 @@ final class ResidentRows implements ResidentTable {
   /** The rows that a checkpoint has to write, and whether they become the base. */
   record Snapshot(RowBatch rows, boolean isBase) {}
 
-  ResidentRows(int width) {
-    this.width = width;
+  ResidentRows(StoreSpecification specification) {
+    this.width = specification.residentWidth();
+    this.blobs = new BlobTable(specification.residentBlobCount());
+    this.blobBuffer = Blobs.createBlobs(specification.residentBlobCount());
     this.rows = new RowTable(width);
   }
 
   /** Decodes the sections that {@link #listSections} returned, from their {@code contents}. */
-  static ResidentRows decodeRows(int width, List<Section> sections, List<byte[]> contents) {
-    ResidentRows table = new ResidentRows(width);
+  static ResidentRows decodeRows(
+      StoreSpecification specification, List<Section> sections, List<byte[]> contents) {
+    ResidentRows table = new ResidentRows(specification);
     for (int index = 0; index < sections.size(); index++) {
       byte[] content = contents.get(index);
       sections.get(index).verifyContent(content);
@@ -51,7 +62,9 @@ final class ResidentRows implements ResidentTable {
       while (entry.advanceEntry()) {
         int row =
             table.findOrInsertRow(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
-        entry.readValue(table.rows.getWords(), table.getValueOffset(row), width);
+        entry.readValue(
+            table.rows.getWords(), table.getValueOffset(row), table.width, table.blobBuffer);
+        table.blobs.writeRow(row, table.blobBuffer);
         table.changedRows.set(row);
       }
     }
@@ -90,6 +103,17 @@ final class ResidentRows implements ResidentTable {
   }
 
   @Override
+  public void readBlobs(int row, byte[][] target) {
+    blobs.readRow(row, target);
+  }
+
+  @Override
+  public void writeBlobs(int row, byte[][] value) {
+    blobs.writeRow(row, value);
+    changedRows.set(row);
+  }
+
+  @Override
   public void copyKey(int row, ByteWriter target) {
     target.writeBytes(rows.getKeyArray(), rows.getKeyOffset(row), rows.getKeyLength(row));
   }
@@ -97,6 +121,7 @@ final class ResidentRows implements ResidentTable {
   long getMemoryBytes() {
     return (long) rows.getWords().length * Long.BYTES
         + rows.getKeyArray().length
+        + blobs.getMemoryBytes()
         + (long) rows.getRowCount() * ROW_OVERHEAD_BYTES;
   }
 
@@ -107,14 +132,17 @@ final class ResidentRows implements ResidentTable {
   Snapshot takeSnapshot(int maxRowsWithoutBase) {
     int rowCount = rows.getRowCount();
     rewrittenRowCount += changedRows.cardinality();
-    boolean isBase = rowCount > maxRowsWithoutBase && rewrittenRowCount >= rowCount;
+    boolean isLarge =
+        rowCount > maxRowsWithoutBase || blobs.getMemoryBytes() > MAX_BLOB_BYTES_WITHOUT_BASE;
+    boolean isBase = isLarge && rewrittenRowCount >= rowCount;
     if (isBase) {
       changedRows.set(0, rowCount);
     }
-    RowBatch batch = new RowBatch(width, changedRows.cardinality());
+    RowBatch batch = new RowBatch(width, blobBuffer.length, changedRows.cardinality());
     for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
       copyKey(row, batch.getKeyWriter());
-      batch.addRow(rows.getWords(), getValueOffset(row), false);
+      blobs.readRow(row, blobBuffer);
+      batch.addRow(rows.getWords(), getValueOffset(row), blobBuffer, false);
     }
     if (isBase) {
       changedRows.clear();

@@ -150,7 +150,7 @@ final class RestoredStore {
   /** Changed rows count twice, because the next checkpoint copies them all at once. */
   private void reportMemory() {
     context.memory.reportTableBytes(
-        table.rows.getMemoryBytes() + table.getDirtyBytes() + resident.getMemoryBytes());
+        table.getMemoryBytes() + table.getDirtyBytes() + resident.getMemoryBytes());
   }
 
   static List<Run> restoreRuns(StoreContext context, CheckpointLoader.Checkpoint checkpoint) {

@@ -3,6 +3,7 @@ package dev.braid.state.store;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.SegmentIndex;
+import dev.braid.state.table.Blobs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -38,6 +39,7 @@ final class RowLoader {
   private final Consumer<Lookup> onResumable = this::queueResumable;
   private final ByteWriter keyBuffer = new ByteWriter(0);
   private final long[] entryValue;
+  private final byte[][] entryBlobs;
   private final IntArrayList requestedRows = new IntArrayList(0);
   private IntArrayList awaitedRows = new IntArrayList();
   private int searchCount;
@@ -54,6 +56,7 @@ final class RowLoader {
     this.segments = segments;
     this.blocks = blocks;
     this.entryValue = new long[context.specification.merger().getWidth()];
+    this.entryBlobs = Blobs.createBlobs(context.specification.merger().getBlobCount());
   }
 
   /**
@@ -147,7 +150,7 @@ final class RowLoader {
   private Lookup createLookup(int row) {
     keyBuffer.clear();
     table.rows.copyKey(row, keyBuffer);
-    return new Lookup(row, keyBuffer.toByteArray(), entryValue.length, onResumable);
+    return new Lookup(row, keyBuffer.toByteArray(), context.specification.merger(), onResumable);
   }
 
   private void raisePriority(Lookup lookup, LookupPriority priority) {
@@ -195,7 +198,7 @@ final class RowLoader {
         return;
       }
     }
-    table.completeRow(lookup.row, lookup.value, false);
+    table.completeRow(lookup.row, lookup.value, lookup.blobs, false);
   }
 
   /** Searches until the row is complete, and returns true, or until the lookup has to wait. */
@@ -214,15 +217,16 @@ final class RowLoader {
       }
       EntryCursor entry = lookup.block;
       if (entry != null && entry.seekKey(lookup.key)) {
-        entry.readValue(entryValue, 0, entryValue.length);
+        entry.readValue(entryValue, 0, entryValue.length, entryBlobs);
         context.specification.merger().merge(lookup.value, 0, entryValue, 0);
+        context.specification.merger().mergeBlobs(lookup.blobs, entryBlobs, 0);
         if (!entry.isDelta()) {
           break;
         }
         lookup.hasFoundDelta = true;
       }
     }
-    table.completeRow(lookup.row, lookup.value, lookup.hasFoundDelta);
+    table.completeRow(lookup.row, lookup.value, lookup.blobs, lookup.hasFoundDelta);
     return true;
   }
 

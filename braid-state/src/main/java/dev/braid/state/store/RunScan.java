@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.KeyScan;
 import dev.braid.state.format.EntryCursor;
+import dev.braid.state.table.Blobs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,8 +96,9 @@ final class RunScan implements KeyScan {
   private byte[] selectKeys(EntryCursor entries, int width) {
     ByteWriter selected = new ByteWriter();
     long[] value = new long[width];
+    byte[][] blobs = Blobs.createBlobs(context.specification.merger().getBlobCount());
     while (entries.advanceEntry()) {
-      entries.readValue(value, 0, width);
+      entries.readValue(value, 0, width, blobs);
       if (value[word] != 0) {
         selected.writeSizedBytes(
             entries.getArray(), entries.getKeyOffset(), entries.getKeyLength());

@@ -1,12 +1,34 @@
 package dev.braid.state.table;
 
 /**
- * Combines rows. The operation is associative and commutative, and a row of zeros is its identity.
+ * Combines rows. The operation is associative and commutative, and its identity is a row of zeros
+ * and null {@link Blobs}.
  */
 public interface RowMerger {
   /** Returns the number of words in a row. */
   int getWidth();
 
-  /** Merges the row at {@code sourceOffset} into the row at {@code targetOffset}. */
+  /** Merges the words at {@code sourceOffset} into those at {@code targetOffset}. */
   void merge(long[] target, int targetOffset, long[] source, int sourceOffset);
+
+  /** Returns the number of blobs in a row. */
+  default int getBlobCount() {
+    return 0;
+  }
+
+  /** Returns the merge of two values of the blob at {@code index}, which may be one of them. */
+  default byte[] mergeBlob(int index, byte[] left, byte[] right) {
+    throw new IndexOutOfBoundsException("a row has no blob " + index);
+  }
+
+  /** Merges the blobs of one row, from {@code sourceOffset} on, into {@code target}. */
+  default void mergeBlobs(byte[][] target, byte[][] source, int sourceOffset) {
+    for (int index = 0; index < target.length; index++) {
+      byte[] addition = source[sourceOffset + index];
+      if (addition != null) {
+        target[index] =
+            target[index] == null ? addition : mergeBlob(index, target[index], addition);
+      }
+    }
+  }
 }

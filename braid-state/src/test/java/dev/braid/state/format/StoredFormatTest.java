@@ -8,6 +8,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.state.CheckpointId;
+import dev.braid.state.table.Blobs;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,11 +41,11 @@ class StoredFormatTest {
 
   @Test
   void theEncoderWritesTheGoldenObject() {
-    RowBatch rows = new RowBatch(WIDTH, 3);
+    RowBatch rows = new RowBatch(WIDTH, 0, 3);
     addRow(rows, "s-42", false, 7, -1, Long.MAX_VALUE);
     addRow(rows, "", false, 1, 0, 0);
     addRow(rows, "item-1", true, 2, 300, 0);
-    RowBatch residentRows = new RowBatch(1, 1);
+    RowBatch residentRows = new RowBatch(1, 0, 1);
     addRow(residentRows, "hot", false, 5);
     CheckpointObject object = new CheckpointObject(ID);
     SegmentDescriptor segment = object.addSegment(rows.encodeRun(1000, 10).get(0));
@@ -161,7 +162,7 @@ class StoredFormatTest {
   private static void addRow(RowBatch rows, String key, boolean isDelta, long... value) {
     byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
     rows.getKeyWriter().writeBytes(bytes, 0, bytes.length);
-    rows.addRow(value, 0, isDelta);
+    rows.addRow(value, 0, Blobs.NONE, isDelta);
   }
 
   /** Decodes the segment at the start of {@code content}, as far as its index leads to the keys. */
@@ -191,7 +192,7 @@ class StoredFormatTest {
     List<String> entries = new ArrayList<>();
     long[] value = new long[WIDTH];
     while (entry.advanceEntry()) {
-      entry.readValue(value, 0, WIDTH);
+      entry.readValue(value, 0, WIDTH, Blobs.NONE);
       String key =
           new String(
               entry.getArray(), entry.getKeyOffset(), entry.getKeyLength(), StandardCharsets.UTF_8);

@@ -9,6 +9,7 @@ import dev.braid.state.ResidentTable;
 import dev.braid.state.RestoredCheckpoint;
 import dev.braid.state.StoreSpecification;
 import dev.braid.state.TaskStore;
+import dev.braid.state.table.Blobs;
 import dev.braid.state.table.RowMerger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -125,7 +126,7 @@ final class TestTask {
   boolean pollKey(int key) {
     long[] value = {-1, -1, -1};
     byte[] bytes = encodeKey(key);
-    boolean isKnown = store.getLazyTable().readKey(bytes, 0, bytes.length, value);
+    boolean isKnown = store.getLazyTable().readKey(bytes, 0, bytes.length, value, Blobs.NONE);
     return isKnown && checkValue(key, value);
   }
 

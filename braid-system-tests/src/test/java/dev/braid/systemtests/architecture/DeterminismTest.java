@@ -64,6 +64,7 @@ class DeterminismTest {
                   "com.dynatrace.hash4j..",
                   "com.fasterxml.jackson..",
                   "it.unimi.dsi.fastutil..",
+                  "org.apache.datasketches..",
                   "org.jspecify..",
                   "org.slf4j.."),
           noClasses().should().dependOnClassesThat(nameMatching(String.join("|", FORBIDDEN_TYPES))),

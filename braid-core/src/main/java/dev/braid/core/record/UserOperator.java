@@ -1,0 +1,74 @@
+package dev.braid.core.record;
+
+import dev.braid.api.AggregateFunction;
+import dev.braid.api.Arguments;
+import dev.braid.api.ScalarFunction;
+import dev.braid.api.Signature;
+import dev.braid.api.SqlType;
+import dev.braid.api.UserFunction;
+import dev.braid.core.accumulator.UserAccumulator;
+import dev.braid.core.function.FunctionReference;
+import dev.braid.core.function.StoredValues;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls a user-defined scalar function, or builds one record's blob of a user-defined aggregate.
+ */
+final class UserOperator implements Operator {
+  private final FunctionReference reference;
+  private final UserFunction function;
+  private final Signature signature;
+  private final Value[] arguments;
+  private final Value result;
+
+  UserOperator(FunctionReference reference, Value[] arguments, Value result) {
+    this.reference = reference;
+    this.function = reference.resolveFunction();
+    this.signature = function.getSignature();
+    this.arguments = arguments;
+    this.result = result;
+  }
+
+  @Override
+  public @Nullable String computeResult() {
+    Object[] values = new Object[arguments.length];
+    for (int index = 0; index < values.length; index++) {
+      Value argument = arguments[index];
+      if (argument.wide != null) {
+        return Value.TOO_WIDE;
+      }
+      SqlType type = signature.argumentTypes().get(index);
+      values[index] =
+          type.kind() == SqlType.Kind.VARCHAR
+              ? new String(argument.bytes, argument.offset, argument.length, StandardCharsets.UTF_8)
+              : StoredValues.decodeNumber(type, argument.number);
+    }
+    try {
+      callFunction(Arguments.of(values));
+      return null;
+    } catch (Exception rejection) {
+      return "%s has thrown %.200s".formatted(reference, rejection);
+    } catch (Error failure) {
+      // A stack overflow or a lack of memory depends on the worker, so it must not reject (R1).
+      throw reference.createFailure("a call", failure);
+    }
+  }
+
+  private void callFunction(Arguments values) {
+    if (function instanceof AggregateFunction<?> aggregate) {
+      byte[] blob = UserAccumulator.createBlob(aggregate, values);
+      result.setText(blob, 0, blob.length);
+      return;
+    }
+    Object returned = ((ScalarFunction) function).computeResult(values);
+    Object value = returned == null ? null : signature.resultType().normalizeValue(returned);
+    if (value == null) {
+      result.isNull = true;
+    } else if (value instanceof String text) {
+      result.setText(text);
+    } else {
+      result.setNumber(StoredValues.encodeNumber(value));
+    }
+  }
+}
