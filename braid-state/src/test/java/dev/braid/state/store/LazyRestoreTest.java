@@ -130,6 +130,7 @@ class LazyRestoreTest {
 
     loop.runFor(5 * TestLoop.SECOND);
     assertThat(worker.resources.getUsedMemoryBytes()).isLessThan(stateBytes / 4);
+    assertThat(IntStream.range(0, ACTIVE_KEY_COUNT)).allMatch(task::pollKey);
   }
 
   @Test
