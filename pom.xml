@@ -28,6 +28,9 @@
     <module>braid-cli</module>
     <module>braid-simulation</module>
     <module>braid-system-tests</module>
+    <module>braid-peer-common</module>
+    <module>braid-peer-flink</module>
+    <module>braid-peer-streams</module>
     <module>braid-benchmarks</module>
     <module>braid-blackbox</module>
   </modules>
@@ -36,6 +39,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
+    <rocksdb.version>11.8.1</rocksdb.version>
     <slf4j.version>2.0.20</slf4j.version>
     <!-- NullAway checks main sources only; the other Error Prone checks cover tests too. -->
     <errorprone.flags>-XepOpt:NullAway:AnnotatedPackages=dev.braid -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec -Xep:ArrayRecordComponent:OFF</errorprone.flags>
@@ -211,7 +215,7 @@
       <dependency>
         <groupId>org.rocksdb</groupId>
         <artifactId>rocksdbjni</artifactId>
-        <version>11.8.1</version>
+        <version>${rocksdb.version}</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

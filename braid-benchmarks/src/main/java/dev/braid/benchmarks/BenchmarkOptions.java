@@ -10,6 +10,7 @@ import dev.braid.benchmarks.throughput.ThroughputOptions;
 import dev.braid.benchmarks.workload.WorkloadKind;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.cluster.ClusterSettings;
+import dev.braid.cli.cluster.MebibyteConverter;
 import dev.braid.cli.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,8 +91,8 @@ final class BenchmarkOptions {
   @Option(
       names = "--commit-interval",
       paramLabel = "TIME",
-      description = "Throughput: the sinks' commit_interval_ms. Default: 1s.")
-  private Duration commitInterval = Duration.ofSeconds(1);
+      description = "Of the results. Default: 1s for throughput, each engine's own for freshness.")
+  private @Nullable Duration commitInterval;
 
   @Option(
       names = "--workload",
@@ -120,6 +121,12 @@ final class BenchmarkOptions {
   private @Nullable Double celebrityShare;
 
   @Option(
+      names = "--sellers",
+      paramLabel = "N",
+      description = "Each has 20 items. Default: ${DEFAULT-VALUE}.")
+  private int sellerCount = Workload.DEFAULT_SELLER_COUNT;
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       description = "Determines the events. Default: ${DEFAULT-VALUE}.")
@@ -128,7 +135,8 @@ final class BenchmarkOptions {
   @Option(
       names = "--engine-cores",
       paramLabel = "N",
-      description = "The cores of all Braid processes. 0 pins nothing. Default: ${DEFAULT-VALUE}.")
+      description =
+          "The cores of all of an engine's processes. 0 pins nothing. Default: ${DEFAULT-VALUE}.")
   private int engineCoreCount = 8;
 
   @Option(
@@ -149,6 +157,33 @@ final class BenchmarkOptions {
       description = "Uses MinIO behind a proxy with this latency. Default: a directory.")
   private @Nullable Duration storeLatency;
 
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description =
+          "Of the input topic, and so the tasks of each stage. Default: ${DEFAULT-VALUE}.")
+  private int partitionCount = ClusterSettings.DEFAULT.partitionCount();
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "The worker JVMs of each engine. Default: ${DEFAULT-VALUE}.")
+  private int workerCount = ClusterSettings.DEFAULT.workerCount();
+
+  @Option(
+      names = "--worker-memory",
+      paramLabel = "SIZE",
+      converter = MebibyteConverter.class,
+      description = "The heap of each worker, such as 2g. Default: a share of the machine.")
+  private @Nullable Integer workerMemoryMebibytes;
+
+  @Option(names = "--keep-logs", description = "Keeps the engines' logs even if a run is exact.")
+  private boolean keepsLogs;
+
+  boolean keepsLogs() {
+    return keepsLogs;
+  }
+
   /** Starts the store that {@code --store-latency} asks for, or returns null. */
   @Nullable BenchmarkStore startStore() throws IOException, InterruptedException {
     return storeLatency == null
@@ -157,9 +192,16 @@ final class BenchmarkOptions {
   }
 
   ClusterOptions createClusterOptions() throws IOException {
+    ClusterSettings settings =
+        ClusterSettings.DEFAULT
+            .withJvmOptions(jvmOptions)
+            .withPartitionCount(partitionCount)
+            .withWorkerCount(workerCount);
     return new ClusterOptions(
         directory,
-        ClusterSettings.DEFAULT.withJvmOptions(jvmOptions),
+        workerMemoryMebibytes == null
+            ? settings
+            : settings.withWorkerMemoryMebibytes(workerMemoryMebibytes),
         CpuAllocation.allocateCores(engineCoreCount));
   }
 
@@ -174,13 +216,14 @@ final class BenchmarkOptions {
     return createWorkload(Workload.countEvents(celebrityPeriod, rate));
   }
 
-  FreshnessOptions createFreshnessOptions() {
+  FreshnessOptions createFreshnessOptions(boolean hasPeers) {
     return new FreshnessOptions(
         Objects.requireNonNullElse(warmUp, Duration.ofSeconds(isQuick ? 6 : 15)),
         Objects.requireNonNullElse(steadyWindow, Duration.ofSeconds(isQuick ? 4 : 15)),
         Objects.requireNonNullElse(faultWindow, Duration.ofSeconds(isQuick ? 5 : 30)),
         hold,
-        listFaults());
+        commitInterval,
+        hasPeers ? listPeerFaults() : listFaults());
   }
 
   ThroughputOptions createThroughputOptions() {
@@ -193,17 +236,31 @@ final class BenchmarkOptions {
     if (warmRunCount < 0) {
       throw new CommandException("--warm-runs is " + warmRunCount + ", but must be at least 0");
     }
-    return new ThroughputOptions(workloadKind, count, commitInterval, warmRunCount);
+    return new ThroughputOptions(
+        workloadKind,
+        count,
+        Objects.requireNonNullElse(commitInterval, Duration.ofSeconds(1)),
+        warmRunCount);
   }
 
   private Workload createWorkload(long celebrityPeriodEvents) {
     return new Workload(
         seed,
-        Workload.DEFAULT_SELLER_COUNT,
+        sellerCount,
         Objects.requireNonNullElse(celebrityShare, workloadKind.getDefaultCelebrityShare()),
         celebrityPeriodEvents,
         System.currentTimeMillis(),
         rate);
+  }
+
+  private List<Fault> listPeerFaults() {
+    List<Fault> faults = faultNames == null ? Fault.PEER_FAULTS : listFaults();
+    if (!Fault.PEER_FAULTS.containsAll(faults)) {
+      throw new CommandException(
+          "--faults is %s, but a peer in --engines has only %s"
+              .formatted(faultNames, Fault.PEER_FAULTS.stream().map(Fault::getName).toList()));
+    }
+    return faults;
   }
 
   private List<Fault> listFaults() {

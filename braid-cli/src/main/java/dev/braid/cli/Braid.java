@@ -70,7 +70,7 @@ public final class Braid {
         command, openWriter(FileDescriptor.out), openWriter(FileDescriptor.err), arguments);
   }
 
-  static int executeCommand(
+  public static int executeCommand(
       Object command, PrintWriter output, PrintWriter errors, String... arguments) {
     try {
       return new CommandLine(command)

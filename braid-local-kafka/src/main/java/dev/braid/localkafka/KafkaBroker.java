@@ -32,6 +32,7 @@ public final class KafkaBroker {
   private final Path directory;
   private final List<BrokerAddress> cluster;
   private final int nodeId;
+  private final Map<String, String> overrides;
   private final DetachedJvm jvm;
 
   /**
@@ -41,6 +42,13 @@ public final class KafkaBroker {
    * @param nodeId this broker's index in {@code cluster}
    */
   public KafkaBroker(Path directory, List<BrokerAddress> cluster, int nodeId) {
+    this(directory, cluster, nodeId, Map.of());
+  }
+
+  /** Describes a broker whose configuration has {@code overrides}. */
+  public KafkaBroker(
+      Path directory, List<BrokerAddress> cluster, int nodeId, Map<String, String> overrides) {
+    this.overrides = Map.copyOf(overrides);
     this.directory = directory.toAbsolutePath().normalize();
     this.cluster = List.copyOf(cluster);
     this.nodeId = nodeId;

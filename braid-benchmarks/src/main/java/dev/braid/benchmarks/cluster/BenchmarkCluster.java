@@ -1,6 +1,5 @@
 package dev.braid.benchmarks.cluster;
 
-import dev.braid.cli.CommandException;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClusterManifest;
 import dev.braid.cli.cluster.LocalCluster;
@@ -11,7 +10,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,12 +40,7 @@ public final class BenchmarkCluster implements Closeable {
   public static BenchmarkCluster startCluster(
       ClusterOptions options, long neededBytes, PrintWriter output)
       throws IOException, InterruptedException {
-    long usableBytes = Files.getFileStore(options.parentDirectory()).getUsableSpace();
-    if (usableBytes < neededBytes) {
-      throw new CommandException(
-          "the topics need about %d GiB, but --directory %s has %d GiB free"
-              .formatted(neededBytes >> 30, options.parentDirectory(), usableBytes >> 30));
-    }
+    options.checkFreeSpace(neededBytes);
     // The nodes then choose their default thread counts for the engine's cores.
     options.cores().pinThreadToEngineCores();
     BenchmarkCluster cluster =
@@ -132,13 +125,10 @@ public final class BenchmarkCluster implements Closeable {
   public Map<String, Duration> readEngineCpuTimes() {
     Map<String, Duration> times = new LinkedHashMap<>();
     for (NodeRole role : List.of(NodeRole.WORKER, NodeRole.COORDINATOR)) {
-      listNodes(role).forEach(node -> times.put(node.id(), readCpuTime(node)));
+      listNodes(role)
+          .forEach(node -> times.put(node.id(), CpuAllocation.readCpuTime(node.pid(), node.id())));
     }
     return times;
-  }
-
-  public Duration readBrokerCpuTime() {
-    return readCpuTime(listNodes(NodeRole.KAFKA).get(0));
   }
 
   public void discardLogs() {
@@ -159,11 +149,5 @@ public final class BenchmarkCluster implements Closeable {
         cores.checkEngineProcess(node.pid());
       }
     }
-  }
-
-  private static Duration readCpuTime(NodeEntry node) {
-    return ProcessHandle.of(node.pid())
-        .flatMap(process -> process.info().totalCpuDuration())
-        .orElseThrow(() -> new CommandException(node.id() + " has exited"));
   }
 }

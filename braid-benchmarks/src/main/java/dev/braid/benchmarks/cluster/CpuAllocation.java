@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -31,6 +32,18 @@ public record CpuAllocation(List<Integer> engineCores, List<Integer> otherCores)
 
   public boolean isPinned() {
     return !engineCores.isEmpty();
+  }
+
+  /** Returns the user and system time of a process, which must be running. */
+  public static Duration readCpuTime(long pid, String processName) {
+    return ProcessHandle.of(pid)
+        .flatMap(process -> process.info().totalCpuDuration())
+        .orElseThrow(() -> new CommandException(processName + " has exited"));
+  }
+
+  /** Returns the words that make the command after them run on the engine's cores. */
+  public List<String> listEngineCommandPrefix() {
+    return isPinned() ? List.of("taskset", "-c", formatCoreList(engineCores)) : List.of();
   }
 
   /** Pins the calling thread, and so the processes that it starts, to the engine's cores. */
@@ -66,6 +79,10 @@ public record CpuAllocation(List<Integer> engineCores, List<Integer> otherCores)
         .toList();
   }
 
+  private static String formatCoreList(List<Integer> cores) {
+    return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+
   private static boolean isTasksetAvailable() {
     return Files.exists(CURRENT_THREAD)
         && Stream.of(System.getenv().getOrDefault("PATH", "").split(":"))
@@ -81,7 +98,7 @@ public record CpuAllocation(List<Integer> engineCores, List<Integer> otherCores)
 
   private static void runTaskset(String flags, List<Integer> cores, String id)
       throws IOException, InterruptedException {
-    String coreList = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+    String coreList = formatCoreList(cores);
     String message = "";
     // taskset fails if one of the process's threads ends while it runs.
     for (int attempt = 0; attempt < 3; attempt++) {

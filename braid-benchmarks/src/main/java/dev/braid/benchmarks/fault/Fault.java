@@ -1,6 +1,7 @@
 package dev.braid.benchmarks.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.benchmarks.engine.BraidEngine;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.NodeRole;
@@ -31,6 +32,9 @@ public enum Fault {
   KILL_WORKER,
   PAUSE_WORKER,
   DRAIN_WORKER;
+
+  /** The faults that apply to every engine. */
+  public static final List<Fault> PEER_FAULTS = List.of(KILL_WORKER, PAUSE_WORKER);
 
   /** The part of a hold's window in which the task catches up. */
   private static final Duration MIN_CATCH_UP_WINDOW = Duration.ofSeconds(10);
@@ -87,19 +91,19 @@ public enum Fault {
 
   private static FaultOutcome killNode(FaultContext context, String node)
       throws IOException, InterruptedException {
-    context.cluster().killNode(node);
+    context.engine().killNode(node);
     context.waitUntilWindowEnds();
-    context.cluster().startNode(node);
+    context.engine().startNode(node);
     return describeNodeLoss(context, node);
   }
 
   private static FaultOutcome pauseNode(FaultContext context, String node)
       throws InterruptedException {
-    context.cluster().pauseNode(node);
+    context.engine().pauseNode(node);
     try {
       context.waitUntilWindowEnds();
     } finally {
-      context.cluster().resumeNode(node);
+      context.engine().resumeNode(node);
     }
     return describeNodeLoss(context, node);
   }
@@ -137,6 +141,9 @@ public enum Fault {
   /** Adds the phases of a worker's recovery, in milliseconds since its last heartbeat. */
   private static FaultOutcome describeNodeLoss(FaultContext context, String node) {
     Set<String> tasks = context.tasks().listTasksOn(node);
+    if (!(context.engine() instanceof BraidEngine)) {
+      return FaultOutcome.ofFailure(tasks, "");
+    }
     for (JsonNode recovery :
         context.cluster().openClient().getJob(PollenfeedJob.NAME).path("recoveries")) {
       if (recovery.path("cause").asText().equals("worker_lost")

@@ -1,6 +1,8 @@
 package dev.braid.benchmarks.fault;
 
 import dev.braid.benchmarks.cluster.BenchmarkCluster;
+import dev.braid.benchmarks.engine.BraidEngine;
+import dev.braid.benchmarks.engine.Engine;
 import dev.braid.cli.client.KeyPath;
 import dev.braid.cli.pollenfeed.TaskSnapshot;
 import java.time.Duration;
@@ -16,12 +18,17 @@ import java.util.function.LongSupplier;
  * @param endNanos the end of the window, on {@link System#nanoTime}
  */
 public record FaultContext(
-    BenchmarkCluster cluster,
+    Engine engine,
     LongSupplier eventCounter,
     TaskSnapshot tasks,
     KeyPath hotPath,
     Duration hold,
     long endNanos) {
+
+  /** Returns the cluster for a fault that only Braid has. */
+  BenchmarkCluster cluster() {
+    return ((BraidEngine) engine).getCluster();
+  }
 
   void waitUntilWindowEnds() throws InterruptedException {
     TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());

@@ -1,6 +1,6 @@
 package dev.braid.benchmarks.freshness;
 
-import dev.braid.benchmarks.cluster.BenchmarkCluster;
+import dev.braid.benchmarks.engine.Engine;
 import dev.braid.benchmarks.fault.Fault;
 import dev.braid.benchmarks.fault.FaultContext;
 import dev.braid.benchmarks.fault.FaultOutcome;
@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 
 /** Runs the steady window and then each fault, while the load is running. */
 record FaultSequence(
-    BenchmarkCluster cluster,
+    Engine engine,
     FreshnessOptions options,
     KeyPath hotPath,
     LongSupplier eventCounter,
@@ -41,41 +41,41 @@ record FaultSequence(
 
   private Window runSteadyWindow() throws InterruptedException {
     output.println("steady");
-    TaskSnapshot before = readTasks();
-    Duration startCpuTime = cluster.readEngineCpuTime();
+    TaskSnapshot before = engine.readTasks();
+    Duration startCpuTime = readCpuTime();
     long startNanos = System.nanoTime();
     Thread.sleep(options.steadyWindow().toMillis());
     long endNanos = System.nanoTime();
     double coreCount =
-        (double) cluster.readEngineCpuTime().minus(startCpuTime).toNanos()
-            / (endNanos - startNanos);
+        (double) readCpuTime().minus(startCpuTime).toNanos() / (endNanos - startNanos);
     return new Window(
         "steady",
         startNanos,
         endNanos,
         Set.of(),
         countOtherRestarts(Set.of(), before),
-        String.format(Locale.ROOT, "engine_cores_used=%.2f", coreCount));
+        String.format(
+            Locale.ROOT, "engine_cores_used=%.2f tasks=%d", coreCount, before.tasks().size()));
   }
 
   private Window runFault(Fault fault) throws IOException, InterruptedException {
     output.println(fault.getName());
-    TaskSnapshot before = readTasks();
+    TaskSnapshot before = engine.readTasks();
     long startNanos = System.nanoTime();
     long endNanos = startNanos + options.getWindow(fault).toNanos();
     FaultOutcome outcome =
         fault.injectFault(
-            new FaultContext(cluster, eventCounter, before, hotPath, options.hold(), endNanos));
+            new FaultContext(engine, eventCounter, before, hotPath, options.hold(), endNanos));
     Set<String> failedTasks = outcome.failedTasks();
     output.println("  failed tasks: " + failedTasks);
     if (!new Deadline(RECOVERY_TIMEOUT)
-        .waitUntil(() -> readTasks().hasRecovered(failedTasks, before))) {
+        .waitUntil(() -> engine.readTasks().hasRecovered(failedTasks, before))) {
       throw new CommandException(
           "the job has not recovered from %s %d s after its window; these tasks do not run: %s"
               .formatted(
                   fault.getName(),
                   RECOVERY_TIMEOUT.toSeconds(),
-                  readTasks().tasks().stream().filter(task -> !task.isRunning()).toList()));
+                  engine.readTasks().tasks().stream().filter(task -> !task.isRunning()).toList()));
     }
     return new Window(
         fault.getName(),
@@ -87,7 +87,7 @@ record FaultSequence(
   }
 
   private int countOtherRestarts(Set<String> failedTasks, TaskSnapshot before) {
-    Set<String> otherTasks = new LinkedHashSet<>(readTasks().listRestartedTasks(before));
+    Set<String> otherTasks = new LinkedHashSet<>(engine.readTasks().listRestartedTasks(before));
     otherTasks.removeAll(failedTasks);
     if (!otherTasks.isEmpty()) {
       output.println("  other tasks that restarted: " + otherTasks);
@@ -95,7 +95,7 @@ record FaultSequence(
     return otherTasks.size();
   }
 
-  private TaskSnapshot readTasks() {
-    return TaskSnapshot.readTasks(cluster.openClient());
+  private Duration readCpuTime() {
+    return engine.readCpuTimes().values().stream().reduce(Duration.ZERO, Duration::plus);
   }
 }

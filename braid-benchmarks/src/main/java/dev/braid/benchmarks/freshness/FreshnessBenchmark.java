@@ -1,8 +1,10 @@
 package dev.braid.benchmarks.freshness;
 
-import dev.braid.benchmarks.cluster.BenchmarkCluster;
 import dev.braid.benchmarks.cluster.BenchmarkResult;
+import dev.braid.benchmarks.engine.Engine;
+import dev.braid.benchmarks.engine.JobSpec;
 import dev.braid.benchmarks.probe.HttpPoller;
+import dev.braid.benchmarks.probe.Inclusion;
 import dev.braid.benchmarks.probe.Probe;
 import dev.braid.benchmarks.probe.ProbeKeys;
 import dev.braid.benchmarks.probe.ProbeTracker;
@@ -10,10 +12,12 @@ import dev.braid.benchmarks.probe.ProbeWriter;
 import dev.braid.cli.Deadline;
 import dev.braid.cli.load.Event;
 import dev.braid.cli.load.EventGenerator;
+import dev.braid.cli.load.IdentifierFormat;
 import dev.braid.cli.load.KafkaEventWriter;
 import dev.braid.cli.load.KafkaEventWriter.Partitioning;
 import dev.braid.cli.load.LoadRunner;
 import dev.braid.cli.load.Workload;
+import dev.braid.cli.pollenfeed.JobInstance;
 import dev.braid.cli.pollenfeed.PollenfeedJob;
 import dev.braid.cli.pollenfeed.ResultVerifier;
 import dev.braid.cli.pollenfeed.Verification;
@@ -23,15 +27,18 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Measures the freshness of the main job with its default settings, at the workload's rate. */
+/** Measures the freshness of the main job on one engine, at the workload's rate. */
 public final class FreshnessBenchmark {
   private static final Duration LAST_PROBE_TIMEOUT = Duration.ofSeconds(30);
 
-  private final BenchmarkCluster cluster;
+  private final Engine engine;
+  private final String kafka;
+  private final boolean hasHttp;
   private final Workload workload;
   private final FreshnessOptions options;
   private final PrintWriter output;
@@ -43,8 +50,14 @@ public final class FreshnessBenchmark {
 
   /** The workload's celebrity must be constant. */
   public FreshnessBenchmark(
-      BenchmarkCluster cluster, Workload workload, FreshnessOptions options, PrintWriter output) {
-    this.cluster = cluster;
+      Engine engine,
+      String kafka,
+      Workload workload,
+      FreshnessOptions options,
+      PrintWriter output) {
+    this.engine = engine;
+    this.kafka = kafka;
+    hasHttp = !engine.listHttpEndpoints().isEmpty();
     this.workload = workload;
     this.options = options;
     this.output = output;
@@ -55,13 +68,16 @@ public final class FreshnessBenchmark {
   }
 
   public BenchmarkResult runBenchmark() throws IOException, InterruptedException {
-    PollenfeedJob.startJob(cluster.openClient(), PollenfeedJob.readSql(), cluster.getKafka());
+    engine.startJob(
+        new JobSpec(JobInstance.DEFAULT, IdentifierFormat.PREFIXED, options.commitInterval()),
+        () -> {});
     try (ResultVerifier verifier =
-            new ResultVerifier(
-                cluster.getKafka(), keys.getSellerLimit(), violations, topicTracker);
+            new ResultVerifier(kafka, keys.getSellerLimit(), violations, topicTracker);
         HttpPoller poller =
-            new HttpPoller(keys, httpTracker, violations, cluster::listLiveWorkers)) {
-      poller.startPolling();
+            new HttpPoller(keys, httpTracker, violations, engine::listHttpEndpoints)) {
+      if (hasHttp) {
+        poller.startPolling();
+      }
       Timeline timeline = runTimeline(verifier);
       waitUntilProbesAreIncluded();
       poller.close();
@@ -70,15 +86,21 @@ public final class FreshnessBenchmark {
       verifier.countEvents(this::generateEvent, timeline.eventCount());
       List<Probe> probes = timeline.probes();
       verifier.countEvents(index -> probes.get((int) index).getEvent(), probes.size());
-      Verification verification = verifier.verifyResults(cluster.openWorkerClients());
+      Verification verification = verifier.verifyResults(engine.openHttpClients());
+      FreshnessReport report = createReport(timeline);
+      List<String> lines = reportDriver(timeline, poller.getFailedRequestCount());
+      lines.addAll(report.reportWindows(timeline.windows(), output));
       return new BenchmarkResult(
-          "freshness", reportTimeline(timeline, poller.getFailedRequestCount()), verification);
+          "freshness", lines, report.formatSeriesRows(timeline.windows()), verification);
     }
   }
 
   private Timeline runTimeline(ResultVerifier verifier) throws IOException, InterruptedException {
     ProbeWriter probeWriter =
-        new ProbeWriter(keys, openWriters(1).get(0), List.of(httpTracker, topicTracker));
+        new ProbeWriter(
+            keys,
+            openWriters(1).get(0),
+            hasHttp ? List.of(httpTracker, topicTracker) : List.of(topicTracker));
     LoadRunner load =
         LoadRunner.startLoad(
             this::generateEvent,
@@ -91,7 +113,7 @@ public final class FreshnessBenchmark {
     try {
       output.println("warming up");
       Thread.sleep(options.warmUp().toMillis());
-      paths = new PathIndex(cluster.openClient(), keys, generator);
+      paths = new PathIndex(engine, keys, generator);
       // The lags of the warm-up do not count.
       load.takeMaxLagNanos();
       verifier.takeMaxReaderLagRows();
@@ -99,7 +121,7 @@ public final class FreshnessBenchmark {
       topicTracker.takeMaxUndecodedNanos();
       windows =
           new FaultSequence(
-                  cluster,
+                  engine,
                   options,
                   paths.getKeyPath(View.SELLERS, keys.celebrity()),
                   () -> load.getEventCount() + probeLoad.getEventCount(),
@@ -133,7 +155,7 @@ public final class FreshnessBenchmark {
     }
   }
 
-  private List<String> reportTimeline(Timeline timeline, long failedRequestCount) {
+  private List<String> reportDriver(Timeline timeline, long failedRequestCount) {
     long startNanos = timeline.windows().get(0).startNanos();
     Percentiles acknowledgement =
         Percentiles.ofNanos(
@@ -156,15 +178,16 @@ public final class FreshnessBenchmark {
             .formatted(
                 workload.eventsPerSecond(),
                 timeline.windows().stream().mapToInt(Window::otherRestartCount).sum()));
-    lines.addAll(
-        new FreshnessReport(
-                keys,
-                timeline.paths(),
-                Map.of(
-                    Channel.HTTP, httpTracker.listInclusions(),
-                    Channel.TOPIC, topicTracker.listInclusions()))
-            .reportWindows(timeline.windows(), output));
     return lines;
+  }
+
+  private FreshnessReport createReport(Timeline timeline) {
+    Map<Channel, List<Inclusion>> inclusions = new EnumMap<>(Channel.class);
+    inclusions.put(Channel.TOPIC, topicTracker.listInclusions());
+    if (hasHttp) {
+      inclusions.put(Channel.HTTP, httpTracker.listInclusions());
+    }
+    return new FreshnessReport(keys, timeline.paths(), inclusions);
   }
 
   private Event generateEvent(long index) {
@@ -173,7 +196,7 @@ public final class FreshnessBenchmark {
 
   private List<KafkaEventWriter> openWriters(int writerCount) {
     return KafkaEventWriter.openWriters(
-        cluster.getKafka(), PollenfeedJob.INPUT_TOPIC, Partitioning.ROUND_ROBIN, writerCount);
+        kafka, PollenfeedJob.INPUT_TOPIC, Partitioning.ROUND_ROBIN, writerCount);
   }
 
   private record Timeline(

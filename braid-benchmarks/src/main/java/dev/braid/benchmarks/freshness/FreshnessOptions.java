@@ -3,17 +3,20 @@ package dev.braid.benchmarks.freshness;
 import dev.braid.benchmarks.fault.Fault;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The timeline of a freshness run: a warm-up, a steady window, then a window for each fault.
  *
  * @param hold how long a fault that holds a task keeps it down
+ * @param commitInterval null for each engine's own
  */
 public record FreshnessOptions(
     Duration warmUp,
     Duration steadyWindow,
     Duration faultWindow,
     Duration hold,
+    @Nullable Duration commitInterval,
     List<Fault> faults) {
 
   Duration getWindow(Fault fault) {

@@ -34,9 +34,28 @@ record FreshnessReport(ProbeKeys keys, PathIndex paths, Map<Channel, List<Inclus
     return lines;
   }
 
+  /** Returns the time series of the cold probes around each fault. */
+  List<String> formatSeriesRows(List<Window> windows) {
+    List<Inclusion> coldInclusions =
+        inclusions.getOrDefault(Channel.TOPIC, List.of()).stream()
+            .filter(inclusion -> !keys.isHot(inclusion.probe()))
+            .toList();
+    return windows.stream()
+        .skip(1)
+        .flatMap(
+            window ->
+                FreshnessSeries.formatRows(
+                    window,
+                    coldInclusions,
+                    inclusion -> paths.isOnPath(inclusion, window.affectedTasks(), Channel.TOPIC))
+                    .stream())
+        .toList();
+  }
+
   private List<WindowFreshness> computeFreshness(Window window) {
     Set<String> affectedTasks = window.affectedTasks();
     return Arrays.stream(Channel.values())
+        .filter(inclusions::containsKey)
         .map(
             channel ->
                 WindowFreshness.computeFreshness(

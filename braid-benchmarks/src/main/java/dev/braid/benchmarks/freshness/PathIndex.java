@@ -1,14 +1,12 @@
 package dev.braid.benchmarks.freshness;
 
+import dev.braid.benchmarks.engine.Engine;
 import dev.braid.benchmarks.probe.Inclusion;
 import dev.braid.benchmarks.probe.ProbeKeys;
-import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.client.KeyPath;
 import dev.braid.cli.client.TaskInfo;
 import dev.braid.cli.load.Event;
 import dev.braid.cli.load.EventGenerator;
-import dev.braid.cli.pollenfeed.PollenfeedJob;
-import dev.braid.cli.pollenfeed.TaskSnapshot;
 import dev.braid.cli.pollenfeed.View;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,20 +16,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** The paths of the probes, and of a sample of the workload, as the cluster reports them. */
+/** The paths of the probes, and of a sample of the workload, as the engine reports them. */
 final class PathIndex {
   private static final int SAMPLE_EVENT_COUNT = 1_000;
 
-  private final BraidClient client;
+  private final Engine engine;
   private final List<String> sourcesByPartition;
   private final Map<ViewKey, KeyPath> keyPaths = new HashMap<>();
   private final List<EventPath> samplePaths = new ArrayList<>();
 
   /** Reads the paths. The load must have run for long enough to split its hot keys. */
-  PathIndex(BraidClient client, ProbeKeys probeKeys, EventGenerator generator) {
-    this.client = client;
+  PathIndex(Engine engine, ProbeKeys probeKeys, EventGenerator generator) {
+    this.engine = engine;
     sourcesByPartition =
-        TaskSnapshot.readTasks(client).listSources().stream()
+        engine.readTasks().listSources().stream()
             .sorted(Comparator.comparing(source -> Objects.requireNonNull(source.partition())))
             .map(TaskInfo::id)
             .toList();
@@ -46,8 +44,7 @@ final class PathIndex {
 
   KeyPath getKeyPath(View view, int key) {
     return keyPaths.computeIfAbsent(
-        new ViewKey(view, key),
-        unused -> client.getPath(PollenfeedJob.NAME, view.getViewName(), view.formatKey(key)));
+        new ViewKey(view, key), unused -> engine.findKeyPath(view, key));
   }
 
   boolean isOnPath(Inclusion inclusion, Set<String> affectedTasks, Channel channel) {

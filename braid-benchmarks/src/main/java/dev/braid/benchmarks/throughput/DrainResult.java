@@ -7,7 +7,8 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** One job's drain of the input, from its submission until its last row was committed. */
-record DrainResult(ProgressSample start, ProgressSample end, Verification verification) {
+record DrainResult(
+    ProgressSample start, ProgressSample end, int writersPerPartition, Verification verification) {
   String formatLine(String label) {
     List<Double> processSeconds =
         end.engineCpuTimes().entrySet().stream()
@@ -31,7 +32,7 @@ record DrainResult(ProgressSample start, ProgressSample end, Verification verifi
         verification.eventCount() / engineSeconds,
         verification.eventCount() / seconds,
         seconds,
-        countCommitsPerPartition(),
+        countMarkersPerPartition() / writersPerPartition,
         verification.topicRowCount(),
         convertToSeconds(end.brokerCpuTime().minus(start.brokerCpuTime())),
         engineSeconds,
@@ -41,7 +42,7 @@ record DrainResult(ProgressSample start, ProgressSample end, Verification verifi
   }
 
   /** Every offset of a result partition that is not a row is a transaction's marker. */
-  private double countCommitsPerPartition() {
+  private double countMarkersPerPartition() {
     long offsetCount = end.stableOffsets().values().stream().mapToLong(Long::longValue).sum();
     return (double) (offsetCount - verification.topicRowCount()) / end.stableOffsets().size();
   }

@@ -1,6 +1,7 @@
 package dev.braid.benchmarks.throughput;
 
-import dev.braid.benchmarks.cluster.BenchmarkCluster;
+import dev.braid.benchmarks.cluster.BenchmarkBroker;
+import dev.braid.benchmarks.engine.Engine;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.pollenfeed.JobInstance;
 import dev.braid.cli.pollenfeed.ResultConsumers;
@@ -21,28 +22,29 @@ import org.apache.kafka.common.TopicPartition;
 final class ProgressSampler implements AutoCloseable {
   private static final Duration SAMPLE_PERIOD = Duration.ofMillis(50);
 
-  private final BenchmarkCluster cluster;
+  private final Engine engine;
+  private final BenchmarkBroker broker;
   private final JobInstance job;
+  private final List<ProgressSample> samples = new ArrayList<>();
   private final FutureTask<List<ProgressSample>> task = new FutureTask<>(this::takeSamples);
   private volatile boolean isFinishing;
 
-  private ProgressSampler(BenchmarkCluster cluster, JobInstance job) {
-    this.cluster = cluster;
+  ProgressSampler(Engine engine, BenchmarkBroker broker, JobInstance job) {
+    this.engine = engine;
+    this.broker = broker;
     this.job = job;
   }
 
-  static ProgressSampler startSampling(BenchmarkCluster cluster, JobInstance job) {
-    ProgressSampler sampler = new ProgressSampler(cluster, job);
-    new Thread(sampler.task, "progress-sampler").start();
-    return sampler;
+  /** Marks the start of the measurement, when the result topics may not exist yet. */
+  void takeFirstSample() {
+    addSample(Map.of());
   }
 
-  static ProgressSample takeSample(BenchmarkCluster cluster, Map<TopicPartition, Long> offsets) {
-    return new ProgressSample(
-        offsets, System.nanoTime(), cluster.readEngineCpuTimes(), cluster.readBrokerCpuTime());
+  void startSampling() {
+    new Thread(task, "progress-sampler").start();
   }
 
-  /** Returns a sample for each change of the offsets. The last one has the present offsets. */
+  /** Returns the first sample, and one for each change of the offsets until now. */
   List<ProgressSample> finishSampling() throws InterruptedException {
     isFinishing = true;
     try {
@@ -57,16 +59,21 @@ final class ProgressSampler implements AutoCloseable {
     isFinishing = true;
   }
 
+  private void addSample(Map<TopicPartition, Long> offsets) {
+    samples.add(
+        new ProgressSample(
+            offsets, System.nanoTime(), engine.readCpuTimes(), broker.readCpuTime()));
+  }
+
   private List<ProgressSample> takeSamples() throws InterruptedException {
     try (KafkaConsumer<byte[], byte[]> consumer =
-        ResultConsumers.createConsumer(cluster.getKafka(), "none", 1)) {
+        ResultConsumers.createConsumer(broker.getAddress(), "none", 1)) {
       List<TopicPartition> partitions = new ArrayList<>();
       for (View view : View.values()) {
         consumer
             .partitionsFor(job.getTopic(view))
             .forEach(info -> partitions.add(new TopicPartition(info.topic(), info.partition())));
       }
-      List<ProgressSample> samples = new ArrayList<>();
       Map<TopicPartition, Long> previousOffsets = Map.of();
       boolean isLastSample = false;
       while (!isLastSample) {
@@ -74,7 +81,7 @@ final class ProgressSampler implements AutoCloseable {
         isLastSample = isFinishing;
         Map<TopicPartition, Long> offsets = consumer.endOffsets(partitions);
         if (!offsets.equals(previousOffsets)) {
-          samples.add(takeSample(cluster, offsets));
+          addSample(offsets);
           previousOffsets = offsets;
         }
       }

@@ -1,7 +1,9 @@
 package dev.braid.benchmarks.throughput;
 
-import dev.braid.benchmarks.cluster.BenchmarkCluster;
+import dev.braid.benchmarks.cluster.BenchmarkBroker;
 import dev.braid.benchmarks.cluster.BenchmarkResult;
+import dev.braid.benchmarks.engine.Engine;
+import dev.braid.benchmarks.engine.JobSpec;
 import dev.braid.cli.load.EventGenerator;
 import dev.braid.cli.load.KafkaEventWriter;
 import dev.braid.cli.load.LoadRunner;
@@ -13,68 +15,89 @@ import dev.braid.cli.pollenfeed.ResultVerifier;
 import dev.braid.cli.pollenfeed.RowListener;
 import dev.braid.cli.pollenfeed.Verification;
 import dev.braid.cli.pollenfeed.Violations;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Fills the input topic, and drains it with one job after another on the same JVMs. The first job
- * is reported as cold, since it pays for compilation and heap growth, and the others as warm.
+ * Fills the input topic once. Each engine then drains it with one job after another on the same
+ * JVMs. The first job is reported as cold, since it pays for compilation, and the others as warm.
  */
-public record ThroughputBenchmark(
-    BenchmarkCluster cluster, Workload workload, ThroughputOptions options, PrintWriter output) {
-  /** Lets the engine release the previous job's state outside the measurement. */
+public final class ThroughputBenchmark {
+  /** Lets the engine and the broker release the previous job's data outside the measurement. */
   private static final Duration CLEANUP_DELAY = Duration.ofSeconds(1);
 
-  public BenchmarkResult runBenchmark() throws InterruptedException {
-    ExpectedRows expectedRows = fillTopic();
+  private final BenchmarkBroker broker;
+  private final ThroughputOptions options;
+  private final PrintWriter output;
+  private final ExpectedRows expectedRows;
+  private int jobCount;
+
+  /** Fills the input topic. */
+  public ThroughputBenchmark(
+      BenchmarkBroker broker, Workload workload, ThroughputOptions options, PrintWriter output)
+      throws InterruptedException {
+    this.broker = broker;
+    this.options = options;
+    this.output = output;
+    expectedRows = fillTopic(workload);
+  }
+
+  public BenchmarkResult runBenchmark(Engine engine) throws IOException, InterruptedException {
     Violations violations = new Violations();
     List<String> lines = new ArrayList<>();
     for (int runIndex = 0; ; runIndex++) {
       String label = runIndex == 0 ? "cold" : "warm";
       boolean isLastRun = runIndex == options.warmRunCount();
-      JobInstance job = JobInstance.ofName("run-" + runIndex);
+      JobSpec job =
+          new JobSpec(
+              JobInstance.ofName("run-" + jobCount++),
+              options.kind().getIdentifiers(),
+              options.commitInterval());
       output.println("draining " + label);
-      DrainResult result = drainTopic(job, expectedRows, violations, isLastRun);
+      DrainResult result = drainTopic(engine, job, violations, isLastRun);
       lines.add(result.formatLine("throughput " + label));
       output.println(lines.get(runIndex));
+      if (!result.verification().isExact()) {
+        return new BenchmarkResult("throughput", lines, result.verification());
+      }
+      engine.stopJob(job);
+      broker.deleteTopics(job.instance());
       if (isLastRun) {
         return new BenchmarkResult("throughput", lines, result.verification());
       }
-      cluster.openClient().cancelJob(job.name(), true);
       Thread.sleep(CLEANUP_DELAY.toMillis());
     }
   }
 
   private DrainResult drainTopic(
-      JobInstance job, ExpectedRows expectedRows, Violations violations, boolean isLastRun)
-      throws InterruptedException {
-    ProgressSample start = ProgressSampler.takeSample(cluster, Map.of());
-    PollenfeedJob.startJob(
-        cluster.openClient(),
-        job,
-        PollenfeedJob.readSql(job, options.commitInterval()),
-        cluster.getKafka());
-    try (ProgressSampler sampler = ProgressSampler.startSampling(cluster, job);
-        ResultVerifier verifier =
-            new ResultVerifier(
-                cluster.getKafka(), job, expectedRows, violations, RowListener.NONE)) {
-      // Millions of HTTP reads would change what the JVMs have compiled for the next job.
-      Verification verification =
-          verifier.verifyResults(isLastRun ? cluster.openWorkerClients() : List.of());
+      Engine engine, JobSpec job, Violations violations, boolean isLastRun)
+      throws IOException, InterruptedException {
+    try (ProgressSampler sampler = new ProgressSampler(engine, broker, job.instance())) {
+      engine.startJob(job, sampler::takeFirstSample);
+      sampler.startSampling();
+      Verification verification;
+      try (ResultVerifier verifier =
+          new ResultVerifier(
+              broker.getAddress(), job.instance(), expectedRows, violations, RowListener.NONE)) {
+        // Millions of HTTP reads would change what the JVMs have compiled for the next job.
+        verification = verifier.verifyResults(isLastRun ? engine.openHttpClients() : List.of());
+      }
+      List<ProgressSample> samples = sampler.finishSampling();
       ProgressSample end =
-          sampler.finishSampling().stream()
+          samples.stream()
+              .skip(1)
               .filter(sample -> sample.coversRows(verification.lastRowOffsets()))
               .findFirst()
               .orElseThrow();
-      return new DrainResult(start, end, verification);
+      return new DrainResult(samples.get(0), end, engine.getWritersPerPartition(), verification);
     }
   }
 
-  private ExpectedRows fillTopic() throws InterruptedException {
+  private ExpectedRows fillTopic(Workload workload) throws InterruptedException {
     output.println("writing " + options.eventCount() + " events");
     EventGenerator generator = new EventGenerator(workload, options.kind().getSellerDistribution());
     LoadRunner load =
@@ -93,7 +116,7 @@ public record ThroughputBenchmark(
 
   private KafkaEventWriter openWriter() {
     return new KafkaEventWriter(
-        cluster.getKafka(),
+        broker.getAddress(),
         PollenfeedJob.INPUT_TOPIC,
         options.kind().getPartitioning(),
         options.kind().createEncoder());

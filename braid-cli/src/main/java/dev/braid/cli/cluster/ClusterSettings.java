@@ -76,6 +76,20 @@ public record ClusterSettings(
         coordinatorSettings);
   }
 
+  public ClusterSettings withKafka(String kafka) {
+    return new ClusterSettings(
+        workerCount,
+        coordinatorCount,
+        rackCount,
+        partitionCount,
+        kafka,
+        storage,
+        workerMemoryMebibytes,
+        workerThreadCount,
+        jvmOptions,
+        coordinatorSettings);
+  }
+
   public ClusterSettings withStorage(String storage) {
     return new ClusterSettings(
         workerCount,

@@ -10,8 +10,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds ports for nodes that must get the same ones again after a restart. */
-final class LoopbackPorts {
-  static final String HOST = "127.0.0.1";
+public final class LoopbackPorts {
+  public static final String HOST = "127.0.0.1";
 
   private static final int FIRST_PORT = 10_000;
 
@@ -27,7 +27,7 @@ final class LoopbackPorts {
    * time cannot see each other's choice, and two random ranges overlap far less often than two sets
    * of scattered ports.
    */
-  static int findFreeRange(int portCount, Set<Integer> reservedPorts) {
+  public static int findFreeRange(int portCount, Set<Integer> reservedPorts) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       int first = ThreadLocalRandom.current().nextInt(FIRST_PORT, FIRST_EPHEMERAL_PORT - portCount);
       if (IntStream.range(first, first + portCount)

@@ -6,7 +6,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Parses a size such as {@code 512m} or {@code 4g} into mebibytes. */
-final class MebibyteConverter implements ITypeConverter<Integer> {
+public final class MebibyteConverter implements ITypeConverter<Integer> {
   private static final Pattern SYNTAX = Pattern.compile("([0-9]{1,6})([mMgG])");
 
   @Override

@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.Objects;
 
 /** Divides one machine's cores and memory among the JVMs of a local cluster. */
-record NodeJvmOptions(ClusterSettings settings, int coreCount, long memoryMebibytes) {
+public record NodeJvmOptions(ClusterSettings settings, int coreCount, long memoryMebibytes) {
   private static final int COORDINATOR_HEAP_MEBIBYTES = 512;
   private static final int MIN_WORKER_HEAP_MEBIBYTES = 256;
   private static final int MAX_WORKER_HEAP_MEBIBYTES = 8192;
   private static final int MAX_INITIAL_HEAP_MEBIBYTES = 1024;
 
-  static NodeJvmOptions ofThisMachine(ClusterSettings settings) {
+  public static NodeJvmOptions ofThisMachine(ClusterSettings settings) {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return new NodeJvmOptions(
         settings, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
@@ -28,7 +28,7 @@ record NodeJvmOptions(ClusterSettings settings, int coreCount, long memoryMebiby
   }
 
   /** Half of the memory is left for Kafka, the page cache and memory outside the heaps. */
-  long getWorkerHeapMebibytes() {
+  public long getWorkerHeapMebibytes() {
     Integer configured = settings.workerMemoryMebibytes();
     long share = memoryMebibytes / 2 / settings.workerCount();
     return configured != null

@@ -3,7 +3,6 @@ package dev.braid.cli.cluster;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -38,20 +37,8 @@ final class NodeSignals {
 
   /** Sends a signal for which Java has no method, such as {@code STOP}. */
   static void sendSignal(List<NodeProcess> nodes, String signalName) {
-    String pids = formatPids(listRunningNodes(nodes));
-    if (pids.isEmpty()) {
-      return;
-    }
-    try {
-      // The shell's built-in exists where the program kill does not. It fails if a node has exited.
-      new ProcessBuilder("/bin/sh", "-c", "kill -s " + signalName + " " + pids)
-          .redirectError(Redirect.DISCARD)
-          .start()
-          .onExit()
-          .join();
-    } catch (IOException e) {
-      throw new CommandException("cannot send SIG" + signalName + " to " + pids + ": " + e, e);
-    }
+    ProcessSignals.sendSignal(
+        listRunningNodes(nodes).stream().map(RunningNode::process).toList(), signalName);
   }
 
   static Optional<ProcessHandle> findProcess(NodeProcess node) {

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The job in {@code examples/pollenfeed.sql}, which the build copies into the jar. */
 public final class PollenfeedJob {
@@ -26,29 +27,30 @@ public final class PollenfeedJob {
     }
   }
 
-  /**
-   * Returns the job's text with the topics of {@code job}, and {@code commit_interval_ms} on every
-   * sink.
-   */
-  public static String readSql(JobInstance job, Duration commitInterval) {
+  /** Returns the job's text with the topics of {@code job}, and any {@code commit_interval_ms}. */
+  public static String readSql(JobInstance job, @Nullable Duration commitInterval) {
     String sql = readSql();
+    String intervalOption =
+        commitInterval == null ? "" : ", commit_interval_ms = '" + commitInterval.toMillis() + "'";
     for (View view : View.values()) {
       sql =
-          sql.replace(
-              "topic = '%s'".formatted(view.getTopic()),
-              "topic = '%s', commit_interval_ms = '%d'"
-                  .formatted(job.getTopic(view), commitInterval.toMillis()));
+          sql.replace("'" + view.getTopic() + "'", "'" + job.getTopic(view) + "'" + intervalOption);
     }
     return sql;
   }
 
   /** Submits {@code sql} with the default parallelism, and waits until every task runs. */
   public static void startJob(BraidClient client, String sql, String kafka) {
-    startJob(client, JobInstance.DEFAULT, sql, kafka);
+    startJob(client, JobInstance.DEFAULT, sql, kafka, null);
   }
 
-  public static void startJob(BraidClient client, JobInstance job, String sql, String kafka) {
-    client.submitJob(job.name(), sql, Map.of("kafka", kafka), null);
+  public static void startJob(
+      BraidClient client,
+      JobInstance job,
+      String sql,
+      String kafka,
+      @Nullable Integer parallelism) {
+    client.submitJob(job.name(), sql, Map.of("kafka", kafka), parallelism);
     client.waitUntilRunning(job.name(), START_TIMEOUT);
   }
 }

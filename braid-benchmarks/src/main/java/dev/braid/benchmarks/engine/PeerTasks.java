@@ -1,0 +1,42 @@
+package dev.braid.benchmarks.engine;
+
+import dev.braid.cli.client.TaskInfo;
+import dev.braid.cli.pollenfeed.TaskSnapshot;
+import dev.braid.peers.common.JobEvent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Derives a peer's tasks from the starts in its workers' logs. Each start is a new epoch. */
+final class PeerTasks {
+  private PeerTasks() {}
+
+  static TaskSnapshot createSnapshot(Map<String, List<JobEvent>> eventsByWorker) {
+    List<Start> starts = new ArrayList<>();
+    eventsByWorker.forEach(
+        (worker, events) -> events.forEach(event -> starts.add(new Start(worker, event))));
+    starts.sort(Comparator.comparingLong(start -> start.event().timeMillis()));
+    Map<String, TaskInfo> tasks = new TreeMap<>();
+    for (Start start : starts) {
+      tasks.compute(
+          start.event().subject(),
+          (id, previous) ->
+              createTask(id, start.worker(), previous == null ? 1 : previous.epoch() + 1));
+    }
+    return new TaskSnapshot(List.copyOf(tasks.values()));
+  }
+
+  private static TaskInfo createTask(String id, String worker, int epoch) {
+    Integer partition =
+        id.startsWith(JobEvent.SOURCE_PREFIX)
+            ? Integer.valueOf(id.substring(JobEvent.SOURCE_PREFIX.length()))
+            : null;
+    String kind = partition == null ? "aggregate" : "source";
+    return new TaskInfo(
+        id, kind, worker, epoch, "running", "", 0, true, null, false, partition, Map.of());
+  }
+
+  private record Start(String worker, JobEvent event) {}
+}

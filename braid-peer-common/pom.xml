@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.braid</groupId>
+    <artifactId>braid-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>braid-peer-common</artifactId>
+  <description>The tuned decoding and pre-aggregation that the benchmark's Flink and Kafka Streams jobs share.</description>
+</project>

@@ -1,0 +1,2 @@
+/** The main job for Kafka Streams, with the Processor API. */
+package dev.braid.peers.streams;
