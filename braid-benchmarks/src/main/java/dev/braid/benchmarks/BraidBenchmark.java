@@ -2,8 +2,8 @@ package dev.braid.benchmarks;
 
 import dev.braid.benchmarks.engine.EngineOptions.Goal;
 import dev.braid.benchmarks.freshness.FreshnessOptions;
-import dev.braid.benchmarks.reads.ReadsCommand;
 import dev.braid.benchmarks.plot.PlotCommand;
+import dev.braid.benchmarks.reads.ReadsCommand;
 import dev.braid.benchmarks.rocksdb.StoreComparisonCommand;
 import dev.braid.benchmarks.state.LargeStateCommand;
 import dev.braid.benchmarks.state.PlannedMovesCommand;
