@@ -32,7 +32,6 @@ public final class KafkaBroker {
   private final Path directory;
   private final List<BrokerAddress> cluster;
   private final int nodeId;
-  private final Map<String, String> overrides;
   private final DetachedJvm jvm;
 
   /**
@@ -42,13 +41,6 @@ public final class KafkaBroker {
    * @param nodeId this broker's index in {@code cluster}
    */
   public KafkaBroker(Path directory, List<BrokerAddress> cluster, int nodeId) {
-    this(directory, cluster, nodeId, Map.of());
-  }
-
-  /** Describes a broker whose configuration has {@code overrides}. */
-  public KafkaBroker(
-      Path directory, List<BrokerAddress> cluster, int nodeId, Map<String, String> overrides) {
-    this.overrides = Map.copyOf(overrides);
     this.directory = directory.toAbsolutePath().normalize();
     this.cluster = List.copyOf(cluster);
     this.nodeId = nodeId;

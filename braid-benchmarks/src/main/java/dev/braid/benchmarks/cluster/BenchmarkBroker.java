@@ -36,7 +36,7 @@ public final class BenchmarkBroker implements Closeable {
 
   private BenchmarkBroker(TemporaryDirectory directory) throws IOException {
     this.directory = directory;
-    broker = new KafkaBroker(directory.getPath(), BrokerAddress.allocateLoopback(1), 0, SETTINGS);
+    broker = new KafkaBroker(directory.getPath(), BrokerAddress.allocateLoopback(1), 0);
     kafka = new LocalKafka(List.of(broker));
   }
 
@@ -49,7 +49,7 @@ public final class BenchmarkBroker implements Closeable {
     BenchmarkBroker started =
         new BenchmarkBroker(new TemporaryDirectory(options.parentDirectory(), output));
     try {
-      started.broker.start();
+      started.broker.start(SETTINGS);
       started.broker.waitUntilReady();
       started.pid = started.broker.findPid().orElseThrow();
       started.kafka.createTopic(PollenfeedJob.INPUT_TOPIC, options.settings().partitionCount());

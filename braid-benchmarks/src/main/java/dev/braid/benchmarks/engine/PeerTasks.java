@@ -1,5 +1,7 @@
 package dev.braid.benchmarks.engine;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.cli.Json;
 import dev.braid.cli.client.TaskInfo;
 import dev.braid.cli.pollenfeed.TaskSnapshot;
 import dev.braid.peers.common.JobEvent;
@@ -28,14 +30,19 @@ final class PeerTasks {
     return new TaskSnapshot(List.copyOf(tasks.values()));
   }
 
+  /** Fills in those fields of Braid's reply about a task that apply to a peer. */
   private static TaskInfo createTask(String id, String worker, int epoch) {
-    Integer partition =
-        id.startsWith(JobEvent.SOURCE_PREFIX)
-            ? Integer.valueOf(id.substring(JobEvent.SOURCE_PREFIX.length()))
-            : null;
-    String kind = partition == null ? "aggregate" : "source";
-    return new TaskInfo(
-        id, kind, worker, epoch, "running", "", 0, true, null, false, partition, Map.of());
+    ObjectNode task =
+        Json.MAPPER
+            .createObjectNode()
+            .put("id", id)
+            .put("worker", worker)
+            .put("epoch", epoch)
+            .put("state", "running");
+    if (id.startsWith(JobEvent.SOURCE_PREFIX)) {
+      task.put("partition", Integer.parseInt(id.substring(JobEvent.SOURCE_PREFIX.length())));
+    }
+    return Json.MAPPER.convertValue(task, TaskInfo.class);
   }
 
   private record Start(String worker, JobEvent event) {}

@@ -9,6 +9,7 @@ import dev.braid.benchmarks.probe.Probe;
 import dev.braid.benchmarks.probe.ProbeKeys;
 import dev.braid.benchmarks.probe.ProbeTracker;
 import dev.braid.benchmarks.probe.ProbeWriter;
+import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
 import dev.braid.cli.load.Event;
 import dev.braid.cli.load.EventGenerator;
@@ -34,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Measures the freshness of the main job on one engine, at the workload's rate. */
 public final class FreshnessBenchmark {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration LAST_PROBE_TIMEOUT = Duration.ofSeconds(30);
 
   private final Engine engine;
@@ -96,10 +98,11 @@ public final class FreshnessBenchmark {
   }
 
   private Timeline runTimeline(ResultVerifier verifier) throws IOException, InterruptedException {
+    KafkaEventWriter probeOutput = openWriters(1).get(0);
     ProbeWriter probeWriter =
         new ProbeWriter(
             keys,
-            openWriters(1).get(0),
+            probeOutput,
             hasHttp ? List.of(httpTracker, topicTracker) : List.of(topicTracker));
     LoadRunner load =
         LoadRunner.startLoad(
@@ -112,6 +115,7 @@ public final class FreshnessBenchmark {
     List<Window> windows;
     try {
       output.println("warming up");
+      waitUntilSourcesRun(probeOutput.getPartitionCount());
       Thread.sleep(options.warmUp().toMillis());
       paths = new PathIndex(engine, keys, generator);
       // The lags of the warm-up do not count.
@@ -139,6 +143,16 @@ public final class FreshnessBenchmark {
         load.takeMaxLagNanos(),
         verifier.takeMaxReaderLagRows(),
         probeWriter.listProbes());
+  }
+
+  /** A peer reports a source when it has read its first record. */
+  private void waitUntilSourcesRun(int partitionCount) {
+    if (!new Deadline(START_TIMEOUT)
+        .waitUntil(() -> engine.readTasks().listSources().size() == partitionCount)) {
+      throw new CommandException(
+          "the job did not read all %d partitions within %d s"
+              .formatted(partitionCount, START_TIMEOUT.toSeconds()));
+    }
   }
 
   /** A probe that no row includes would be missing from the percentiles, so it fails the run. */
