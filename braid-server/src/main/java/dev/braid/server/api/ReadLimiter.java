@@ -11,6 +11,9 @@ final class ReadLimiter {
   /** An estimate for a key's parsed form, its query, its result and its part of the reply. */
   private static final int KEY_OVERHEAD_BYTES = 400;
 
+  /** The same for a request's target, futures and callbacks. */
+  private static final int REQUEST_OVERHEAD_BYTES = 2_048;
+
   private final ByteBudget budget;
 
   ReadLimiter(long limitBytes) {
@@ -20,7 +23,7 @@ final class ReadLimiter {
   /** Starts {@code read}, or throws an {@link HttpException} if the limit is reached. */
   CompletableFuture<Response> runRead(
       int keyCount, int keyBytes, Supplier<CompletableFuture<Response>> read) {
-    long costBytes = (long) KEY_OVERHEAD_BYTES * keyCount + 4L * keyBytes;
+    long costBytes = REQUEST_OVERHEAD_BYTES + (long) KEY_OVERHEAD_BYTES * keyCount + 4L * keyBytes;
     if (!budget.tryReserve(costBytes)) {
       throw HttpException.ofUnavailable("too many reads are waiting on this worker");
     }

@@ -21,13 +21,22 @@ public final class HttpServer {
   static final int MAX_BODY_BYTES = 16 << 20;
 
   private static final int IDLE_TIMEOUT_SECONDS = 300;
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** For requests, and again for replies. Handling them takes several times their size. */
+  private static final long BUDGET_BYTES =
+      Math.max(MAX_BODY_BYTES, Math.min(4L * MAX_BODY_BYTES, HEAP_BYTES / 16));
+
+  /** One connection's buffers can take 256 KiB, of direct memory that the heap's size limits. */
+  private static final int MAX_CONNECTION_COUNT =
+      (int) Math.min(SocketAcceptor.MAX_CONNECTION_COUNT, HEAP_BYTES / (256 << 10));
 
   private final List<EventLoop> loops;
   private final Router router;
   private final AccessGuard guard;
   private final @Nullable NodeTls tls;
-  private final ByteBudget bodyBudget = new ByteBudget(4L * MAX_BODY_BYTES);
-  private final ByteBudget largeReplyBudget = new ByteBudget(4L * MAX_BODY_BYTES);
+  private final ByteBudget bodyBudget = new ByteBudget(BUDGET_BYTES);
+  private final ByteBudget largeReplyBudget = new ByteBudget(BUDGET_BYTES);
   private int nextLoopIndex;
 
   private HttpServer(
@@ -42,7 +51,7 @@ public final class HttpServer {
   public static void start(
       SocketAcceptor acceptor, String advertisedAddress, List<EventLoop> loops, Router router) {
     HttpServer server = new HttpServer(loops, router, new OriginGuard(advertisedAddress), null);
-    acceptor.startAccepting(server::registerConnection);
+    acceptor.startAccepting(MAX_CONNECTION_COUNT, server::registerConnection);
   }
 
   /** Serves {@code router} over TLS, to nodes and to the bearers of tokens. */
@@ -50,7 +59,8 @@ public final class HttpServer {
       SocketAcceptor acceptor, NodeTls tls, List<EventLoop> loops, Router router) {
     SecuritySettings settings = tls.getSettings();
     TokenGuard guard = new TokenGuard(settings.adminTokens(), settings.readTokens());
-    acceptor.startAccepting(new HttpServer(loops, router, guard, tls)::registerConnection);
+    acceptor.startAccepting(
+        MAX_CONNECTION_COUNT, new HttpServer(loops, router, guard, tls)::registerConnection);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

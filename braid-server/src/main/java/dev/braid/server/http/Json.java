@@ -3,6 +3,7 @@ package dev.braid.server.http;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -17,11 +18,17 @@ public final class Json {
   /** Bounds the tree of a request body, which would otherwise be 30 times the body's size. */
   private static final long MAX_TOKEN_COUNT = 1_000_000;
 
+  /** Twice the longest job file. The parser holds several copies of a string at once. */
+  private static final int MAX_STRING_LENGTH = 2 << 20;
+
   private static final ObjectMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
                   .streamReadConstraints(
-                      StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build())
+                      StreamReadConstraints.builder()
+                          .maxTokenCount(MAX_TOKEN_COUNT)
+                          .maxStringLength(MAX_STRING_LENGTH)
+                          .build())
                   .build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -56,6 +63,10 @@ public final class Json {
     JsonNode root;
     try {
       root = MAPPER.readTree(body);
+    } catch (StreamConstraintsException excess) {
+      throw HttpException.ofBadRequest(
+          "the request body exceeds a limit: "
+              + excess.getOriginalMessage().replaceFirst(", from `.*`", ""));
     } catch (IOException malformed) {
       String cause =
           malformed instanceof JsonProcessingException json

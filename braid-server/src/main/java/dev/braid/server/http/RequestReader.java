@@ -33,6 +33,12 @@ import org.slf4j.LoggerFactory;
 final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(RequestReader.class);
 
+  /** From this length on, a request's target counts against the budget like a body. */
+  private static final int LONG_TARGET_BYTES = 512;
+
+  private static final Response OVERLOADED =
+      HttpException.ofUnavailable("the node is handling too many large requests").getResponse();
+
   private final ResponseQueue responses;
   private final ByteBudget bodyBudget;
   private final Function<HttpRequest, Router.Dispatcher> router;
@@ -130,22 +136,30 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         return;
       }
       if (!bodyBudget.tryReserve(length)) {
-        String message = "the node is handling too many large request bodies";
-        refuseRequest(request, HttpException.ofUnavailable(message).getResponse(), false);
+        refuseRequest(request, OVERLOADED, false);
         return;
       }
       body.writeBytes(ByteBufUtil.getBytes(chunk), 0, length);
     }
     if (content instanceof LastHttpContent) {
-      byte[] completeBody = takeBody();
-      CompletableFuture<Response> reply =
-          Objects.requireNonNull(dispatcher).dispatchRequest(completeBody);
-      int reservedBytes = completeBody.length;
-      if (reservedBytes > 0) {
-        reply.thenRun(() -> bodyBudget.release(reservedBytes));
-      }
-      responses.addReply(request, reply, !HttpUtil.isKeepAlive(request));
+      dispatchRequest(request);
     }
+  }
+
+  private void dispatchRequest(HttpRequest request) {
+    int targetBytes = request.uri().length() < LONG_TARGET_BYTES ? 0 : request.uri().length();
+    if (targetBytes > 0 && !bodyBudget.tryReserve(targetBytes)) {
+      refuseRequest(request, OVERLOADED, false);
+      return;
+    }
+    Router.Dispatcher selected = Objects.requireNonNull(dispatcher);
+    byte[] completeBody = takeBody();
+    CompletableFuture<Response> reply = selected.dispatchRequest(completeBody);
+    int reservedBytes = targetBytes + completeBody.length;
+    if (reservedBytes > 0) {
+      reply.thenRun(() -> bodyBudget.release(reservedBytes));
+    }
+    responses.addReply(request, reply, !HttpUtil.isKeepAlive(request));
   }
 
   private void refuseRequest(HttpRequest request, Response refusal, boolean closesConnection) {
@@ -159,6 +173,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
   /** Ends the request in progress and returns its body, which is still reserved in the budget. */
   private byte[] takeBody() {
     head = null;
+    dispatcher = null;
     byte[] bytes = body.toByteArray();
     if (bytes.length > 0) {
       body = new ByteWriter(0);

@@ -22,21 +22,32 @@ final class ResponseEncoder {
   private static final byte[] KEEP_ALIVE_HEAD_END =
       "\r\nconnection: keep-alive\r\n\r\n".getBytes(US_ASCII);
 
+  /**
+   * What a reply depends on besides its content.
+   *
+   * @param isLast whether the connection closes after it
+   */
+  record Framing(boolean includesBody, boolean isKeepAliveDefault, boolean isLast) {
+    static Framing of(HttpRequest request, boolean isLast) {
+      return new Framing(
+          !request.method().equals(HttpMethod.HEAD),
+          request.protocolVersion().isKeepAliveDefault(),
+          isLast);
+    }
+  }
+
   private ResponseEncoder() {}
 
   static ByteBuf encodeContinue(ByteBufAllocator allocator) {
     return allocator.ioBuffer().writeBytes("HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII));
   }
 
-  /** {@code isLast} announces that the connection closes after this reply. */
-  static ByteBuf encodeReply(
-      ByteBufAllocator allocator, HttpRequest request, Response reply, boolean isLast) {
+  static ByteBuf encodeReply(ByteBufAllocator allocator, Response reply, Framing framing) {
     byte[] head = hasRowHead(reply) ? ROW_HEAD : formatHead(reply);
     byte[] length = Integer.toString(reply.body().length).getBytes(US_ASCII);
-    byte[] openHeadEnd =
-        request.protocolVersion().isKeepAliveDefault() ? HEAD_END : KEEP_ALIVE_HEAD_END;
-    byte[] headEnd = isLast ? CLOSING_HEAD_END : openHeadEnd;
-    int bodyLength = request.method().equals(HttpMethod.HEAD) ? 0 : reply.body().length;
+    byte[] openHeadEnd = framing.isKeepAliveDefault() ? HEAD_END : KEEP_ALIVE_HEAD_END;
+    byte[] headEnd = framing.isLast() ? CLOSING_HEAD_END : openHeadEnd;
+    int bodyLength = framing.includesBody() ? reply.body().length : 0;
     return allocator
         .ioBuffer(head.length + length.length + headEnd.length + bodyLength)
         .writeBytes(head)

@@ -1,5 +1,6 @@
 package dev.braid.server.http;
 
+import dev.braid.server.http.ResponseEncoder.Framing;
 import dev.braid.server.runtime.ByteBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -19,9 +20,13 @@ final class ResponseQueue {
   private static final int MAX_PIPELINE_DEPTH = 256;
 
   /** From this size on, a reply counts against the node's budget until its socket has taken it. */
-  private static final int LARGE_REPLY_BYTES = 16 << 10;
+  private static final int LARGE_REPLY_BYTES = 1 << 10;
 
-  private record Exchange(HttpRequest head, CompletableFuture<Response> reply, boolean isLast) {}
+  private static final Response OVERLOADED =
+      HttpException.ofUnavailable("too many large replies are waiting for their clients")
+          .getResponse();
+
+  private record Exchange(CompletableFuture<Response> reply, Framing framing) {}
 
   private final Channel channel;
   private final ByteBudget largeReplyBudget;
@@ -45,10 +50,12 @@ final class ResponseQueue {
 
   /** Queues {@code reply}, which completes normally on any thread. */
   void addReply(HttpRequest head, CompletableFuture<Response> reply, boolean isLast) {
-    exchanges.add(new Exchange(head, reply, isLast));
+    // Reserved on completion, because a reply may then wait long behind an earlier one.
+    CompletableFuture<Response> reserved = reply.thenApply(this::reserveReply);
+    exchanges.add(new Exchange(reserved, Framing.of(head, isLast)));
     isClosing |= isLast;
     updateAutoRead();
-    reply.thenRun(this::handleCompletion);
+    reserved.thenRun(this::handleCompletion);
   }
 
   /** Closes the connection once the queued replies are written. */
@@ -64,7 +71,7 @@ final class ResponseQueue {
   private void handleCompletion() {
     if (channel.eventLoop().inEventLoop()) {
       writeCompletedReplies();
-    } else if (channel.isOpen()) {
+    } else {
       channel.eventLoop().execute(this::writeCompletedReplies);
     }
   }
@@ -85,21 +92,25 @@ final class ResponseQueue {
     updateAutoRead();
   }
 
+  private Response reserveReply(Response reply) {
+    int sizeBytes = reply.body().length;
+    return sizeBytes < LARGE_REPLY_BYTES || largeReplyBudget.tryReserve(sizeBytes)
+        ? reply
+        : OVERLOADED;
+  }
+
   private void writeReply(Exchange exchange) {
     Response reply = exchange.reply().join();
     int sizeBytes = reply.body().length;
-    ChannelPromise promise = channel.voidPromise();
-    if (sizeBytes >= LARGE_REPLY_BYTES && largeReplyBudget.tryReserve(sizeBytes)) {
-      promise = channel.newPromise().addListener(sent -> largeReplyBudget.release(sizeBytes));
-      promise.addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
-    } else if (sizeBytes >= LARGE_REPLY_BYTES) {
-      reply =
-          HttpException.ofUnavailable("too many large replies are waiting for their clients")
-              .getResponse();
+    boolean isReserved = sizeBytes >= LARGE_REPLY_BYTES;
+    // A write to a closed channel fails its promise, and so releases the reservation too.
+    ChannelPromise promise =
+        isReserved || !channel.isOpen() ? channel.newPromise() : channel.voidPromise();
+    if (isReserved) {
+      promise.addListener(sent -> largeReplyBudget.release(sizeBytes));
+      promise.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
-    channel.write(
-        ResponseEncoder.encodeReply(channel.alloc(), exchange.head(), reply, exchange.isLast()),
-        promise);
+    channel.write(ResponseEncoder.encodeReply(channel.alloc(), reply, exchange.framing()), promise);
   }
 
   private void flushReplies() {

@@ -20,8 +20,10 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class SocketAcceptor {
+  public static final int MAX_CONNECTION_COUNT = 16_384;
+
   private static final Logger LOG = LoggerFactory.getLogger(SocketAcceptor.class);
-  private static final int MAX_CONNECTIONS = 16_384;
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long ACCEPT_BACKOFF_MILLIS = 100;
 
   private final ServerSocketChannel channel = new NioServerSocketChannel();
@@ -48,23 +50,34 @@ public final class SocketAcceptor {
     return channel.localAddress();
   }
 
-  /** Passes each new connection to {@code onAccept}, which registers it with a loop. */
-  public void startAccepting(Consumer<Channel> onAccept) {
-    channel.pipeline().addLast(new AcceptHandler(onAccept));
+  /**
+   * Passes each new connection to {@code onAccept}, which registers it with a loop. While {@code
+   * connectionLimit} are open, a new one is closed at once.
+   */
+  public void startAccepting(int connectionLimit, Consumer<Channel> onAccept) {
+    channel.pipeline().addLast(new AcceptHandler(connectionLimit, onAccept));
     channel.eventLoop().execute(() -> channel.config().setAutoRead(true));
   }
 
   private final class AcceptHandler extends ChannelInboundHandlerAdapter {
+    private final int connectionLimit;
     private final Consumer<Channel> onAccept;
+    private long nextLogNanos;
 
-    AcceptHandler(Consumer<Channel> onAccept) {
+    AcceptHandler(int connectionLimit, Consumer<Channel> onAccept) {
+      this.connectionLimit = connectionLimit;
       this.onAccept = onAccept;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel connection = (Channel) message;
-      if (connectionCount.get() >= MAX_CONNECTIONS) {
+      if (connectionCount.get() >= connectionLimit) {
+        long nowNanos = SystemClock.INSTANCE.getNanos();
+        if (nowNanos >= nextLogNanos) {
+          nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
+          LOG.warn("{} has its limit of {} connections", getBoundAddress(), connectionLimit);
+        }
         connection.unsafe().closeForcibly();
         return;
       }

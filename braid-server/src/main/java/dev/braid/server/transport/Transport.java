@@ -53,6 +53,7 @@ public final class Transport {
   /** Takes the connections that peers open to {@code acceptor}. */
   public void acceptConnections(SocketAcceptor acceptor) {
     acceptor.startAccepting(
+        SocketAcceptor.MAX_CONNECTION_COUNT,
         channel -> loop.getIoLoop().register(new Connection(this, channel, null).getChannel()));
   }
 

@@ -100,6 +100,13 @@ class BatchGetTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  @Test
+  void longStringIsRefusedBeforeItIsCopied() {
+    assertThatThrownBy(() -> parseBody("{\"keys\": [\"" + "k".repeat(3 << 20) + "\"]}"))
+        .isInstanceOf(HttpException.class)
+        .hasMessageContaining("exceeds the maximum allowed (2097152)");
+  }
+
   private BatchGet parseBody(String body) {
     return BatchGet.parseBody(body.getBytes(UTF_8), codec);
   }

@@ -112,6 +112,13 @@ class HttpServerTest {
   }
 
   @Test
+  void largeReplyCountsWhileItWaitsBehindAnEarlierOne() throws IOException {
+    String requests =
+        formatGet("/echo/a?delay_ms=500") + formatGet("/large/70000000") + formatGet("/large/2000");
+    assertThat(listStatuses(exchangeText(requests))).containsExactly("200", "200", "503");
+  }
+
+  @Test
   void clientThatExpectsContinueGetsIt() throws IOException {
     sendText("POST /count HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
     assertThat(new String(socket.getInputStream().readNBytes(12), ISO_8859_1)).endsWith("100");

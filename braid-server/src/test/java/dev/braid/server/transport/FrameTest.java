@@ -38,7 +38,8 @@ class FrameTest {
     Frame frame = new Handshake("scope", "host:1").encodeFrame();
     assertThat(Handshake.decodeFrame(frame)).isEqualTo(new Handshake("scope", "host:1"));
     frame.payload()[Integer.BYTES] = 1;
-    assertThatThrownBy(() -> Handshake.decodeFrame(frame)).hasMessageContaining("has format version 1");
+    assertThatThrownBy(() -> Handshake.decodeFrame(frame))
+        .hasMessageContaining("has format version 1");
   }
 
   private static ByteBuf encodeFrame() {

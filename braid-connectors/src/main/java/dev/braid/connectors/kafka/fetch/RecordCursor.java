@@ -19,7 +19,10 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  * </pre>
  */
 public final class RecordCursor {
-  private static final int MAX_DECOMPRESSED_BATCH_BYTES = 256 << 20;
+  /** A batch that exhausted the heap would end one worker after another. */
+  private static final int MAX_DECOMPRESSED_BATCH_BYTES =
+      (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+
   private static final int EXPECTED_COMPRESSION_RATIO = 4;
 
   private final FetchedRecords records;
@@ -178,7 +181,7 @@ public final class RecordCursor {
       while (batchEnd == array.length) {
         if (batchEnd > MAX_DECOMPRESSED_BATCH_BYTES) {
           throw new InvalidRecordException(
-              "the batch at offset %d exceeds %d bytes when decompressed"
+              "the batch at offset %d exceeds %d bytes when decompressed (an eighth of the heap, up to 256 MiB)"
                   .formatted(baseOffset, MAX_DECOMPRESSED_BATCH_BYTES));
         }
         array = Arrays.copyOf(array, limitCapacity(2L * array.length));
