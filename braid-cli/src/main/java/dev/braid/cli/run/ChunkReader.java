@@ -1,71 +1,105 @@
 package dev.braid.cli.run;
 
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.record.RecordLimits;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
 
-/** Splits a stream into numbered chunks of whole lines. Several threads share one reader. */
+/**
+ * Splits a stream into numbered chunks of whole lines. Several threads share one reader. They take
+ * turns only for the kernel's copy, into a direct buffer of their own.
+ */
 final class ChunkReader {
-  static final int END_OF_INPUT = -1;
+  private static final int BLOCK_BYTES = 256 << 10;
 
-  private final InputStream input;
-  private final byte[] block;
+  /** One thread's current lines. Each ends in a line feed. */
+  static final class Chunk {
+    private final ByteBuffer block = ByteBuffer.allocateDirect(BLOCK_BYTES);
+    byte[] bytes = new byte[0];
+    int length;
+    long index;
 
-  /** The range of {@link #block} that belongs to no chunk yet. */
-  private int blockStart;
+    private void appendBytes(ByteBuffer source) {
+      int byteCount = source.remaining();
+      if (length + byteCount > bytes.length) {
+        bytes = Arrays.copyOf(bytes, 2 * (length + byteCount));
+      }
+      source.get(bytes, length, byteCount);
+      length += byteCount;
+    }
+  }
 
-  private int blockEnd;
-  private int chunkCount;
+  private final ReadableByteChannel input;
+  private final LongConsumer onProgress;
+
+  /** What follows the last line feed of the previous chunk. */
+  private ByteBuffer remainder = ByteBuffer.allocate(0);
+
+  private long chunkCount;
+  private long readByteCount;
   private boolean isFinished;
 
-  ChunkReader(InputStream input, int blockBytes) {
-    this.input = input;
-    this.block = new byte[blockBytes];
+  /** {@code onProgress} gets the number of bytes that have been read so far. */
+  ChunkReader(InputStream input, LongConsumer onProgress) {
+    this.input = Channels.newChannel(input);
+    this.onProgress = onProgress;
   }
 
   /**
-   * Replaces the content of {@code chunk} with lines that each end in a line feed. A line that
+   * Replaces the content of {@code chunk}, or returns false at the end of the input. A line that
    * exceeds the limit on a record is shortened, to a length that still exceeds it.
-   *
-   * @return the chunk's index, or {@link #END_OF_INPUT}
    */
-  synchronized int readChunk(ByteWriter chunk) throws IOException {
-    chunk.clear();
-    while (blockStart < blockEnd || readBlock()) {
-      int linesEnd = blockEnd;
-      while (linesEnd > blockStart && block[linesEnd - 1] != '\n') {
+  boolean readChunk(Chunk chunk) throws IOException {
+    readLines(chunk);
+    chunk.appendBytes(chunk.block);
+    return chunk.length > 0;
+  }
+
+  /** Leaves the chunk's first part in its array, and the rest in its block. */
+  private synchronized void readLines(Chunk chunk) throws IOException {
+    ByteBuffer block = chunk.block;
+    chunk.index = chunkCount++;
+    chunk.length = 0;
+    chunk.appendBytes(remainder);
+    while (readBlock(block)) {
+      int linesEnd = block.limit();
+      while (linesEnd > 0 && block.get(linesEnd - 1) != '\n') {
         linesEnd--;
       }
-      if (linesEnd > blockStart) {
-        chunk.writeBytes(block, blockStart, linesEnd - blockStart);
-        blockStart = linesEnd;
-        return chunkCount++;
+      if (linesEnd > 0) {
+        ByteBuffer tail = block.slice(linesEnd, block.limit() - linesEnd);
+        remainder = ByteBuffer.allocate(tail.remaining()).put(tail).flip();
+        block.limit(linesEnd);
+        return;
       }
-      if (chunk.size() <= RecordLimits.MAX_RECORD_BYTES) {
-        chunk.writeBytes(block, blockStart, blockEnd - blockStart);
+      if (chunk.length <= RecordLimits.MAX_RECORD_BYTES) {
+        chunk.appendBytes(block);
       }
-      blockStart = blockEnd;
     }
-    if (chunk.size() == 0) {
-      return END_OF_INPUT;
+    if (chunk.length > 0) {
+      block.clear().put((byte) '\n').flip();
     }
-    chunk.writeByte('\n');
-    return chunkCount++;
   }
 
-  private boolean readBlock() throws IOException {
-    blockStart = 0;
-    blockEnd = isFinished ? 0 : input.readNBytes(block, 0, block.length);
-    isFinished = blockEnd < block.length;
-    if (chunkCount == 0 && blockEnd >= 2 && isUtf16ByteOrderMark(block[0], block[1])) {
+  private boolean readBlock(ByteBuffer block) throws IOException {
+    block.clear();
+    while (!isFinished && block.hasRemaining()) {
+      isFinished = input.read(block) < 0;
+    }
+    block.flip();
+    if (readByteCount == 0 && block.limit() >= 2 && isUtf16ByteOrderMark(block.getChar(0))) {
       throw new IOException("it is encoded as UTF-16; save it as UTF-8");
     }
-    return blockEnd > 0;
+    readByteCount += block.limit();
+    onProgress.accept(readByteCount);
+    return block.hasRemaining();
   }
 
-  private static boolean isUtf16ByteOrderMark(byte first, byte second) {
-    int mark = (first & 0xFF) << 8 | (second & 0xFF);
+  private static boolean isUtf16ByteOrderMark(char mark) {
     return mark == 0xFEFF || mark == 0xFFFE;
   }
 }

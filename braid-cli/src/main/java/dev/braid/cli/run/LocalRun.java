@@ -1,27 +1,36 @@
 package dev.braid.cli.run;
 
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.JobPlan;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
 import java.util.concurrent.CompletionService;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Evaluates a job on one input with several threads. The output does not depend on their order. */
-final class LocalRun {
+final class LocalRun implements Closeable {
   private final JobPlan plan;
-  private final List<ViewRows> totals;
-  private final SortedMap<Integer, InputSummary> summariesByChunk = new ConcurrentSkipListMap<>();
+  private final List<ViewTotals> totals;
+  private final InputSummary summary = new InputSummary();
 
-  LocalRun(JobPlan plan) {
+  /** The summaries of chunks that have completed before an earlier one, by index. */
+  private final Map<Long, InputSummary> waitingSummaries = new HashMap<>();
+
+  private long nextChunkIndex;
+
+  /** Rows beyond {@code memoryBytes} go to temporary files. */
+  LocalRun(JobPlan plan, long memoryBytes) {
     this.plan = plan;
-    totals = plan.views().stream().map(ViewRows::new).toList();
+    totals =
+        plan.views().stream()
+            .map(view -> new ViewTotals(view, memoryBytes / plan.views().size()))
+            .toList();
   }
 
   /** Consumes all chunks. The cause of the exception is the first failure of any thread. */
@@ -46,21 +55,36 @@ final class LocalRun {
     }
   }
 
-  void printResults(PrintWriter output, PrintWriter errors) {
-    totals.forEach(rows -> rows.printRows(output));
+  void printResults(PrintWriter output, PrintWriter errors) throws IOException {
+    for (ViewTotals rows : totals) {
+      rows.printRows(output);
+    }
     output.flush();
-    InputSummary summary = new InputSummary();
-    summariesByChunk.values().forEach(summary::appendSummary);
     summary.printReport(errors);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (ViewTotals rows : totals) {
+      rows.close();
+    }
   }
 
   private void evaluateChunks(ChunkReader chunks) throws IOException {
     ChunkEvaluator evaluator = new ChunkEvaluator(plan, totals);
-    ByteWriter chunk = new ByteWriter();
-    int index;
-    while (!Thread.interrupted() && (index = chunks.readChunk(chunk)) != ChunkReader.END_OF_INPUT) {
-      summariesByChunk.put(index, evaluator.evaluateChunk(chunk.getArray(), chunk.size()));
+    ChunkReader.Chunk chunk = new ChunkReader.Chunk();
+    while (!Thread.interrupted() && chunks.readChunk(chunk)) {
+      addSummary(chunk.index, evaluator.evaluateChunk(chunk.bytes, chunk.length));
     }
     evaluator.flushRows(0);
+  }
+
+  private synchronized void addSummary(long chunkIndex, InputSummary chunkSummary) {
+    waitingSummaries.put(chunkIndex, chunkSummary);
+    InputSummary next;
+    while ((next = waitingSummaries.remove(nextChunkIndex)) != null) {
+      summary.appendSummary(next);
+      nextChunkIndex++;
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.braid.cli.run;
 
 import dev.braid.cli.CommandException;
+import dev.braid.cli.Progress;
 import dev.braid.cli.job.JobFileOptions;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.InputStream;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -20,8 +22,11 @@ import picocli.CommandLine.Spec;
     name = "run",
     description = "Runs a job on a JSON Lines file, without Kafka, and prints the final rows.")
 public final class RunCommand implements Callable<Integer> {
-  private static final int BLOCK_BYTES = 256 << 10;
-  private static final int MAX_THREAD_COUNT = 8;
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long HEAP_BYTES_PER_THREAD = 24 << 20;
+
+  /** A table may take twice its rows' size, and three times while it grows. */
+  private static final long ROW_MEMORY_BYTES = HEAP_BYTES / 5;
 
   @Spec private CommandSpec command;
   @Mixin private JobFileOptions jobFile;
@@ -34,11 +39,25 @@ public final class RunCommand implements Callable<Integer> {
   private String inputPath;
 
   @Override
-  public Integer call() throws InterruptedException {
-    LocalRun run = new LocalRun(jobFile.compileLocalJob());
-    int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+  public Integer call() throws IOException, InterruptedException {
+    PrintWriter output = command.commandLine().getOut();
+    try (LocalRun run = new LocalRun(jobFile.compileLocalJob(), ROW_MEMORY_BYTES)) {
+      evaluateInput(run);
+      run.printResults(output, command.commandLine().getErr());
+    }
+    if (output.checkError()) {
+      throw new CommandException("cannot write all rows to standard output");
+    }
+    return ExitCode.OK;
+  }
+
+  private void evaluateInput(LocalRun run) throws InterruptedException {
+    int threadCount =
+        (int)
+            Math.min(
+                1 + HEAP_BYTES / HEAP_BYTES_PER_THREAD, Runtime.getRuntime().availableProcessors());
     try (InputStream input = inputPath.equals("-") ? System.in : new FileInputStream(inputPath)) {
-      run.evaluateInput(new ChunkReader(input, BLOCK_BYTES), threadCount);
+      run.evaluateInput(new ChunkReader(input, createProgressListener()), threadCount);
     } catch (IOException exception) {
       throw new CommandException("cannot read the input " + exception.getMessage(), exception);
     } catch (ExecutionException exception) {
@@ -49,11 +68,14 @@ public final class RunCommand implements Callable<Integer> {
       throw new CommandException(
           "cannot process the input " + inputPath + ": " + reason, exception);
     }
-    PrintWriter output = command.commandLine().getOut();
-    run.printResults(output, command.commandLine().getErr());
-    if (output.checkError()) {
-      throw new CommandException("cannot write all rows to standard output");
+  }
+
+  /** Scripts read the rejected count from standard error, so only a terminal gets progress. */
+  private LongConsumer createProgressListener() {
+    if (!Boolean.getBoolean("braid.errorsGoToTerminal")) {
+      return byteCount -> {};
     }
-    return ExitCode.OK;
+    Progress progress = new Progress(command.commandLine().getErr());
+    return byteCount -> progress.maybePrint(() -> "Read " + byteCount / 1_000_000 + " MB");
   }
 }

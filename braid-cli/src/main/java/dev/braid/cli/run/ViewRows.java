@@ -1,6 +1,9 @@
 package dev.braid.cli.run;
 
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.RowFormatter;
@@ -8,21 +11,19 @@ import dev.braid.state.table.BlobTable;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import dev.braid.state.table.RowTable;
-import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** The rows of one view, in memory. */
+/** Some rows of one view, in memory and numbered in insertion order. It is not thread-safe. */
 final class ViewRows {
-  private static final int PRINT_BATCH_BYTES = 1 << 16;
+  /** A row's key prefix, location and buckets in the table, and its reference during a sort. */
+  private static final int ROW_OVERHEAD_BYTES = 80;
 
-  private final ViewPlan view;
   private final RowLayout layout;
   private final RowTable table;
   private final BlobTable blobTable;
+  private long sizeBytes;
 
   ViewRows(ViewPlan view) {
-    this.view = view;
     layout = view.layout();
     table = new RowTable(layout.getWidth());
     blobTable = new BlobTable(layout.getBlobCount());
@@ -32,72 +33,97 @@ final class ViewRows {
     return table.getRowCount();
   }
 
-  void mergeRow(byte[] key, int offset, int length, long[] words, int wordOffset, byte[][] blobs) {
-    int row = table.findOrInsertRow(KeyHash.hashKey(key, offset, length), key, offset, length);
-    layout.merge(table.getWords(), table.getValueOffset(row), words, wordOffset);
+  long getSizeBytes() {
+    return sizeBytes + blobTable.getMemoryBytes();
+  }
+
+  long hashKey(int row) {
+    return KeyHash.hashKey(table.getKeyArray(), table.getKeyOffset(row), table.getKeyLength(row));
+  }
+
+  /** Returns eight bytes of the key, padded with zeros, in an order that is that of the bytes. */
+  long getKeyWord(int row, int wordIndex) {
+    int start = wordIndex * Long.BYTES;
+    return Long.reverseBytes(
+        ByteWords.readPrefix(
+            table.getKeyArray(), table.getKeyOffset(row) + start, table.getKeyLength(row) - start));
+  }
+
+  int compareKeys(int row, ViewRows other, int otherRow) {
+    int start = table.getKeyOffset(row);
+    int otherStart = other.table.getKeyOffset(otherRow);
+    return Arrays.compareUnsigned(
+        table.getKeyArray(),
+        start,
+        start + table.getKeyLength(row),
+        other.table.getKeyArray(),
+        otherStart,
+        otherStart + other.table.getKeyLength(otherRow));
+  }
+
+  void mergeDelta(byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
+    int row = findOrInsertRow(KeyHash.hashKey(key, offset, length), key, offset, length);
+    layout.merge(table.getWords(), table.getValueOffset(row), delta, 0);
     blobTable.mergeRow(row, blobs, layout);
   }
 
-  /** Merges all rows of {@code source} into these, and empties it. Threads may share the target. */
-  synchronized void drainFrom(ViewRows source) {
+  /** {@code hash} is that of the key of {@code sourceRow}. */
+  void mergeRow(ViewRows source, int sourceRow, long hash) {
     RowTable rows = source.table;
-    byte[][] blobs = Blobs.createBlobs(layout.getBlobCount());
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      source.blobTable.readRow(row, blobs);
-      mergeRow(
-          rows.getKeyArray(),
-          rows.getKeyOffset(row),
-          rows.getKeyLength(row),
-          rows.getWords(),
-          rows.getValueOffset(row),
-          blobs);
-    }
-    rows.clear();
-    source.blobTable.clear();
+    int row =
+        findOrInsertRow(
+            hash, rows.getKeyArray(), rows.getKeyOffset(sourceRow), rows.getKeyLength(sourceRow));
+    layout.merge(
+        table.getWords(),
+        table.getValueOffset(row),
+        rows.getWords(),
+        rows.getValueOffset(sourceRow));
+    blobTable.mergeRow(row, source.readBlobs(sourceRow), layout);
   }
 
-  /** Prints one JSON line for each row, in the order of the encoded keys. */
-  void printRows(PrintWriter output) {
-    Integer[] order = new Integer[table.getRowCount()];
-    Arrays.setAll(order, row -> row);
-    Arrays.parallelSort(order, this::compareKeys);
-    RowFormatter formatter = new RowFormatter(view);
-    byte[] prefix = ("{\"view\":\"" + view.name() + "\",").getBytes(StandardCharsets.UTF_8);
-    long[] words = new long[layout.getWidth()];
-    byte[][] blobs = Blobs.createBlobs(layout.getBlobCount());
-    ByteWriter lines = new ByteWriter();
-    for (int index = 0; index < order.length; index++) {
-      int row = order[index];
-      System.arraycopy(table.getWords(), table.getValueOffset(row), words, 0, words.length);
-      blobTable.readRow(row, blobs);
-      layout.computeResults(blobs);
-      lines.writeBytes(prefix, 0, prefix.length);
-      formatter.writeFields(
-          table.getKeyArray(),
-          table.getKeyOffset(row),
-          table.getKeyLength(row),
-          words,
-          blobs,
-          lines);
-      lines.writeByte('}');
-      lines.writeByte('\n');
-      if (lines.size() >= PRINT_BATCH_BYTES || index == order.length - 1) {
-        output.write(new String(lines.getArray(), 0, lines.size(), StandardCharsets.UTF_8));
-        lines.clear();
-      }
-    }
+  void writeEntry(int row, ByteWriter entries) {
+    EntryCodec.writeEntry(
+        entries,
+        table.getKeyArray(),
+        table.getKeyOffset(row),
+        table.getKeyLength(row),
+        table.getWords(),
+        table.getValueOffset(row),
+        layout.getWidth(),
+        readBlobs(row));
   }
 
-  private int compareKeys(int leftRow, int rightRow) {
-    byte[] keys = table.getKeyArray();
-    int left = table.getKeyOffset(leftRow);
-    int right = table.getKeyOffset(rightRow);
-    return Arrays.compareUnsigned(
-        keys,
-        left,
-        left + table.getKeyLength(leftRow),
-        keys,
-        right,
-        right + table.getKeyLength(rightRow));
+  void mergeEntries(byte[] entries) {
+    EntryCodec.readEntries(new ByteReader(entries), layout, this::mergeDelta);
+  }
+
+  void writeFields(int row, RowFormatter formatter, ByteWriter json) {
+    int start = table.getValueOffset(row);
+    long[] words = Arrays.copyOfRange(table.getWords(), start, start + layout.getWidth());
+    byte[][] blobs = readBlobs(row);
+    layout.computeResults(blobs);
+    formatter.writeFields(
+        table.getKeyArray(), table.getKeyOffset(row), table.getKeyLength(row), words, blobs, json);
+  }
+
+  void clear() {
+    table.clear();
+    blobTable.clear();
+    sizeBytes = 0;
+  }
+
+  private byte[][] readBlobs(int row) {
+    byte[][] blobs = Blobs.createBlobs(layout.getBlobCount());
+    blobTable.readRow(row, blobs);
+    return blobs;
+  }
+
+  private int findOrInsertRow(long hash, byte[] key, int offset, int length) {
+    int rowCount = table.getRowCount();
+    int row = table.findOrInsertRow(hash, key, offset, length);
+    if (row == rowCount) {
+      sizeBytes += ROW_OVERHEAD_BYTES + length + (long) Long.BYTES * layout.getWidth();
+    }
+    return row;
   }
 }

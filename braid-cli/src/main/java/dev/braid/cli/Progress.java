@@ -1,0 +1,28 @@
+package dev.braid.cli;
+
+import dev.braid.cli.output.TerminalText;
+import java.io.PrintWriter;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Tells on standard error how far a long command is. A quick one prints nothing. */
+public final class Progress {
+  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final PrintWriter errors;
+  private long printedNanos = System.nanoTime();
+
+  public Progress(PrintWriter errors) {
+    this.errors = errors;
+  }
+
+  /**
+   * Prints {@code line} unless the previous one, or the start, is recent. Any thread may call it.
+   */
+  public synchronized void maybePrint(Supplier<String> line) {
+    if (System.nanoTime() - printedNanos >= INTERVAL_NANOS) {
+      printedNanos = System.nanoTime();
+      errors.println(TerminalText.escapeControls(line.get()));
+    }
+  }
+}
