@@ -1,0 +1,22 @@
+# Gives each pod a DNS name. Nodes must find each other before they are ready.
+apiVersion: v1
+kind: Service
+metadata:
+  name: braid-nodes
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: { app.kubernetes.io/name: braid }
+  ports:
+    - { name: https, port: 7400 }
+    - { name: nodes, port: 7401 }
+---
+# For reads and the dashboard. A client that verifies this name needs http-certificate-file.
+apiVersion: v1
+kind: Service
+metadata:
+  name: braid
+spec:
+  selector: { app.kubernetes.io/name: braid, app.kubernetes.io/component: worker }
+  ports:
+    - { name: https, port: 7400 }

@@ -1,0 +1,67 @@
+# promtool test rules alerts.test.yml
+# In each case the job `sick` must fire, and the others must not.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: lag
+    interval: 1m
+    input_series:
+      - { series: 'braid_task_lag_offsets{job_name="sick"}', values: 50000x10 }
+      - { series: 'braid_task_records_read_total{job_name="sick"}', values: 7x10 }
+      - { series: 'braid_task_lag_offsets{job_name="fast"}', values: 50000x10 }
+      - { series: 'braid_task_records_read_total{job_name="fast"}', values: 0+6000000x10 }
+    promql_expr_test:
+      - expr: count by (alertname, job_name) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BraidLagHigh", job_name="sick"}', value: 1 }]
+
+  - name: staleness
+    interval: 1m
+    input_series:
+      - { series: 'braid_task_complete_through_millis{job_name="sick", kind="aggregate"}', values: 1000x10 }
+      - { series: 'braid_task_complete_through_millis{job_name="fresh", kind="aggregate"}', values: 1+60000x10 }
+      - { series: 'braid_task_complete_through_millis{job_name="unknown", kind="aggregate"}', values: 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname, job_name) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BraidResultsStale", job_name="sick"}', value: 1 }]
+
+  - name: retention margin
+    interval: 1m
+    input_series:
+      - { series: 'braid_task_retention_margin_offsets{job_name="sick"}', values: 150000-1000x60 }
+      - { series: 'braid_task_retention_margin_offsets{job_name="young"}', values: 0+1000x60 }
+      - { series: 'braid_task_retention_margin_offsets{job_name="empty"}', values: 0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, job_name) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples: [{ labels: '{alertname="BraidRetentionMarginShrinking", job_name="sick"}', value: 1 }]
+
+  - name: checkpoint age
+    interval: 1m
+    input_series:
+      - { series: 'braid_task_checkpoint_age_millis{job_name="sick", kind="aggregate"}', values: 0+60000x20 }
+      - { series: 'braid_task_records_read_total{job_name="sick"}', values: 0+100x20 }
+      - { series: 'braid_task_checkpoint_age_millis{job_name="idle", kind="aggregate"}', values: 0+60000x20 }
+      - { series: 'braid_task_records_read_total{job_name="idle"}', values: 100x20 }
+    promql_expr_test:
+      - expr: count by (alertname, job_name) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="BraidCheckpointsOld", job_name="sick"}', value: 1 }]
+
+  - name: tasks, storage and nodes
+    interval: 1m
+    input_series:
+      - { series: 'braid_job_tasks{job_name="sick"}', values: 20x10 }
+      - { series: 'braid_job_running_tasks{job_name="sick"}', values: 19x10 }
+      - { series: 'braid_job_tasks{job_name="healthy"}', values: 20x10 }
+      - { series: 'braid_job_running_tasks{job_name="healthy"}', values: 20x10 }
+      - { series: braid_storage_reachable, values: 0x10 }
+      - { series: 'up{job="braid"}', values: 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname, job_name) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="BraidTasksNotRunning", job_name="sick"}', value: 1 }
+          - { labels: '{alertname="BraidStorageUnreachable"}', value: 1 }
+          - { labels: '{alertname="BraidNodeDown"}', value: 1 }

@@ -1,0 +1,65 @@
+# Example alerts. They assume that Prometheus scrapes every node under the job `braid`.
+# docs/operations.md says what to do about each.
+groups:
+  - name: braid
+    rules:
+      - alert: BraidLagHigh
+        # More than 30 s of input at the recent rate, which includes a job that reads nothing.
+        expr: >
+          sum by (job_name) (braid_task_lag_offsets)
+          > 1000 + 30 * sum by (job_name) (rate(braid_task_records_read_total[5m]))
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Job {{ $labels.job_name }} is behind its input."
+
+      - alert: BraidResultsStale
+        expr: >
+          max by (job_name) (
+            timestamp(braid_task_complete_through_millis{kind="aggregate"})
+            - (braid_task_complete_through_millis{kind="aggregate"} > 0) / 1000
+          ) > 30
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Some rows of job {{ $labels.job_name }} are more than 30 s old."
+
+      - alert: BraidRetentionMarginShrinking
+        # A young topic has a small margin too, but there it grows.
+        expr: >
+          predict_linear((min by (job_name) (braid_task_retention_margin_offsets))[1h:1m], 2 * 3600) < 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "Kafka may delete records that job {{ $labels.job_name }} needs within 2 hours."
+
+      - alert: BraidCheckpointsOld
+        # Tasks without input write no checkpoints.
+        expr: >
+          max by (job_name) (braid_task_checkpoint_age_millis{kind="aggregate"}) > 10 * 60 * 1000
+          and sum by (job_name) (rate(braid_task_records_read_total[5m])) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A task of job {{ $labels.job_name }} has had no checkpoint for 10 minutes."
+
+      - alert: BraidTasksNotRunning
+        expr: min by (job_name) (braid_job_tasks - braid_job_running_tasks) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Some tasks of job {{ $labels.job_name }} do not publish."
+
+      - alert: BraidStorageUnreachable
+        expr: max(braid_storage_reachable) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No coordinator reaches the object store, so no failed task can recover."
+
+      - alert: BraidNodeDown
+        expr: up{job="braid"} == 0 or braid_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Node {{ $labels.instance }} is down or not ready."
