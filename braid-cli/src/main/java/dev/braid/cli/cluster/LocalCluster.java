@@ -99,13 +99,18 @@ public final class LocalCluster {
     NodeSignals.sendSignal(List.of(openNode(id)), "CONT");
   }
 
-  /** Stops the nodes that run. Kafka stops last, so that the workers can close their clients. */
+  /**
+   * Stops the nodes that run. Coordinators stop first, so that workers do not drain into each
+   * other, and Kafka last, so that the workers can close their clients.
+   */
   public void stopCluster() {
     List<NodeProcess> nodes = openNodes(directory.readLayout());
     runLocked(
         () -> {
-          NodeSignals.stopNodes(nodes.stream().filter(node -> !isKafka(node)).toList());
-          NodeSignals.stopNodes(nodes.stream().filter(LocalCluster::isKafka).toList());
+          for (NodeRole role : List.of(NodeRole.COORDINATOR, NodeRole.WORKER, NodeRole.KAFKA)) {
+            NodeSignals.stopNodes(
+                nodes.stream().filter(node -> node.getLayout().role() == role).toList());
+          }
         });
   }
 

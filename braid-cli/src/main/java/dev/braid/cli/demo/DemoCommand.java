@@ -5,6 +5,7 @@ import dev.braid.cli.cluster.TemporaryCluster;
 import dev.braid.cli.load.TerminationSignal;
 import dev.braid.cli.load.Workload;
 import dev.braid.cli.pollenfeed.Verification;
+import dev.braid.core.coordinator.CoordinatorSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -24,7 +25,11 @@ import picocli.CommandLine.Spec;
         "Runs the main job on a local cluster under load, kills a worker, and checks every count.")
 public final class DemoCommand implements Callable<Integer> {
   private static final ClusterSettings SETTINGS =
-      ClusterSettings.DEFAULT.withWorkerCount(3).withWorkerThreadCount(1).withPartitionCount(4);
+      ClusterSettings.DEFAULT
+          .withWorkerCount(3)
+          .withWorkerThreadCount(1)
+          .withPartitionCount(4)
+          .withCoordinatorSettings(CoordinatorSettings.DEFAULT.withRebalanceDelayMillis(3_000));
   private static final int SELLER_COUNT = 20_000;
   private static final Duration CELEBRITY_PERIOD = Duration.ofSeconds(20);
 

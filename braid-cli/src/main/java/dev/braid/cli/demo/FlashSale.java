@@ -3,7 +3,6 @@ package dev.braid.cli.demo;
 import dev.braid.cli.client.ApiException;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClusterManifest;
-import dev.braid.cli.cluster.NodeRole;
 import dev.braid.cli.cluster.TemporaryCluster;
 import dev.braid.cli.load.EventGenerator;
 import dev.braid.cli.load.KafkaEventWriter;
@@ -18,6 +17,8 @@ import dev.braid.cli.pollenfeed.RowListener;
 import dev.braid.cli.pollenfeed.Verification;
 import dev.braid.cli.pollenfeed.View;
 import dev.braid.cli.pollenfeed.Violations;
+import dev.braid.server.api.DemoGateway;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +35,7 @@ final class FlashSale {
   private final TemporaryCluster cluster;
   private final ClusterManifest manifest;
   private final BraidClient client;
+  private final DemoWorkers workers;
   private final Workload workload;
   private final EventGenerator generator;
   private final PrintWriter output;
@@ -44,38 +46,43 @@ final class FlashSale {
     this.output = output;
     manifest = cluster.getCluster().readManifest();
     client = cluster.getCluster().openClient();
+    workers = new DemoWorkers(cluster.getCluster());
     generator = new EventGenerator(workload);
   }
 
-  Verification runSale(Duration duration, TerminationSignal signal) throws InterruptedException {
+  Verification runSale(Duration duration, TerminationSignal signal)
+      throws IOException, InterruptedException {
     PollenfeedJob.startJob(client, PollenfeedJob.readSql(), manifest.kafka());
     cluster.getCluster().registerAsDefault();
-    printIntroduction();
     try (ResultVerifier verifier =
         new ResultVerifier(
             manifest.kafka(), workload.sellerCount(), new Violations(), RowListener.NONE)) {
-      long eventCount = runLoad(duration, signal);
+      long eventCount;
+      try (DemoGateway gateway = workers.openGateway()) {
+        printIntroduction(gateway.getUrl());
+        eventCount = runLoad(duration, signal);
+      }
       output.println("\nThe load has ended. Comparing every key with an independent count.");
       verifier.countEvents(generator::generateEvent, eventCount);
       return verifier.verifyResults(cluster.openWorkerClients());
     }
   }
 
-  private void printIntroduction() {
+  private void printIntroduction(String dashboardUrl) {
     output.format(
         Locale.ROOT,
         """
         The job %s runs %d tasks.
-          Address: %s/
-          Kafka:   %s
-          Try:     bin/braid tasks %s
-                   bin/braid get %s sellers %s
+          Dashboard: %s/ (you can kill workers there)
+          Kafka:     %s
+          Try:       bin/braid tasks %s
+                     bin/braid get %s sellers %s
         Writing %,d events/s. A celebrity seller gets %.0f%% of them. Ctrl-C ends the demo.
 
         """,
         PollenfeedJob.NAME,
         client.listTasks(PollenfeedJob.NAME).size(),
-        manifest.listNodes(NodeRole.COORDINATOR).get(0).url(),
+        dashboardUrl,
         manifest.kafka(),
         PollenfeedJob.NAME,
         PollenfeedJob.NAME,
@@ -103,8 +110,8 @@ final class FlashSale {
       printStatus(load.getEventCount());
       if (!hasKilledWorker && load.getEventCount() >= killIndex) {
         hasKilledWorker = true;
-        new WorkerFailure(cluster.getCluster(), client, output)
-            .killOwner(getCelebrityKey(load.getEventCount()));
+        WorkerFailure failure = new WorkerFailure(cluster.getCluster(), client, output);
+        workers.runIfAllAreRunning(() -> failure.killOwner(getCelebrityKey(load.getEventCount())));
         output.println(STATUS_HEADER);
       }
     }

@@ -84,6 +84,11 @@ abstract class NodeCommand implements Callable<Integer> {
 
   abstract Node startNode(NodeOptions options) throws IOException;
 
+  /** Runs on SIGTERM and SIGINT. */
+  void stopNode(Node node) {
+    node.close();
+  }
+
   @Override
   public Integer call() throws InterruptedException {
     Node node;
@@ -102,7 +107,7 @@ abstract class NodeCommand implements Callable<Integer> {
     } catch (IOException | IllegalArgumentException e) {
       throw new CommandException("cannot start " + id + ": " + e.getMessage(), e);
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "node-shutdown"));
     node.awaitClose();
     return ExitCode.OK;
   }

@@ -5,6 +5,7 @@ import dev.braid.server.node.NodeOptions;
 import dev.braid.server.node.WorkerNode;
 import dev.braid.server.node.WorkerOptions;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -26,6 +27,19 @@ public final class WorkerCommand extends NodeCommand {
       paramLabel = "N",
       description = "Event loops. Default: one for each core.")
   private int loopCount = WorkerOptions.getDefaultLoopCount();
+
+  @Option(
+      names = "--drain-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "5m",
+      description = "How long SIGTERM waits for the tasks to move away. Default: ${DEFAULT-VALUE}.")
+  private Duration drainTimeout;
+
+  @Override
+  void stopNode(Node node) {
+    node.drainTasks(drainTimeout);
+    node.close();
+  }
 
   @Override
   Node startNode(NodeOptions options) throws IOException {

@@ -22,6 +22,7 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -118,6 +119,14 @@ final class AdminSession implements AutoCloseable {
     Map<TopicPartition, ListOffsetsResultInfo> offsets =
         waitUntilTopicIsKnown(() -> admin.listOffsets(request).all());
     return partitions.stream().map(key -> requireNonNull(offsets.get(key)).offset()).toList();
+  }
+
+  void commitOffsets(String groupId, Map<Integer, Long> offsetsByPartition) throws TopicException {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    offsetsByPartition.forEach(
+        (partition, offset) ->
+            offsets.put(new TopicPartition(topicName, partition), new OffsetAndMetadata(offset)));
+    waitForResult(admin.alterConsumerGroupOffsets(groupId, offsets).all());
   }
 
   @Override

@@ -2,14 +2,16 @@ package dev.braid.connectors.kafka;
 
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 
-/** Checks and creates a job's topics at submission. Its methods block, and are thread-safe. */
+/** Prepares a job's topics and its consumer group. Its methods block, and are thread-safe. */
 public final class TopicAdministrator {
   private static final int REQUIRED_TRANSACTION_VERSION = 2;
 
@@ -73,6 +75,21 @@ public final class TopicAdministrator {
       return new PreparedResultTopic(
           new ResultTopic(topic.topicId().toString(), endOffsets, taskCount),
           !startOffsets.equals(endOffsets));
+    }
+  }
+
+  /** Returns the job's consumer group. It has no members, and only holds offsets for lag tools. */
+  public static String formatGroupId(JobTopology job) {
+    return "braid-" + job.uniqueName();
+  }
+
+  /** Stores {@code offsets} of the job's input, by partition, in its consumer group. */
+  public void commitGroupOffsets(JobTopology job, Map<Integer, Long> offsets)
+      throws TopicException {
+    SourcePlan source = job.plan().source();
+    try (AdminSession session =
+        new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
+      session.commitOffsets(formatGroupId(job), offsets);
     }
   }
 

@@ -4,13 +4,13 @@ import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.server.api.OverviewCache.Observation;
 import dev.braid.server.api.RejectionLedger.PartitionRejections;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import dev.braid.server.http.Router;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,15 +21,12 @@ import java.util.stream.Collectors;
 
 /** A coordinator's routes: it manages jobs and reports on them, and forwards reads. */
 public final class CoordinatorRoutes {
-  private static final Duration READ_TIMEOUT =
-      Duration.ofMillis(RowRoutes.MAX_TIMEOUT_MILLIS).plusSeconds(5);
-
   /** The usual time in which a coordinator learns of a job that another one has stored. */
   private static final long PROPAGATION_DELAY_MILLIS = 300;
 
   private record Cancellation(String name, String state) {}
 
-  private record Drain(String worker, int taskCount) {}
+  record Drain(String worker, int taskCount) {}
 
   private final CoordinatorAccess access;
   private final Supplier<ClusterState> clusterState;
@@ -52,16 +49,17 @@ public final class CoordinatorRoutes {
   }
 
   public void addRoutes(Router router) {
-    Forwarder forwarder =
-        new Forwarder(client, "worker", () -> clusterState.get().listWorkerNodes(), READ_TIMEOUT);
-    Routes.WORKER_ROUTES.forEach(route -> router.addRoute(route, forwarder));
+    Forwarder.addWorkerRoutes(router, client, () -> clusterState.get().listWorkerNodes());
+    OverviewRoute overviews = new OverviewRoute(clusterState, this::observeJob, access.executor());
+    overviews.scheduleSampling();
+    router.addRoute(Routes.GET_OVERVIEW, overviews);
     router.addRoute(Routes.SUBMIT_JOB, this::submitJob);
     router.addRoute(Routes.LIST_JOBS, request -> listJobs());
     router.addRoute(Routes.GET_JOB, this::getJob);
     router.addRoute(Routes.CANCEL_JOB, this::cancelJob);
     router.addRoute(Routes.LIST_TASKS, this::listTasks);
     router.addRoute(Routes.RESTART_TASK, this::restartTask);
-    router.addRoute(Routes.GET_CLUSTER, request -> getCluster());
+    router.addRoute(Routes.GET_CLUSTER, request -> describeCluster().thenApply(Response::ofJson));
     router.addRoute(Routes.DRAIN_WORKER, this::drainWorker);
     router.addRoute(Routes.GET_KNOWN_REJECTIONS, this::getKnownRejections);
   }
@@ -117,10 +115,10 @@ public final class CoordinatorRoutes {
             job -> new TaskRestarter(access, client).restartTask(job, taskName, holdMillis));
   }
 
-  private CompletableFuture<Response> getCluster() {
+  private CompletableFuture<ClusterReport> describeCluster() {
     return access
         .submitQuery(Coordinator::getClusterStatus)
-        .thenApply(status -> Response.ofJson(ClusterReport.describeCluster(status)));
+        .thenApply(ClusterReport::describeCluster);
   }
 
   private CompletableFuture<Response> drainWorker(Request request) {
@@ -140,10 +138,28 @@ public final class CoordinatorRoutes {
 
   private CompletableFuture<JobReport> describeJob(JobSnapshot job) {
     return JobStatistics.collectFromWorkers(client, job)
+        .thenCompose(statistics -> describeJob(job, statistics));
+  }
+
+  private CompletableFuture<JobReport> describeJob(JobSnapshot job, JobStatistics statistics) {
+    return updateRejections(job.getTopology(), statistics)
+        .thenApply(entries -> JobReport.describeJob(job, statistics, entries));
+  }
+
+  private CompletableFuture<Observation> observeJob(String name) {
+    return captureJob(name)
         .thenCompose(
-            statistics ->
-                updateRejections(job.getTopology(), statistics)
-                    .thenApply(entries -> JobReport.describeJob(job, statistics, entries)));
+            job ->
+                JobStatistics.collectFromWorkers(client, job, JobOverview.selectWorkers(job))
+                    .thenCompose(statistics -> completeObservation(job, statistics)));
+  }
+
+  private CompletableFuture<Observation> completeObservation(
+      JobSnapshot job, JobStatistics statistics) {
+    return describeJob(job, statistics)
+        .thenCombine(
+            describeCluster(),
+            (report, cluster) -> new Observation(job, statistics, report, cluster));
   }
 
   /** For a source without a count, takes the highest that any coordinator has reported. */

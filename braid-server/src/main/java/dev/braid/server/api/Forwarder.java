@@ -3,7 +3,9 @@ package dev.braid.server.api;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
+import dev.braid.server.http.RequestTarget;
 import dev.braid.server.http.Response;
+import dev.braid.server.http.Route;
 import dev.braid.server.http.Router;
 import dev.braid.server.runtime.Futures;
 import io.netty.handler.codec.http.HttpMethod;
@@ -22,6 +24,12 @@ import java.util.function.Supplier;
 final class Forwarder implements Router.Handler {
   private static final int MAX_PROBE_COUNT = 5;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration READ_TIMEOUT =
+      Duration.ofMillis(RowRoutes.MAX_TIMEOUT_MILLIS).plusSeconds(5);
+
+  /** Exceeds the coordinator's own timeouts for Kafka and for the object store. */
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(3);
 
   private final NodeClient client;
   private final String role;
@@ -35,13 +43,33 @@ final class Forwarder implements Router.Handler {
     this.timeout = timeout;
   }
 
+  /** Adds the routes that workers answer. */
+  static void addWorkerRoutes(Router router, NodeClient client, Supplier<List<NodeInfo>> workers) {
+    Forwarder forwarder = new Forwarder(client, "worker", workers, READ_TIMEOUT);
+    Routes.WORKER_ROUTES.forEach(route -> router.addRoute(route, forwarder));
+  }
+
+  /** Adds the routes that coordinators answer. */
+  static void addCoordinatorRoutes(
+      Router router, NodeClient client, Supplier<List<NodeInfo>> coordinators) {
+    for (Route route : Routes.COORDINATOR_ROUTES) {
+      Duration timeout = route.changesState() ? COMMAND_TIMEOUT : QUERY_TIMEOUT;
+      router.addRoute(
+          route,
+          route.equals(Routes.GET_OVERVIEW)
+              ? new StickyForwarder(client, coordinators)
+              : new Forwarder(client, "coordinator", coordinators, timeout));
+    }
+  }
+
   @Override
   public CompletableFuture<Response> handleRequest(Request request) {
+    return forwardRequest(request.route().method(), request.target(), request.body());
+  }
+
+  CompletableFuture<Response> forwardRequest(HttpMethod method, RequestTarget target, byte[] body) {
     return findReadyNode()
-        .thenCompose(
-            node ->
-                client.sendRequest(
-                    node, request.route().method(), request.target(), request.body(), timeout));
+        .thenCompose(node -> client.sendRequest(node, method, target, body, timeout));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

@@ -1,5 +1,6 @@
 package dev.braid.server.api;
 
+import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.core.coordinator.Recovery;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
@@ -11,7 +12,6 @@ import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.KeyCodec;
 import dev.braid.server.api.RejectionLedger.PartitionRejections;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
 /** The reply of {@code GET /v1/jobs/{job}}. docs/http.md defines the fields. */
@@ -19,6 +19,7 @@ record JobReport(
     String name,
     String state,
     List<String> views,
+    String consumerGroup,
     int taskCount,
     int runningTaskCount,
     @Nullable Long lagOffsets,
@@ -54,17 +55,18 @@ record JobReport(
         job.name(),
         Labels.formatEnum(snapshot.status().state()),
         Labels.listViewNames(job),
+        TopicAdministrator.formatGroupId(job),
         snapshot.status().taskCount(),
         snapshot.status().runningTaskCount(),
-        sumOverSources(statistics, TaskMetric.LAG_OFFSETS),
+        statistics.sumOverSources(TaskMetric.LAG_OFFSETS),
         statistics
             .summarizeMetric(TaskKind.AGGREGATE, TaskMetric.COMPLETE_THROUGH_MILLIS)
             .filter(times -> times.getMin() > 0)
             .map(times -> Labels.formatTime(times.getMin()))
             .orElse(null),
-        sumOverSources(statistics, TaskMetric.RECORDS_READ),
+        statistics.sumOverSources(TaskMetric.RECORDS_READ),
         rejections.stream().mapToLong(PartitionRejections::count).sum(),
-        sumOverSources(statistics, TaskMetric.REJECTED_RECORDS) != null,
+        statistics.sumOverSources(TaskMetric.REJECTED_RECORDS) != null,
         rejections.stream()
             .flatMap(partition -> partition.recentRecords().stream())
             .limit(MAX_LIST_LENGTH)
@@ -81,13 +83,6 @@ record JobReport(
             .map(task -> new Failure(job.getTaskName(task.task()), task.cause()))
             .limit(MAX_LIST_LENGTH)
             .toList());
-  }
-
-  private static @Nullable Long sumOverSources(JobStatistics statistics, TaskMetric metric) {
-    return statistics
-        .summarizeMetric(TaskKind.SOURCE, metric)
-        .map(LongSummaryStatistics::getSum)
-        .orElse(null);
   }
 
   private static HotKey describeHotKey(JobTopology job, TaskStatistics.HotKey hotKey) {

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The statistics of the current epochs of a job's tasks, from the workers that answered. */
 final class JobStatistics {
@@ -36,6 +37,11 @@ final class JobStatistics {
   static CompletableFuture<JobStatistics> collectFromWorkers(NodeClient client, JobSnapshot job) {
     List<NodeInfo> workers =
         job.tasks().stream().flatMap(task -> Stream.ofNullable(task.worker())).distinct().toList();
+    return collectFromWorkers(client, job, workers);
+  }
+
+  static CompletableFuture<JobStatistics> collectFromWorkers(
+      NodeClient client, JobSnapshot job, List<NodeInfo> workers) {
     return client
         .pollNodes(
             workers,
@@ -55,6 +61,11 @@ final class JobStatistics {
     return statisticsByTask.values().stream()
         .filter(statistics -> statistics.task().kind() == TaskKind.SOURCE)
         .toList();
+  }
+
+  /** Returns the sum of {@code metric} over all sources, or null if one lacks it. */
+  @Nullable Long sumOverSources(TaskMetric metric) {
+    return summarizeMetric(TaskKind.SOURCE, metric).map(LongSummaryStatistics::getSum).orElse(null);
   }
 
   /** Summarizes {@code metric} over all tasks of {@code kind}, or is empty if one lacks it. */

@@ -1,5 +1,7 @@
 package dev.braid.server.api;
 
+import dev.braid.core.coordinator.TaskStatus;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.plan.ViewPlan;
 import java.time.Instant;
@@ -17,6 +19,14 @@ final class Labels {
 
   static String formatEnum(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  static String formatTaskState(TaskStatus task) {
+    TaskState state = task.state();
+    if (state == null) {
+      return task.worker() == null ? "pending" : "unknown";
+    }
+    return formatEnum(state == TaskState.LAGGING ? TaskState.CATCHING_UP : state);
   }
 
   /** Returns ISO 8601 in UTC, always with three digits of milliseconds. */

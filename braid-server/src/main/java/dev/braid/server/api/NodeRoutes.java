@@ -4,10 +4,10 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.server.dashboard.DashboardFiles;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.Response;
-import dev.braid.server.http.Route;
 import dev.braid.server.http.Router;
 import dev.braid.server.metrics.NodeMetrics;
 import io.netty.handler.codec.http.HttpMethod;
@@ -17,10 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/** The routes that describe the node itself: the index page, the probes and the metrics. */
+/** The routes that describe the node itself: the dashboard, the probes and the metrics. */
 public final class NodeRoutes {
   private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(5);
 
@@ -28,10 +26,9 @@ public final class NodeRoutes {
 
   public static void addRoutes(
       Router router, String nodeId, BooleanSupplier isReady, NodeMetrics metrics) {
-    Response index = Response.ofText("Braid node " + nodeId + "\n\n" + formatRouteList() + "\n");
     Response success = Response.ofText("ok\n");
     Response notReady = HttpException.ofUnavailable(nodeId + " is not ready").getResponse();
-    router.addRoute(Routes.GET_INDEX, request -> CompletableFuture.completedFuture(index));
+    DashboardFiles.addRoutes(router);
     router.addRoute(Routes.GET_HEALTH, request -> CompletableFuture.completedFuture(success));
     router.addRoute(
         Routes.GET_READINESS,
@@ -63,12 +60,5 @@ public final class NodeRoutes {
             NodeClient.NO_BODY,
             WARM_UP_TIMEOUT)
         .thenRun(() -> Json.decodeValue(Json.encodeValue(sample), TaskStatistics[].class));
-  }
-
-  private static String formatRouteList() {
-    return Stream.of(Routes.WORKER_ROUTES, Routes.COORDINATOR_ROUTES, Routes.NODE_ROUTES)
-        .flatMap(List::stream)
-        .map(Route::formatSignature)
-        .collect(Collectors.joining("\n"));
   }
 }

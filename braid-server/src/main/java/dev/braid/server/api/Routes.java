@@ -21,6 +21,7 @@ final class Routes {
   static final Route SUBMIT_JOB = Route.ofCommand(POST, "/v1/jobs");
   static final Route LIST_JOBS = Route.ofQuery(GET, "/v1/jobs");
   static final Route GET_JOB = Route.ofQuery(GET, "/v1/jobs/{job}");
+  static final Route GET_OVERVIEW = Route.ofQuery(GET, "/v1/jobs/{job}/overview");
   static final Route CANCEL_JOB = Route.ofCommand(DELETE, "/v1/jobs/{job}");
   static final Route LIST_TASKS = Route.ofQuery(GET, "/v1/jobs/{job}/tasks");
   static final Route RESTART_TASK = Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart");
@@ -30,7 +31,6 @@ final class Routes {
   static final Route GET_METRICS = Route.ofQuery(GET, "/metrics");
   static final Route GET_HEALTH = Route.ofPublic("/healthz");
   static final Route GET_READINESS = Route.ofPublic("/readyz");
-  static final Route GET_INDEX = Route.ofQuery(GET, "/");
 
   /** In the internal routes, {@code {job}} is the job's id and {@code {task}} a packed task id. */
   static final Route GET_LOCAL_STATISTICS =
@@ -50,6 +50,7 @@ final class Routes {
           SUBMIT_JOB,
           LIST_JOBS,
           GET_JOB,
+          GET_OVERVIEW,
           CANCEL_JOB,
           LIST_TASKS,
           RESTART_TASK,

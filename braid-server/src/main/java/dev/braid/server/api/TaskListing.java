@@ -2,7 +2,6 @@ package dev.braid.server.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.core.coordinator.TaskStatus;
-import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -45,7 +44,6 @@ record TaskListing(List<Entry> tasks) {
     NodeInfo worker = status.worker();
     NodeInfo successor = status.successor();
     String successorId = successor == null ? null : successor.id();
-    TaskState state = status.state();
     Map<TaskMetric, Long> values = statistics.getValues(task);
     Map<String, Long> metrics = new TreeMap<>();
     values.forEach((metric, value) -> metrics.put(Labels.formatEnum(metric), value));
@@ -56,7 +54,7 @@ record TaskListing(List<Entry> tasks) {
         findViewName(job.plan(), task),
         worker == null ? null : worker.id(),
         status.epoch(),
-        state != null ? formatState(state) : worker == null ? "pending" : "unknown",
+        Labels.formatTaskState(status),
         job.getStoragePrefix(task),
         // A lazy restore goes on after the task's last state transition.
         Math.max(status.restoredBytes(), values.getOrDefault(TaskMetric.RESTORED_BYTES, 0L)),
@@ -66,10 +64,6 @@ record TaskListing(List<Entry> tasks) {
         !status.isMoving() && status.isPreloaded(),
         status.cause(),
         metrics);
-  }
-
-  private static String formatState(TaskState state) {
-    return Labels.formatEnum(state == TaskState.LAGGING ? TaskState.CATCHING_UP : state);
   }
 
   private static @Nullable String findViewName(JobPlan plan, TaskId task) {

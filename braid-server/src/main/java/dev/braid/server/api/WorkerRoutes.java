@@ -2,14 +2,10 @@ package dev.braid.server.api;
 
 import dev.braid.core.job.TaskId;
 import dev.braid.core.placement.ClusterState;
-import dev.braid.core.placement.NodeInfo;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
-import dev.braid.server.http.Route;
 import dev.braid.server.http.Router;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,11 +14,6 @@ import java.util.function.Supplier;
 
 /** A worker's routes: it reads rows, serves the coordinators' requests, and forwards the rest. */
 public final class WorkerRoutes {
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
-
-  /** Exceeds the coordinator's own timeouts for Kafka and for the object store. */
-  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(3);
-
   private final LocalTasks tasks;
   private final Supplier<ClusterState> clusterState;
   private final NodeClient client;
@@ -39,11 +30,7 @@ public final class WorkerRoutes {
 
   public void addRoutes(Router router) {
     new RowRoutes(tasks, clusterState, new JobDirectory(client, clusterState)).addRoutes(router);
-    Supplier<List<NodeInfo>> coordinators = () -> clusterState.get().listCoordinatorNodes();
-    for (Route route : Routes.COORDINATOR_ROUTES) {
-      Duration timeout = route.changesState() ? COMMAND_TIMEOUT : QUERY_TIMEOUT;
-      router.addRoute(route, new Forwarder(client, "coordinator", coordinators, timeout));
-    }
+    Forwarder.addCoordinatorRoutes(router, client, () -> clusterState.get().listCoordinatorNodes());
     router.addRoute(Routes.GET_LOCAL_STATISTICS, this::getStatistics);
     router.addRoute(Routes.RESTART_LOCAL_TASK, this::restartTask);
   }

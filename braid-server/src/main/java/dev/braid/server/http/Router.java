@@ -74,7 +74,7 @@ public final class Router {
             .toList();
     if (allowedMethods.isEmpty()) {
       return Response.ofError(
-          HttpResponseStatus.NOT_FOUND, "no route matches the path; GET / lists the routes");
+          HttpResponseStatus.NOT_FOUND, "no route matches the path; docs/http.md lists the routes");
     }
     return new Response(
         HttpResponseStatus.METHOD_NOT_ALLOWED,

@@ -16,8 +16,8 @@ public record ClusterMetrics(ClusterStatus cluster, List<JobStatus> jobs)
         "Whether this coordinator reaches the object store.",
         cluster.isStoreReachable() ? 1 : 0);
     for (JobStatus job : jobs) {
-      // A new job may share the name of one that is being deleted.
-      if (job.state() != JobStatus.State.DELETING) {
+      // No task of these jobs is meant to run, and a new job may have a deleted one's name.
+      if (job.state() != JobStatus.State.DELETING && job.state() != JobStatus.State.CANCELLED) {
         String[] labels = {"job_name", job.topology().name()};
         samples.addGauge("job_tasks", "Tasks of the job.", job.taskCount(), labels);
         samples.addGauge(

@@ -69,7 +69,8 @@ public final class CoordinatorNode {
             runtime.client,
             runtime.startPool("submission", SUBMISSION_THREAD_COUNT))
         .addRoutes(router);
-    return runtime.startServing(router, List.of(runtime.startLoop("http-io")), () -> isReady);
+    return runtime.startServing(
+        router, List.of(runtime.startLoop("http-io")), () -> isReady, timeout -> {});
   }
 
   private long stepCoordinator() {

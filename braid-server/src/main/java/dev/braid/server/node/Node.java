@@ -1,5 +1,7 @@
 package dev.braid.server.node;
 
+import java.time.Duration;
+
 /** A running worker or coordinator. */
 public interface Node extends AutoCloseable {
   /** Returns the advertised base URL of its HTTP routes. */
@@ -13,6 +15,12 @@ public interface Node extends AutoCloseable {
    * object store.
    */
   boolean isReady();
+
+  /**
+   * Moves a worker's tasks to other workers. Returns when that is done, when the cluster cannot do
+   * it, or after {@code timeout}. A coordinator has nothing to move.
+   */
+  void drainTasks(Duration timeout);
 
   /** Blocks until {@link #close} has finished. */
   void awaitClose() throws InterruptedException;

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,7 +132,8 @@ final class NodeRuntime {
   }
 
   /** Adds the routes that every node has, serves them on {@code loops}, and returns the node. */
-  Node startServing(Router router, List<EventLoop> loops, BooleanSupplier isReady) {
+  Node startServing(
+      Router router, List<EventLoop> loops, BooleanSupplier isReady, Consumer<Duration> drain) {
     NodeRoutes.addRoutes(router, info.id(), isReady, metrics);
     metrics.addSampler(
         samples ->
@@ -144,6 +146,6 @@ final class NodeRuntime {
     }
     NodeRoutes.warmUp(client, info);
     LOG.info("{} serves nodes at {} and HTTP at {}", info.id(), info.address(), info.url());
-    return new RunningNode(info, isReady, resources);
+    return new RunningNode(info, isReady, drain, resources);
   }
 }

@@ -1,10 +1,13 @@
 package dev.braid.server.node;
 
 import dev.braid.core.placement.NodeInfo;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** The handle of a node whose parts have started. */
-record RunningNode(NodeInfo info, BooleanSupplier readiness, NodeResources resources)
+record RunningNode(
+    NodeInfo info, BooleanSupplier readiness, Consumer<Duration> drain, NodeResources resources)
     implements Node {
   @Override
   public String getUrl() {
@@ -19,6 +22,11 @@ record RunningNode(NodeInfo info, BooleanSupplier readiness, NodeResources resou
   @Override
   public boolean isReady() {
     return readiness.getAsBoolean();
+  }
+
+  @Override
+  public void drainTasks(Duration timeout) {
+    drain.accept(timeout);
   }
 
   @Override

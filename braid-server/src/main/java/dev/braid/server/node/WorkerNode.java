@@ -2,6 +2,7 @@ package dev.braid.server.node;
 
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
+import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.core.control.ExternalService;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
@@ -17,6 +18,7 @@ import dev.braid.core.source.BufferBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.core.worker.ServiceProber;
 import dev.braid.core.worker.WorkerAgent;
+import dev.braid.server.api.SelfDrain;
 import dev.braid.server.api.WorkerRoutes;
 import dev.braid.server.http.Router;
 import dev.braid.server.metrics.SampleSet;
@@ -98,6 +100,12 @@ public final class WorkerNode {
             storeResources,
             this::probeService,
             this::applyAssignment);
+    resources.addResource(
+        new OffsetCommitter(
+            runtime.info.id(),
+            new TopicAdministrator(options.node().kafka()),
+            taskLoops,
+            agent::getClusterState));
   }
 
   /** Returns once both ports are bound, without waiting for the store or for other nodes. */
@@ -143,7 +151,8 @@ public final class WorkerNode {
     new WorkerRoutes(taskLoops, agent::getClusterState, runtime.client, runtime.httpExecutor)
         .addRoutes(router);
     List<EventLoop> loops = taskLoops.hostLoops().stream().map(HostLoop::loop).toList();
-    return runtime.startServing(router, loops, agent::isReady);
+    SelfDrain drain = new SelfDrain(runtime.info.id(), runtime.client, agent::getClusterState);
+    return runtime.startServing(router, loops, agent::isReady, drain::drainTasks);
   }
 
   private void applyAssignment(int loopIndex, HostAssignment assignment) {
@@ -184,6 +193,7 @@ public final class WorkerNode {
     @Override
     public void handleTaskReport(TaskReport report) {
       heartbeatLoop.execute(() -> agent.handleTaskReport(report));
+      background.execute(() -> TaskLog.logReport(report, agent.getClusterState()));
     }
 
     @Override

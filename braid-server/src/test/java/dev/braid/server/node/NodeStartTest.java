@@ -22,7 +22,7 @@ class NodeStartTest {
     try (Node worker = startWorker("a", FREE_PORT)) {
       TestClient client = new TestClient(worker);
       assertThat(client.get("/healthz").status()).isEqualTo(200);
-      assertThat(client.get("/").text()).contains("GET /v1/jobs/{job}/tasks");
+      assertThat(client.get("/").text()).contains("<title>Braid</title>");
       assertThat(client.get("/metrics").text())
           .contains("braid_ready 0.0", "jvm_memory_used_bytes");
       for (String path :

@@ -1,6 +1,8 @@
 package dev.braid.systemtests.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.Json;
@@ -44,6 +46,23 @@ record BraidScript(Path script, Path directory, Map<String, String> environment)
     }
   }
 
+  /** A command that has started. */
+  record Execution(Process process, Path outputFile, Path errorFile) {
+    String readOutput() {
+      return contentOf(outputFile.toFile(), UTF_8);
+    }
+
+    Result waitForResult() {
+      try {
+        int exitCode =
+            process.onExit().orTimeout(TIMEOUT_MINUTES, TimeUnit.MINUTES).join().exitValue();
+        return new Result(exitCode, readOutput(), contentOf(errorFile.toFile(), UTF_8));
+      } finally {
+        process.destroy();
+      }
+    }
+  }
+
   BraidScript(Path directory) {
     this(
         CHECKOUT.resolve("bin/braid"),
@@ -58,6 +77,10 @@ record BraidScript(Path script, Path directory, Map<String, String> environment)
   }
 
   Result runCommand(String... arguments) {
+    return startCommand(arguments).waitForResult();
+  }
+
+  Execution startCommand(String... arguments) {
     List<String> command = new ArrayList<>(List.of(script.toString()));
     command.addAll(List.of(arguments));
     try {
@@ -69,14 +92,7 @@ record BraidScript(Path script, Path directory, Map<String, String> environment)
               .redirectOutput(outputFile.toFile())
               .redirectError(errorFile.toFile());
       builder.environment().putAll(environment);
-      Process process = builder.start();
-      try {
-        int exitCode =
-            process.onExit().orTimeout(TIMEOUT_MINUTES, TimeUnit.MINUTES).join().exitValue();
-        return new Result(exitCode, Files.readString(outputFile), Files.readString(errorFile));
-      } finally {
-        process.destroy();
-      }
+      return new Execution(builder.start(), outputFile, errorFile);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -26,8 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resumes the cluster directories that released versions wrote. */
 class StoredSampleIT {
-  private static final int PARTITION_COUNT = 2;
-
   /** Every checkpoint that a sample retains is past this offset. */
   private static final long DELETED_OFFSET_COUNT = 1000;
 
@@ -50,7 +48,7 @@ class StoredSampleIT {
           topics.readRecords("events").stream().map(ConsumerRecord::value).toList();
       values.forEach(value -> events.add(parseJson(value)));
       // Without these records, a task that ignored its checkpoint could not become exact.
-      topics.deleteRecords("events", PARTITION_COUNT, DELETED_OFFSET_COUNT);
+      topics.deleteRecords("events", Map.of(0, DELETED_OFFSET_COUNT, 1, DELETED_OFFSET_COUNT));
 
       braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
 

@@ -46,13 +46,30 @@ record Topics(String kafka) {
     }
   }
 
-  /** Deletes the records below {@code endOffset} in every partition, as retention would. */
-  void deleteRecords(String topic, int partitionCount, long endOffset)
+  /** Returns a consumer group's committed offsets by partition. */
+  Map<Integer, Long> readGroupOffsets(String group)
+      throws ExecutionException, InterruptedException {
+    Map<Integer, Long> offsets = new HashMap<>();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka))) {
+      admin
+          .listConsumerGroupOffsets(group)
+          .partitionsToOffsetAndMetadata()
+          .get()
+          .forEach(
+              (partition, committed) -> offsets.put(partition.partition(), committed.offset()));
+    }
+    return offsets;
+  }
+
+  /**
+   * Deletes each partition's records below its offset in {@code endOffsets}, as retention would.
+   */
+  void deleteRecords(String topic, Map<Integer, Long> endOffsets)
       throws ExecutionException, InterruptedException {
     Map<TopicPartition, RecordsToDelete> ranges = new HashMap<>();
-    for (int partition = 0; partition < partitionCount; partition++) {
-      ranges.put(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(endOffset));
-    }
+    endOffsets.forEach(
+        (partition, offset) ->
+            ranges.put(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(offset)));
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka))) {
       admin.deleteRecords(ranges).all().get();
     }

@@ -1,12 +1,8 @@
 package dev.braid.systemtests.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.braid.localminio.LocalMinio;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
+import dev.braid.systemtests.OmittedTests;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.nio.file.Path;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -26,12 +22,8 @@ public final class TestMinio implements ExecutionCondition, BeforeAllCallback, A
     if (LocalMinio.findExecutable().isPresent() || System.getenv("BRAID_REQUIRE_MINIO") != null) {
       return ConditionEvaluationResult.enabled("MinIO is installed or required");
     }
-    String reason =
-        "NOT TESTED: %s needs the program minio on PATH. See docs/object-stores.md."
-            .formatted(context.getRequiredTestClass().getSimpleName());
-    // Maven redirects System.err to a file.
-    new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8).println(reason);
-    return ConditionEvaluationResult.disabled(reason);
+    return OmittedTests.reportOmission(
+        context, "the program minio on PATH. See docs/object-stores.md");
   }
 
   @Override

@@ -1,0 +1,59 @@
+package dev.braid.server.api;
+
+import dev.braid.core.coordinator.TaskStatus;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.placement.NodeInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The reply of {@code GET /v1/jobs/{job}/overview}. docs/openapi.yaml defines the fields. */
+record JobOverview(
+    long refreshIntervalMs,
+    JobReport job,
+    ClusterReport cluster,
+    TaskMap taskMap,
+    List<BufferUse> buffers,
+    int sampledAggregateCount,
+    List<JobHistory.Sample> history) {
+  /** Beside the sources' workers, only this many are asked for their statistics. */
+  static final int MAX_SAMPLED_WORKER_COUNT = 32;
+
+  /** The output buffers of the job's sources on one worker, and that worker's budget. */
+  record BufferUse(String worker, long usedBytes, long limitBytes) {}
+
+  /** Returns the workers whose statistics an overview needs. */
+  static List<NodeInfo> selectWorkers(JobSnapshot job) {
+    return Stream.concat(
+            streamWorkers(job, TaskKind.SOURCE),
+            streamWorkers(job, TaskKind.AGGREGATE).limit(MAX_SAMPLED_WORKER_COUNT))
+        .distinct()
+        .toList();
+  }
+
+  static List<BufferUse> describeBuffers(JobSnapshot job, JobStatistics statistics) {
+    Map<String, BufferUse> buffers = new TreeMap<>();
+    for (TaskStatus task : job.tasks()) {
+      NodeInfo worker = task.worker();
+      Map<TaskMetric, Long> values = statistics.getValues(task.task());
+      Long limitBytes = values.get(TaskMetric.BUFFER_LIMIT_BYTES);
+      if (worker != null && limitBytes != null) {
+        BufferUse earlier = buffers.get(worker.id());
+        long usedBytes =
+            values.getOrDefault(TaskMetric.BUFFER_BYTES, 0L)
+                + (earlier == null ? 0 : earlier.usedBytes());
+        buffers.put(worker.id(), new BufferUse(worker.id(), usedBytes, limitBytes));
+      }
+    }
+    return List.copyOf(buffers.values());
+  }
+
+  private static Stream<NodeInfo> streamWorkers(JobSnapshot job, TaskKind kind) {
+    return job.tasks().stream()
+        .filter(task -> task.task().kind() == kind)
+        .flatMap(task -> Stream.ofNullable(task.worker()))
+        .distinct();
+  }
+}

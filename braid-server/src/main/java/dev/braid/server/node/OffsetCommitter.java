@@ -1,0 +1,100 @@
+package dev.braid.server.node;
+
+import dev.braid.connectors.kafka.TopicAdministrator;
+import dev.braid.connectors.kafka.TopicException;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.server.api.LocalTasks;
+import dev.braid.server.runtime.FatalErrors;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits the checkpointed offsets of a worker's sources to each job's consumer group, for Kafka's
+ * lag tools. Braid never reads them, so a commit needs no lease and may fail.
+ */
+final class OffsetCommitter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(OffsetCommitter.class);
+  private static final long INTERVAL_SECONDS = 10;
+
+  private final TopicAdministrator topics;
+  private final LocalTasks tasks;
+  private final Supplier<ClusterState> clusterState;
+  private final ScheduledExecutorService thread;
+
+  /** The jobs whose last commit has failed. Only the first failure in a row is logged. */
+  private Set<Integer> failingJobIds = Set.of();
+
+  OffsetCommitter(
+      String nodeId,
+      TopicAdministrator topics,
+      LocalTasks tasks,
+      Supplier<ClusterState> clusterState) {
+    this.topics = topics;
+    this.tasks = tasks;
+    this.clusterState = clusterState;
+    thread =
+        Executors.newSingleThreadScheduledExecutor(
+            FatalErrors.createThreadFactory(nodeId + "-offsets"));
+    var unused =
+        thread.scheduleWithFixedDelay(
+            this::commitOffsets, INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+
+  private void commitOffsets() {
+    Map<Integer, Map<Integer, Long>> offsetsByJobId = new HashMap<>();
+    for (TaskStatistics task :
+        tasks
+            .collectStatistics()
+            .completeOnTimeout(List.of(), INTERVAL_SECONDS, TimeUnit.SECONDS)
+            .join()) {
+      Long offset = task.values().get(TaskMetric.CHECKPOINTED_OFFSET);
+      if (offset != null) {
+        offsetsByJobId
+            .computeIfAbsent(task.jobId(), id -> new HashMap<>())
+            .put(task.task().index(), offset);
+      }
+    }
+    Set<Integer> failedJobIds = new HashSet<>();
+    for (JobPlacement placement : clusterState.get().listRunningJobs()) {
+      JobTopology job = placement.getTopology();
+      Map<Integer, Long> offsets = offsetsByJobId.get(job.id());
+      if (offsets != null && !commitJobOffsets(job, offsets)) {
+        failedJobIds.add(job.id());
+      }
+    }
+    failingJobIds = failedJobIds;
+  }
+
+  private boolean commitJobOffsets(JobTopology job, Map<Integer, Long> offsets) {
+    try {
+      topics.commitGroupOffsets(job, offsets);
+      return true;
+    } catch (TopicException failure) {
+      if (!failingJobIds.contains(job.id())) {
+        LOG.warn(
+            "Cannot commit offsets to the consumer group {}, which affects only lag tools: {}",
+            TopicAdministrator.formatGroupId(job),
+            failure.getMessage());
+      }
+      return false;
+    }
+  }
+}

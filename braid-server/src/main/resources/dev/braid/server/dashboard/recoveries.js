@@ -1,0 +1,72 @@
+// One bar for each recovery, divided into its phases.
+
+import {
+  createElement,
+  createHint,
+  createLegend,
+  createRow,
+  createSpan,
+  createTable,
+  getElement,
+  renderIfChanged,
+} from "./dom.js";
+import { formatClockTime, formatCount, formatLabel, formatMillis } from "./format.js";
+
+const PHASES = [
+  { field: "placed_after_ms", color: "warning", label: "detect and place" },
+  { field: "fenced_after_ms", color: "partial", label: "fence" },
+  { field: "restored_after_ms", color: "source", label: "restore" },
+  { field: "running_after_ms", color: "aggregate", label: "catch up" },
+];
+const MAX_NAMED_TASK_COUNT = 50;
+
+getElement("recovery-legend").append(
+  ...createLegend(Object.fromEntries(PHASES.map(({ color, label }) => [color, label]))),
+);
+
+export function renderRecoveries(overview) {
+  const nowMillis = overview.history.at(-1).time_ms;
+  const recoveries = overview.job.recoveries.map((recovery) => describeRecovery(recovery, nowMillis));
+  renderIfChanged(getElement("recoveries"), recoveries, () => {
+    if (recoveries.length === 0) {
+      return createHint("No task has restarted or moved since the answering coordinator started.");
+    }
+    const longestMillis = Math.max(1, ...recoveries.map((recovery) => recovery.totalMillis));
+    const rows = recoveries.map((recovery) => createRecoveryRow(recovery, longestMillis));
+    return createTable(["Start", "Cause", "Tasks", "Phases", "Total"], rows);
+  });
+}
+
+/** The first phase that has not ended lasts until now. */
+function describeRecovery(recovery, nowMillis) {
+  const elapsedMillis = nowMillis - Date.parse(recovery.started_at);
+  let totalMillis = 0;
+  const phases = PHASES.map(({ field, color, label }) => {
+    const durationMillis = Math.max(0, (recovery[field] ?? elapsedMillis) - totalMillis);
+    totalMillis += durationMillis;
+    return { color, label, durationMillis };
+  });
+  return { ...recovery, phases, totalMillis };
+}
+
+function createRecoveryRow(recovery, longestMillis) {
+  const segments = recovery.phases.map(({ color, label, durationMillis }) =>
+    createElement("span", {
+      className: color,
+      title: `${label}: ${formatMillis(durationMillis)}`,
+      style: { width: `${(100 * durationMillis) / longestMillis}%` },
+    }),
+  );
+  const taskNames = recovery.tasks.slice(0, MAX_NAMED_TASK_COUNT).join("\n");
+  return createRow(
+    formatClockTime(recovery.started_at),
+    [formatLabel(recovery.cause), " ", createSpan("hint", recovery.worker)],
+    createElement(
+      "span",
+      { title: taskNames },
+      recovery.tasks.length === 1 ? taskNames : formatCount(recovery.tasks.length, "task"),
+    ),
+    createSpan("phases", segments),
+    formatMillis(recovery.totalMillis) + (recovery.running_after_ms === null ? " so far" : ""),
+  );
+}

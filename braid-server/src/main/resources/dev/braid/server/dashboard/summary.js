@@ -1,0 +1,53 @@
+// The header's state of the job and the cluster, failed tasks, and rejected records.
+
+import { createElement, createHint, createRow, createSpan, createTable, getElement, renderIfChanged } from "./dom.js";
+import { formatInteger } from "./format.js";
+
+const STATE_COLORS = { running: "healthy", failed: "critical", cancelled: "inactive" };
+const MAX_FAILURE_COUNT = 5;
+
+/** `job` is null if the cluster has none. */
+export function renderSummary(job, cluster) {
+  const countLive = (nodes) => nodes.filter((node) => node.state === "live").length;
+  const items = [
+    describeShare(countLive(cluster.workers), cluster.workers.length, "workers"),
+    describeShare(countLive(cluster.coordinators), cluster.coordinators.length, "coordinators"),
+    cluster.storage_is_reachable ? ["fact healthy", "storage reachable"] : ["fact critical", "storage unreachable"],
+  ];
+  if (job !== null) {
+    items.unshift(
+      [`pill ${STATE_COLORS[job.state] ?? "warning"}`, job.state],
+      describeShare(job.running_task_count, job.task_count, "tasks"),
+    );
+  }
+  renderIfChanged(getElement("summary"), items, () => items.map(([style, text]) => createSpan(style, text)));
+}
+
+export function renderFailures({ failures }) {
+  const lines = failures.slice(0, MAX_FAILURE_COUNT).map(({ task, cause }) => `${task} has stopped: ${cause}`);
+  if (failures.length > lines.length) {
+    lines.push("More tasks have stopped. `braid status JOB` lists them.");
+  }
+  renderIfChanged(getElement("failures"), lines, () =>
+    lines.map((line) => createElement("p", { className: "banner" }, line)),
+  );
+}
+
+export function renderRejections(job) {
+  getElement("rejected-count").textContent =
+    (job.rejected_count_is_current ? "" : "at least ") + formatInteger(job.rejected_count);
+  const newestFirst = job.rejected_records.toSorted((left, right) => right.offset - left.offset);
+  renderIfChanged(getElement("rejected"), newestFirst, (records) =>
+    records.length === 0
+      ? createHint("Records that are not valid for the job's source appear here.")
+      : createTable(
+          ["Partition", "Offset", "Reason"],
+          records.map(({ partition, offset, reason }) => createRow(partition, offset, createSpan("wrap", reason))),
+        ),
+  );
+}
+
+function describeShare(count, total, noun) {
+  const color = count === total && total > 0 ? "healthy" : "warning";
+  return [`fact ${color}`, `${formatInteger(count)} of ${formatInteger(total)} ${noun}`];
+}

@@ -1,0 +1,194 @@
+// The tasks by rack and worker. A small cluster has one card for each worker. A large one has one
+// tile for each, and cards only for the workers that match the filter or need attention.
+
+import { createWorkerButton } from "./demo.js";
+import { createElement, createLegend, createSpan, getElement, renderIfChanged, setMessage } from "./dom.js";
+import { compareNames, formatCount, formatInteger, formatLabel } from "./format.js";
+
+const MAX_CARD_COUNT = 24;
+const MAX_TASKS_PER_CARD = 200;
+const UNKNOWN_RACK = "unknown rack";
+
+const filter = getElement("map-filter");
+const rememberedRacks = new Map();
+let current = null;
+
+getElement("map-legend").append(
+  ...createLegend({
+    source: "source",
+    partial: "partial",
+    aggregate: "aggregate",
+    sink: "sink",
+    warning: "recovering",
+    critical: "down",
+  }),
+);
+filter.addEventListener("input", renderWorkers);
+getElement("map-tiles").addEventListener("click", ({ target }) => {
+  if (target.value) {
+    filter.value = filter.value === target.value ? "" : target.value;
+    renderWorkers();
+  }
+});
+
+export function renderTaskMap(overview, isDemo) {
+  const tasks = listTasks(overview.task_map);
+  const workers = listWorkers(overview, tasks);
+  current = { workers, isDemo, unplacedCount: tasks.filter((task) => task.state === "pending").length };
+  renderWorkers();
+}
+
+/** Returns the id of the worker that runs a task, or undefined. */
+export function findWorkerId(taskMap, taskId) {
+  const separator = taskId.lastIndexOf("-") + 1;
+  const stageIndex = taskMap.stages.findIndex((stage) => stage.prefix === taskId.slice(0, separator));
+  const index = taskMap.stages
+    .slice(0, stageIndex)
+    .reduce((sum, stage) => sum + stage.task_count, Number(taskId.slice(separator)));
+  return Object.keys(taskMap.workers).find((id) => taskMap.workers[id].includes(index));
+}
+
+function listTasks({ stages, states }) {
+  const tasks = [];
+  for (const { prefix, kind, task_count } of stages) {
+    for (let index = 0; index < task_count; index++) {
+      tasks.push({ prefix, kind, index, state: states[tasks.length] ?? "running" });
+    }
+  }
+  return tasks;
+}
+
+/** A worker leaves the cluster's list once it is fenced. It stays here while a recovery names it. */
+function listWorkers({ cluster, job, task_map }, tasks) {
+  const workers = new Map();
+  for (const { worker: id } of job.recoveries.filter(({ cause }) => cause === "worker_lost")) {
+    workers.set(id, { id, rack: rememberedRacks.get(id) ?? UNKNOWN_RACK, state: "lost", isLost: true, tasks: [] });
+  }
+  const taskIndexes = new Map(Object.entries(task_map.workers));
+  for (const { id, rack, state } of cluster.workers) {
+    const ownTasks = (taskIndexes.get(id) ?? []).map((index) => tasks[index]);
+    workers.set(id, { id, rack, state, isLost: state === "suspected" || state === "revoked", tasks: ownTasks });
+  }
+  rememberedRacks.clear();
+  for (const { id, rack } of workers.values()) {
+    rememberedRacks.set(id, rack);
+  }
+  return [...workers.values()]
+    .map((worker) => ({ ...worker, color: getWorkerColor(worker) }))
+    .sort((left, right) => compareNames(left.rack, right.rack) || compareNames(left.id, right.id));
+}
+
+function getTaskColor({ kind, state }) {
+  if (state === "running") {
+    return kind;
+  }
+  return state === "restoring" || state === "catching_up" ? "warning" : "critical";
+}
+
+function getWorkerColor({ isLost, state, tasks }) {
+  const colors = new Set(tasks.map(getTaskColor));
+  if (isLost || colors.has("critical")) {
+    return "critical";
+  }
+  if (colors.has("warning") || state === "draining") {
+    return "warning";
+  }
+  return tasks.length === 0 ? "inactive" : "healthy";
+}
+
+function renderWorkers() {
+  const { workers, isDemo, unplacedCount } = current;
+  const isLarge = workers.length > MAX_CARD_COUNT;
+  const query = filter.value.trim();
+  const matches = query === "" && isLarge ? listTroubledWorkers(workers) : findWorkers(workers, query);
+  const cards = matches.slice(0, MAX_CARD_COUNT);
+  const marked = new Set(query === "" ? workers : matches);
+  const tiles = workers.map((worker) => ({
+    id: worker.id,
+    rack: worker.rack,
+    className: `tile ${worker.color}${marked.has(worker) ? "" : " dimmed"}`,
+    title: `${worker.id}: ${worker.state}, ${formatCount(worker.tasks.length, "task")}`,
+  }));
+  renderIfChanged(getElement("map-tiles"), isLarge ? tiles : [], (model) => createRacks(model, createTile));
+  renderIfChanged(getElement("map-cards"), { cards, query }, () =>
+    createRacks(cards, (worker) => createCard(worker, query, isDemo)),
+  );
+  const notes = [
+    unplacedCount > 0 && `Without a worker: ${formatCount(unplacedCount, "task")}.`,
+    isLarge && "Each tile is a worker. Select one to see its tasks.",
+    matches.length > cards.length && `The cards show ${cards.length} of ${formatInteger(matches.length)} workers.`,
+    query !== "" && matches.length === 0 && "Nothing matches the filter.",
+  ];
+  setMessage(getElement("map-note"), notes.filter(Boolean).join(" "));
+}
+
+/** Workers with tasks that do not run come before the lost ones, which have none. */
+function listTroubledWorkers(workers) {
+  const troubled = workers.filter(({ color }) => color === "critical" || color === "warning");
+  return troubled.toSorted((left, right) => (left.tasks.length === 0) - (right.tasks.length === 0));
+}
+
+/** A whole name selects only itself, so `worker-1` does not find `worker-10`. */
+function findWorkers(workers, query) {
+  const findByName = (isMatch) =>
+    workers.filter(
+      ({ id, rack, tasks }) => isMatch(id) || isMatch(rack) || tasks.some((task) => isMatch(task.prefix + task.index)),
+    );
+  const exactMatches = query === "" ? workers : findByName((name) => name === query);
+  return exactMatches.length > 0 ? exactMatches : findByName((name) => name.includes(query));
+}
+
+function createRacks(workers, createWorker) {
+  return [...Map.groupBy(workers, (worker) => worker.rack)].map(([rack, members]) =>
+    createElement(
+      "div",
+      { className: "rack", style: { flexGrow: members.length } },
+      createElement("h3", {}, rack),
+      createElement("div", { className: "members" }, members.map(createWorker)),
+    ),
+  );
+}
+
+function createTile({ id, className, title }) {
+  return createElement("button", { type: "button", className, title, value: id, tabIndex: -1 });
+}
+
+function createCard(worker, query, isDemo) {
+  const isPriority = (task) => task.state !== "running" || task.prefix + task.index === query;
+  const listed = new Set(
+    worker.tasks.toSorted((left, right) => isPriority(right) - isPriority(left)).slice(0, MAX_TASKS_PER_CARD),
+  );
+  const stages = Map.groupBy(
+    worker.tasks.filter((task) => listed.has(task)),
+    (task) => task.prefix,
+  );
+  const state = worker.state === "live" ? formatCount(worker.tasks.length, "task") : worker.state;
+  return createElement(
+    "article",
+    { className: `card ${worker.color}` },
+    createElement(
+      "h4",
+      {},
+      createSpan("swatch"),
+      worker.id,
+      createSpan("hint", state),
+      isDemo ? createWorkerButton(worker) : null,
+    ),
+    createSpan(
+      "stages",
+      [...stages].map(([prefix, tasks]) => createStage(prefix, tasks, query)),
+    ),
+    worker.tasks.length > listed.size
+      ? createSpan("hint", `and ${formatInteger(worker.tasks.length - listed.size)} more`)
+      : null,
+  );
+}
+
+function createStage(prefix, tasks, query) {
+  const cells = tasks.map((task) => {
+    const id = prefix + task.index;
+    const className = `task ${getTaskColor(task)}${id === query ? " selected" : ""}`;
+    return createElement("span", { className, title: `${id}: ${formatLabel(task.state)}` }, task.index);
+  });
+  return [createSpan("hint", prefix.slice(0, -1)), createSpan("cells", cells)];
+}
