@@ -1,5 +1,6 @@
 package dev.braid.server.api;
 
+import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.job.JobTopology;
@@ -40,12 +41,13 @@ public final class CoordinatorRoutes {
       CoordinatorAccess access,
       Supplier<ClusterState> clusterState,
       NodeClient client,
+      TopicAdministrator topics,
       Executor submissionExecutor) {
     this.access = access;
     this.clusterState = clusterState;
     this.client = client;
     directory = new JobDirectory(client, clusterState);
-    submitter = new JobSubmitter(access, submissionExecutor);
+    submitter = new JobSubmitter(access, topics, submissionExecutor);
   }
 
   public void addRoutes(Router router) {

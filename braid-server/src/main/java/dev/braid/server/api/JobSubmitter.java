@@ -32,10 +32,12 @@ final class JobSubmitter {
   private record ClusterSnapshot(ClusterStatus status, List<JobStatus> jobs) {}
 
   private final CoordinatorAccess access;
+  private final TopicAdministrator topics;
   private final Executor executor;
   private final Semaphore permits = new Semaphore(MAX_PENDING_SUBMISSIONS);
 
-  JobSubmitter(CoordinatorAccess access, Executor blockingExecutor) {
+  JobSubmitter(CoordinatorAccess access, TopicAdministrator topics, Executor blockingExecutor) {
+    this.topics = topics;
     this.access = access;
     executor = blockingExecutor;
   }
@@ -53,7 +55,7 @@ final class JobSubmitter {
         .whenComplete((job, failure) -> permits.release());
   }
 
-  private static BiConsumer<Coordinator, Callback<JobTopology>> prepareJob(
+  private BiConsumer<Coordinator, Callback<JobTopology>> prepareJob(
       byte[] body, ClusterSnapshot cluster) {
     try {
       SubmitRequest request = SubmitRequest.parseBody(body);
@@ -95,13 +97,12 @@ final class JobSubmitter {
     return job;
   }
 
-  private static JobSubmission prepareNewJob(SubmitRequest request, ClusterSnapshot cluster)
+  private JobSubmission prepareNewJob(SubmitRequest request, ClusterSnapshot cluster)
       throws TopicException {
     int workerCount = cluster.status().countActiveWorkers();
     if (workerCount == 0) {
       throw HttpException.ofUnavailable("no worker has joined the cluster");
     }
-    TopicAdministrator topics = new TopicAdministrator(List.of());
     InputTopic input = topics.describeInputTopic(request.plan().source());
     Map<String, String> usersByTopicId = describeResultTopicUsers(cluster.jobs());
     usersByTopicId.put(input.topicId(), "this job's source");

@@ -67,6 +67,7 @@ public final class CoordinatorNode {
             new CoordinatorAccess(coordinator, loop, runtime.httpExecutor),
             () -> clusterState,
             runtime.client,
+            runtime.topics,
             runtime.startPool("submission", SUBMISSION_THREAD_COUNT))
         .addRoutes(router);
     return runtime.startServing(

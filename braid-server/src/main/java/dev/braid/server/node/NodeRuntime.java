@@ -1,5 +1,6 @@
 package dev.braid.server.node;
 
+import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.storage.BlockingObjectStores;
 import dev.braid.connectors.storage.ObjectStorePool;
 import dev.braid.core.placement.NodeInfo;
@@ -44,6 +45,7 @@ final class NodeRuntime {
   final Executor httpExecutor;
   final NodeMetrics metrics;
   final NodeClient client;
+  final TopicAdministrator topics;
   final ObjectStorePool objectStore;
 
   /** Owns both listeners: a worker's loop for task traffic, or a coordinator's control loop. */
@@ -82,6 +84,7 @@ final class NodeRuntime {
                 options.httpAddress().getAdvertisedHost(),
                 startPool("tls", TLS_THREAD_COUNT));
     client = new NodeClient(httpExecutor, resolver, tls);
+    topics = new TopicAdministrator(options.kafka());
     metrics = new NodeMetrics(httpExecutor);
     objectStore =
         resources.addResource(

@@ -2,7 +2,6 @@ package dev.braid.server.node;
 
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
-import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.core.control.ExternalService;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
@@ -101,11 +100,7 @@ public final class WorkerNode {
             this::probeService,
             this::applyAssignment);
     resources.addResource(
-        new OffsetCommitter(
-            runtime.info.id(),
-            new TopicAdministrator(options.node().kafka()),
-            taskLoops,
-            agent::getClusterState));
+        new OffsetCommitter(runtime.info.id(), runtime.topics, taskLoops, agent::getClusterState));
   }
 
   /** Returns once both ports are bound, without waiting for the store or for other nodes. */

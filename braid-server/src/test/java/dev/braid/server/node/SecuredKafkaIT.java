@@ -1,0 +1,249 @@
+package dev.braid.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.connectors.kafka.KafkaSettings;
+import dev.braid.localkafka.BrokerAddress;
+import dev.braid.localkafka.KafkaBroker;
+import dev.braid.localkafka.LocalKafka;
+import dev.braid.server.security.SecuritySettings.CertificateFiles;
+import dev.braid.server.security.TestSecrets;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The broker has one listener for each case, and the nodes have one settings file for each. */
+class SecuredKafkaIT {
+  private static final String PASSWORD = "correct-password";
+  private static final String WRONG_PASSWORD = "mistaken-password";
+  private static final String PLAIN_MODULE =
+      "org.apache.kafka.common.security.plain.PlainLoginModule required";
+  private static final String SCRAM_MODULE =
+      "org.apache.kafka.common.security.scram.ScramLoginModule required";
+  private static final List<String> LISTENERS =
+      List.of("plain", "scram", "mutual", "mistaken", "untrusted");
+
+  @TempDir static Path directory;
+  private static final Map<String, String> addressesByListener = new HashMap<>();
+  private static TestCluster cluster;
+  private static TestClient client;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    List<BrokerAddress> addresses = BrokerAddress.allocateLoopback(1 + LISTENERS.size());
+    for (int index = 0; index < LISTENERS.size(); index++) {
+      addressesByListener.put(LISTENERS.get(index), addresses.get(1 + index).formatHostAndPort());
+    }
+    KafkaBroker broker = new KafkaBroker(directory.resolve("kafka"), addresses.subList(0, 1), 0);
+    cluster = new TestCluster(directory, new LocalKafka(List.of(broker)));
+    broker.start(createBrokerSettings(broker.getAddress()));
+    broker.waitUntilReady();
+    createScramUser();
+
+    Path passwordFile = Files.writeString(directory.resolve("password"), "value=" + PASSWORD);
+    cluster.kafkaSettings =
+        List.of(
+            parseSettings("plain", "k", formatLogin("PLAIN", PLAIN_MODULE, PASSWORD)),
+            parseSettings(
+                "scram",
+                "k",
+                formatLogin("SCRAM-SHA-512", SCRAM_MODULE, "${file:" + passwordFile + ":value}")
+                    + "config.providers=file\nconfig.providers.file.class="
+                    + "org.apache.kafka.common.config.provider.FileConfigProvider"),
+            parseSettings(
+                "mutual",
+                "k",
+                "security.protocol=SSL\nssl.keystore.type=PEM\nssl.keystore.location="
+                    + writeKeyStore()),
+            parseSettings("mistaken", "k", formatLogin("PLAIN", PLAIN_MODULE, WRONG_PASSWORD)),
+            parseSettings("untrusted", "x", formatLogin("PLAIN", PLAIN_MODULE, PASSWORD)));
+    cluster.startNodes();
+    client = new TestClient(cluster.workers.get(0));
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"plain, scram", "scram, mutual", "mutual, plain"})
+  void jobReadsAndWritesThroughSecuredListeners(String input, String output) throws IOException {
+    CountingJob job = new CountingJob(cluster, input);
+    TestClient.Reply reply =
+        job.submitJob(client, addressesByListener.get(input), addressesByListener.get(output));
+    assertThat(reply.status()).as(reply.text()).isEqualTo(201);
+
+    job.checkProgress(List.of(client));
+    job.checkProgress(List.of(client));
+
+    waitForResult(input + "-results", "{\"shop\":\"a\",\"n\":2,\"version\":2}");
+    assertThat(client.get("/v1/jobs/" + input).text()).doesNotContain(PASSWORD);
+    try (Stream<Path> files = Files.walk(directory.resolve("storage/cluster"))) {
+      assertThat(files.filter(file -> file.endsWith("state")))
+          .singleElement()
+          .satisfies(
+              state ->
+                  assertThat(Files.readString(state, StandardCharsets.ISO_8859_1))
+                      .contains(addressesByListener.get(input))
+                      .doesNotContain(PASSWORD));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mistaken, Invalid username or password", "untrusted, SSL handshake failed"})
+  void failedAuthenticationRefusesTheJobWithoutShowingThePassword(String listener, String cause)
+      throws IOException {
+    String address = addressesByListener.get(listener);
+    TestClient.Reply reply = new CountingJob(cluster, listener).submitJob(client, address, address);
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.text()).contains(cause).doesNotContain(PASSWORD, WRONG_PASSWORD);
+  }
+
+  @Test
+  void serverThatNoSettingsListGetsNoCredentials() throws IOException {
+    CountingJob job = new CountingJob(cluster, "unlisted");
+    try (ServerSocket unlisted = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
+      String servers = "127.0.0.1:" + unlisted.getLocalPort();
+      CompletableFuture<TestClient.Reply> reply =
+          CompletableFuture.supplyAsync(() -> job.submitJob(client, servers, servers));
+      try (Socket connection = unlisted.accept()) {
+        // Up to the timeout, the node sends one plaintext request, which names its client.
+        assertThat(new String(connection.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+            .contains("adminclient")
+            .doesNotContain(PASSWORD);
+      }
+      assertThat(reply.join().text()).contains("--kafka-config");
+    }
+  }
+
+  @Test
+  void jobTextCannotSetSecurityOptions() {
+    String sql =
+        """
+        CREATE SOURCE events (shop VARCHAR) WITH (connector = 'kafka', topic = 'plain',
+          bootstrap_servers = '127.0.0.1:1', 'sasl.jaas.config' = 'password="%s";');
+        """;
+    TestClient.Reply reply =
+        client.post("/v1/jobs", Map.of("name", "options", "sql", sql.formatted(PASSWORD)));
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.text()).contains("sasl.jaas.config").doesNotContain(PASSWORD);
+  }
+
+  private static Map<String, String> createBrokerSettings(BrokerAddress address) throws Exception {
+    StringBuilder listeners =
+        new StringBuilder(
+            "PLAINTEXT://%s,CONTROLLER://%s:%d"
+                .formatted(address.formatHostAndPort(), address.host(), address.controllerPort()));
+    StringBuilder protocols = new StringBuilder("PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT");
+    Map<String, String> settings = new HashMap<>();
+    for (String listener : LISTENERS) {
+      listeners.append(",%s://%s".formatted(listener, addressesByListener.get(listener)));
+      protocols.append(
+          ",%s:%s".formatted(listener, listener.equals("mutual") ? "SSL" : "SASL_SSL"));
+      String prefix = "listener.name." + listener;
+      settings.put(
+          prefix + ".plain.sasl.jaas.config", PLAIN_MODULE + " user_braid=\"" + PASSWORD + "\";");
+      settings.put(prefix + ".scram-sha-512.sasl.jaas.config", SCRAM_MODULE + ";");
+    }
+    settings.put("listeners", listeners.toString());
+    settings.put("advertised.listeners", listeners.toString());
+    settings.put("listener.security.protocol.map", protocols.toString());
+    settings.put("sasl.enabled.mechanisms", "PLAIN,SCRAM-SHA-512");
+    settings.put("listener.name.mutual.ssl.client.auth", "required");
+    settings.put("ssl.keystore.type", "PEM");
+    settings.put("ssl.keystore.location", writeKeyStore().toString());
+    settings.put("ssl.truststore.type", "PEM");
+    settings.put("ssl.truststore.location", writeTrustStore("k").toString());
+    return settings;
+  }
+
+  private static void createScramUser() throws Exception {
+    ScramCredentialInfo method = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
+    try (Admin admin =
+        Admin.create(Map.of("bootstrap.servers", cluster.kafka.getBootstrapServers()))) {
+      admin
+          .alterUserScramCredentials(
+              List.of(new UserScramCredentialUpsertion("braid", method, PASSWORD)))
+          .all()
+          .get();
+    }
+  }
+
+  private static KafkaSettings parseSettings(String listener, String authority, String lines)
+      throws Exception {
+    return KafkaSettings.parse(
+        "bootstrap.servers=%s\nssl.truststore.type=PEM\nssl.truststore.location=%s\n%s"
+            .formatted(addressesByListener.get(listener), writeTrustStore(authority), lines),
+        listener);
+  }
+
+  private static String formatLogin(String mechanism, String module, String password) {
+    return """
+        security.protocol=SASL_SSL
+        sasl.mechanism=%s
+        sasl.jaas.config=%s \\
+          username="braid" password="%s";
+        """
+        .formatted(mechanism, module, password);
+  }
+
+  private static Path writeKeyStore() throws Exception {
+    CertificateFiles files = TestSecrets.writeCertificate("k", directory);
+    return Files.writeString(
+        files.chain(), Files.readString(files.privateKey()) + Files.readString(files.chain()));
+  }
+
+  private static Path writeTrustStore(String authority) throws Exception {
+    return Files.writeString(
+        Files.createTempFile(directory, "trusted", ".pem"),
+        TestSecrets.createAuthority(authority).formatCertificate());
+  }
+
+  private static void waitForResult(String topic, String expectedRow) {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers", cluster.kafka.getBootstrapServers(),
+            "isolation.level", "read_committed",
+            "auto.offset.reset", "earliest");
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(
+          consumer.partitionsFor(topic).stream()
+              .map(partition -> new TopicPartition(topic, partition.partition()))
+              .toList());
+      List<String> rows = new ArrayList<>();
+      TestCluster.waitUntilAsserted(
+          () -> {
+            consumer.poll(Duration.ofMillis(100)).forEach(record -> rows.add(record.value()));
+            assertThat(rows).contains(expectedRow);
+          });
+    }
+  }
+}
