@@ -36,7 +36,7 @@ record ReadsBenchmark(
     Duration warmUp,
     Duration window,
     PrintWriter output) {
-  private static final int DRIVER_COUNT = 4;
+  private static final int DRIVER_COUNT = 8;
   private static final int CONNECTION_COUNT = 1_024;
 
   /** Separates the drivers' ranges of event indexes, whose sellers they read, from the input's. */

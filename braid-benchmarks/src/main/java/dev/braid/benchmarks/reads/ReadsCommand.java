@@ -36,13 +36,13 @@ public final class ReadsCommand implements Callable<Integer> {
       paramLabel = "RATExKEYS",
       split = ",",
       description = "Requests per second, and keys in each, for one window after another.")
-  private List<String> loads = List.of("200000x1", "20000x100");
+  private List<String> loads = List.of("20000x100", "200000x1");
 
   @Option(names = "--rate", paramLabel = "N", description = "Events per second.")
   private int eventsPerSecond = 500_000;
 
   @Option(names = "--warm-up", paramLabel = "TIME", description = "Precedes each window.")
-  private Duration warmUp = Duration.ofSeconds(15);
+  private Duration warmUp = Duration.ofSeconds(20);
 
   @Option(names = "--window", paramLabel = "TIME", description = "The measured time of each load.")
   private Duration window = Duration.ofSeconds(10);
