@@ -130,6 +130,9 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   public long step(long nowNanos) {
     long deadline = Math.min(deltas.step(nowNanos), partials.step(nowNanos));
     for (SinkOutput output : outputs) {
+      if (deltas.isStarted() && !isPublishing() && !context.isFirstEpoch()) {
+        output.announceSnapshots();
+      }
       deadline = Math.min(deadline, output.step(nowNanos, isPublishing(), isCurrent()));
     }
     return deltas.isStarted() ? Math.min(deadline, checkpointer.step(nowNanos)) : deadline;

@@ -102,6 +102,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
     }
   }
 
+  void announceSnapshots() {
+    sender.announceSnapshots();
+  }
+
   /** Sends rows if the owner {@code isPublishing}, and returns the time of the next call. */
   long step(long nowNanos, boolean isPublishing, boolean isCurrent) {
     if (isCurrent) {

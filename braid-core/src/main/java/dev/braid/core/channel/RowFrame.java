@@ -16,8 +16,8 @@ import dev.braid.base.bytes.ByteWriter;
  *     edge except those that are being loaded
  * @param completeThroughMillis the rows sent so far include every event before this time; zero if
  *     unknown
- * @param scanOffsets in the first frame for a sink: the result offsets before which no row of the
- *     snapshot can have been written (R10)
+ * @param scanOffsets in the first frame for a sink, and in a notice that announces it: the result
+ *     offsets before which no row of the snapshot can have been written (R10)
  * @param rows entries in the format of {@link EntryCodec}
  */
 public record RowFrame(

@@ -49,6 +49,7 @@ public final class RowSender {
   private final long[] readyNanos;
   private final BitSet edgesAwaitingConfirmation = new BitSet();
   private final BitSet edgesWithLaggingReceiver = new BitSet();
+  private final BitSet unannouncedEdges = new BitSet();
   private boolean isCurrent;
   private long nextNoticeNanos;
   private long nextLoadPollNanos;
@@ -101,6 +102,7 @@ public final class RowSender {
       rows.requeueInFlightRows(edge);
       sentSequences[edge] = 0;
       edgesAwaitingConfirmation.clear(edge);
+      unannouncedEdges.set(edge, !isPublishing);
     }
     if (match != Subscribers.Match.STALE) {
       edgesWithLaggingReceiver.set(edge, status.isLagging());
@@ -114,6 +116,19 @@ public final class RowSender {
       }
     }
     return match == Subscribers.Match.NEW;
+  }
+
+  /**
+   * Tells each new subscriber the scan offsets of its snapshot, before the barrier. That is only a
+   * hint: the first frame has them again.
+   */
+  public void announceSnapshots() {
+    for (int edge = unannouncedEdges.nextSetBit(0);
+        edge >= 0;
+        edge = unannouncedEdges.nextSetBit(edge + 1)) {
+      send(edge, true, false, false, 0, rows.computeScanOffsets(edge), new ByteWriter(0));
+    }
+    unannouncedEdges.clear();
   }
 
   /** Declares that the task is current, which the edges pass on to receivers that are lagging. */

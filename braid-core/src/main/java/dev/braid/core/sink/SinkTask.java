@@ -91,6 +91,8 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   public void handleFrame(int edge, RowFrame frame) {
     if (!frame.isNotice()) {
       filter.addFrame(edge, frame);
+    } else if (frame.scanOffsets().length > 0) {
+      filter.announceSnapshot(edge, frame.scanOffsets());
     }
   }
 

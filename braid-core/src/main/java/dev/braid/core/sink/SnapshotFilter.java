@@ -9,6 +9,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -31,7 +35,19 @@ final class SnapshotFilter {
   private final long[][] lastWriteOffsets;
   private final @Nullable WrittenVersions[] writtenVersions;
   private final List<SinkFrame> heldFrames = new ArrayList<>();
+
+  /** The scan offsets of announced snapshots for which no scan has started. */
+  private final Map<Integer, long[]> announcedOffsets = new TreeMap<>();
+
+  /** The completed scans that no first frame has taken yet. */
+  private final Map<Integer, Scan> scans = new TreeMap<>();
+
+  /** The edges that still need the running scan. */
+  private final Set<Integer> scanningEdges = new TreeSet<>();
+
   private boolean isScanning;
+
+  private record Scan(long[] fromOffsets, long[] toOffsets, WrittenVersions versions) {}
 
   SnapshotFilter(
       TaskContext context,
@@ -60,6 +76,7 @@ final class SnapshotFilter {
   /** Passes the frame on, at once or after a scan. */
   void addFrame(int edge, RowFrame frame) {
     if (frame.sequence() == 1) {
+      announcedOffsets.remove(edge);
       heldFrames.add(new SinkFrame(edge, frame, null));
     } else {
       passFrame(edge, frame);
@@ -67,72 +84,94 @@ final class SnapshotFilter {
   }
 
   /**
-   * Starts one scan for all held frames, except those whose owner has rows in the open transaction.
+   * Scans ahead for a snapshot that an owner has announced, while that owner waits for its barrier.
+   */
+  void announceSnapshot(int edge, long[] scanOffsets) {
+    announcedOffsets.put(edge, scanOffsets);
+  }
+
+  /**
+   * Passes on the held frames that a scan covers, and starts one scan for the others and for the
+   * announced snapshots. Both wait while their owner has rows in the open transaction.
    */
   void maybeStartScan(IntPredicate isInOpenTransaction) {
     heldFrames.removeIf(held -> !owners.isCurrent(held.edge(), held.frame()));
-    if (isScanning || heldFrames.isEmpty()) {
+    if (heldFrames.isEmpty() && announcedOffsets.isEmpty()) {
       return;
     }
-    List<SinkFrame> frames = new ArrayList<>();
+    Map<Integer, long[]> neededOffsets = new TreeMap<>(announcedOffsets);
     for (Iterator<SinkFrame> iterator = heldFrames.iterator(); iterator.hasNext(); ) {
       SinkFrame held = iterator.next();
-      if (isInOpenTransaction.test(held.edge())) {
+      int edge = held.edge();
+      if (isInOpenTransaction.test(edge)) {
         continue;
       }
-      iterator.remove();
-      if (mayRepeatRows(held)) {
-        frames.add(held);
+      if (mayRepeatRows(held) && !isScanned(edge, held.frame().scanOffsets())) {
+        neededOffsets.put(edge, held.frame().scanOffsets());
       } else {
-        writtenVersions[held.edge()] = null;
-        passFrame(held.edge(), held.frame());
+        iterator.remove();
+        scanningEdges.remove(edge);
+        Scan scan = scans.remove(edge);
+        writtenVersions[edge] = scan == null ? null : scan.versions();
+        passFrame(edge, held.frame());
       }
     }
-    if (!frames.isEmpty()) {
-      scanTopic(frames);
+    neededOffsets.keySet().removeIf(isInOpenTransaction::test);
+    if (!isScanning && !neededOffsets.isEmpty()) {
+      announcedOffsets.keySet().removeAll(neededOffsets.keySet());
+      scanTopic(neededOffsets);
     }
   }
 
   private boolean mayRepeatRows(SinkFrame held) {
     RowFrame frame = held.frame();
-    long[] toOffsets = lastWriteOffsets[held.edge()];
     boolean hasRows = frame.rows().hasRemaining() || !frame.isSnapshotComplete();
-    return hasRows
-        && IntStream.range(0, toOffsets.length)
-            .anyMatch(index -> frame.scanOffsets()[index] < toOffsets[index]);
+    return hasRows && !isAtMost(lastWriteOffsets[held.edge()], frame.scanOffsets());
   }
 
-  private void scanTopic(List<SinkFrame> frames) {
-    long[] fromOffsets = frames.get(0).frame().scanOffsets().clone();
+  private boolean isScanned(int edge, long[] scanOffsets) {
+    Scan scan = scans.get(edge);
+    return scan != null
+        && isAtMost(scan.fromOffsets(), scanOffsets)
+        && isAtMost(lastWriteOffsets[edge], scan.toOffsets());
+  }
+
+  private void scanTopic(Map<Integer, long[]> scanOffsetsByEdge) {
+    long[] fromOffsets = scanOffsetsByEdge.values().iterator().next().clone();
     long[] toOffsets = fromOffsets.clone();
     BitSet ownerIndexes = new BitSet();
-    for (SinkFrame held : frames) {
-      ownerIndexes.set(owners.getSender(held.edge()).index());
-      for (int index = 0; index < fromOffsets.length; index++) {
-        fromOffsets[index] = Math.min(fromOffsets[index], held.frame().scanOffsets()[index]);
-        toOffsets[index] = Math.max(toOffsets[index], lastWriteOffsets[held.edge()][index]);
-      }
-    }
-    WrittenVersions versions = new WrittenVersions(context.getRouter(), ownerIndexes);
+    scanOffsetsByEdge.forEach(
+        (edge, scanOffsets) -> {
+          ownerIndexes.set(owners.getSender(edge).index());
+          for (int index = 0; index < fromOffsets.length; index++) {
+            fromOffsets[index] = Math.min(fromOffsets[index], scanOffsets[index]);
+            toOffsets[index] = Math.max(toOffsets[index], lastWriteOffsets[edge][index]);
+          }
+        });
+    Scan scan =
+        new Scan(fromOffsets, toOffsets, new WrittenVersions(context.getRouter(), ownerIndexes));
+    scanOffsetsByEdge.keySet().forEach(scans::remove);
+    scanningEdges.addAll(scanOffsetsByEdge.keySet());
     isScanning = true;
     writer.scanRecords(
         fromOffsets,
         toOffsets,
-        versions,
+        scan.versions(),
         context.createCallback(
             recordCount -> {
               isScanning = false;
-              for (SinkFrame held : frames) {
-                if (owners.isCurrent(held.edge(), held.frame())) {
-                  writtenVersions[held.edge()] = versions;
-                  passFrame(held.edge(), held.frame());
-                }
-              }
+              scanningEdges.forEach(edge -> scans.put(edge, scan));
+              scanningEdges.clear();
             },
             failure -> {
               isScanning = false;
+              scanningEdges.clear();
               onFailure.accept(failure);
             }));
+  }
+
+  private static boolean isAtMost(long[] offsets, long[] limits) {
+    return IntStream.range(0, offsets.length).allMatch(index -> offsets[index] <= limits[index]);
   }
 
   private void passFrame(int edge, RowFrame frame) {
