@@ -43,9 +43,12 @@ final class LargeStateScenarios {
             .formatted(memoryBytes / 1_000_000, ColdKeys.KEY_COUNT * ROW_BYTES / 1_000_000));
     keys.returnToKeys("without a fault");
     injector.removeStorage(() -> Thread.sleep(10_000));
+    waitUntilFaultEnds(run);
     injector.restartTask(injector.getTasks("aggregate").get(0).id(), 0);
     keys.returnToKeys("after an owner's restart");
+    waitUntilFaultEnds(run);
     injector.killNodes(run.cluster.getRack(0), true, () -> keys.returnToKeys("without a worker"));
+    waitUntilFaultEnds(run);
     injector.killNodes(run.cluster.getNodes(), true, () -> {});
     keys.returnToKeys("after the loss of all nodes and disks");
     keys.checkTopic();
@@ -70,8 +73,10 @@ final class LargeStateScenarios {
           DiskFaults.setDiskFull(workers.get(2), true);
           keys.returnToKeys("with damaged disks");
         });
+    waitUntilFaultEnds(run);
     injector.killNodes(
         List.of(workers.get(0)), false, () -> keys.returnToKeys("restored to a full disk"));
+    waitUntilFaultEnds(run);
     DiskFaults.setDiskFull(workers.get(2), false);
     injector.killNodes(
         workers,
@@ -147,6 +152,12 @@ final class LargeStateScenarios {
     run.getInjector()
         .killNodes(List.of(drained), true, () -> keys.returnToKeys("without " + drained));
     keys.checkTopic();
+  }
+
+  /** Keeps the next fault from excusing a delay or a restart that the last one has caused. */
+  private static void waitUntilFaultEnds(LocalRun run) throws Exception {
+    run.getInjector().waitForRecovery();
+    Thread.sleep(6000);
   }
 
   private static boolean waitForTasks(LocalRun run, Predicate<JsonNode> condition)
