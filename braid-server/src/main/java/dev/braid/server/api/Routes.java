@@ -57,7 +57,5 @@ final class Routes {
           GET_CLUSTER,
           DRAIN_WORKER);
 
-  static final List<Route> NODE_ROUTES = List.of(GET_METRICS, GET_HEALTH, GET_READINESS);
-
   private Routes() {}
 }

@@ -190,5 +190,5 @@ function createStage(prefix, tasks, query) {
     const className = `task ${getTaskColor(task)}${id === query ? " selected" : ""}`;
     return createElement("span", { className, title: `${id}: ${formatLabel(task.state)}` }, task.index);
   });
-  return [createSpan("hint", prefix.slice(0, -1)), createSpan("cells", cells)];
+  return createSpan("stage", createSpan("hint", prefix.slice(0, -1)), createSpan("cells", cells));
 }

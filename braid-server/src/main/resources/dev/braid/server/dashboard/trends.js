@@ -40,6 +40,7 @@ export function renderTrends(overview) {
   const startMillis = endMillis - 1000 * getElement("period").value;
   const samples = history.filter((sample) => sample.time_ms >= startMillis);
   const intervals = job.recoveries
+    .filter((recovery) => recovery.cause !== "planned_move")
     .map((recovery) => getInterval(recovery, endMillis))
     .filter((interval) => interval.endMillis >= startMillis);
   for (const chart of charts) {

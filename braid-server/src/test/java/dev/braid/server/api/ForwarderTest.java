@@ -55,6 +55,21 @@ class ForwarderTest {
     assertThat(receivers).isEmpty();
   }
 
+  @Test
+  void stickyQueryStaysWithTheFirstNodeThatAnswers() throws IOException {
+    List<NodeInfo> nodes = List.of(startNode(Condition.STARTING), startNode(Condition.READY));
+    StickyForwarder forwarder = new StickyForwarder(client, () -> nodes);
+    Request request =
+        new Request(Routes.GET_READINESS, Routes.GET_READINESS.createTarget(), new byte[0], 0);
+    assertThat(forwarder.handleRequest(request).join().status().code()).isEqualTo(200);
+
+    Request counted =
+        new Request(Routes.SUBMIT_JOB, Routes.SUBMIT_JOB.createTarget(), new byte[0], 0);
+    forwarder.handleRequest(counted).join();
+
+    assertThat(receivers).containsExactly(Condition.READY);
+  }
+
   private Response forwardSubmission(List<NodeInfo> nodes) {
     Request request =
         new Request(Routes.SUBMIT_JOB, Routes.SUBMIT_JOB.createTarget(), new byte[3], 0);

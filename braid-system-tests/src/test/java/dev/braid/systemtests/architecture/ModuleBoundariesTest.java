@@ -1,8 +1,13 @@
 package dev.braid.systemtests.architecture;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 
+import dev.braid.server.http.Route;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +52,17 @@ class ModuleBoundariesTest {
         .mayOnlyAccessLayers("base")
         .whereLayer("server")
         .mayOnlyAccessLayers("base", "state", "core", "sql", "connectors")
+        .check(ProductClasses.ALL);
+  }
+
+  /** OpenApiTest compares the constants of Routes with the API's reference. */
+  @Test
+  void routesOfTheApiAreDeclaredInOneClass() {
+    noClasses()
+        .that()
+        .haveNameNotMatching(".*\\.(Routes|DashboardFiles|DemoGateway)")
+        .should()
+        .callMethodWhere(target(owner(type(Route.class))).and(target(nameMatching("of[A-Z].*"))))
         .check(ProductClasses.ALL);
   }
 

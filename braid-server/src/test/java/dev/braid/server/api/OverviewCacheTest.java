@@ -1,0 +1,197 @@
+package dev.braid.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.coordinator.TaskStatus;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.HotKeyPolicy;
+import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.server.api.OverviewCache.Observation;
+import dev.braid.server.http.Json;
+import dev.braid.sql.JobCompiler;
+import dev.braid.sql.JobFileException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** The overview of a job with 1,000 sources on 100 workers, and 39,000 tasks on 1,900 others. */
+class OverviewCacheTest {
+  private static final String SQL =
+      """
+      CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'kafka:1', topic = 't');
+      CREATE MATERIALIZED VIEW v AS SELECT k, COUNT(*) FROM s GROUP BY k;
+      """;
+  private static final int SOURCE_WORKER_COUNT = 100;
+  private static final long START_MILLIS = 1_000_000;
+  private static final TaskId AGGREGATE = new TaskId(TaskKind.AGGREGATE, 0, 0);
+
+  private final JobTopology topology;
+  private final Set<TaskId> downTasks = new HashSet<>();
+  private final OverviewCache cache = new OverviewCache(new TestClock(), this::observeJob);
+  private long elapsedMillis;
+  private long position;
+  private int observationCount;
+
+  OverviewCacheTest() throws JobFileException {
+    topology =
+        new JobTopology(
+            1,
+            "large",
+            "large-0",
+            JobCompiler.compileJob(SQL, Map.of()),
+            new Parallelism(38_400, 600, 8),
+            HotKeyPolicy.DEFAULT,
+            new InputTopic("id", Collections.nCopies(1_000, 0L)),
+            List.of());
+  }
+
+  @Test
+  void anyNumberOfClientsCostsOneObservationInFiveSeconds() {
+    for (; elapsedMillis < 20_000; elapsedMillis += 10) {
+      cache.getOverview().join();
+    }
+
+    assertThat(observationCount).isEqualTo(4);
+    assertThat(JobOverview.selectWorkers(createSnapshot()))
+        .hasSize(SOURCE_WORKER_COUNT + JobOverview.MAX_SAMPLED_WORKER_COUNT);
+  }
+
+  @Test
+  void withoutClientsTheHistoryGrowsSlowlyAndKeepsFifteenMinutes() {
+    for (; elapsedMillis <= 20 * 60_000; elapsedMillis += 1_000) {
+      cache.maybeSampleHistory().join();
+    }
+
+    assertThat(observationCount).isEqualTo(25);
+    assertThat(readOverview().get("history")).hasSize(19);
+  }
+
+  @Test
+  void taskMapNamesEachTasksStageWorkerAndState() {
+    downTasks.add(AGGREGATE);
+
+    JsonNode map = readOverview().get("task_map");
+
+    assertThat(map.get("stages").findValuesAsText("prefix"))
+        .containsExactly("source-", "partial-v-", "aggregate-v-");
+    assertThat(map.get("stages").findValuesAsText("task_count"))
+        .containsExactly("1000", "600", "38400");
+    assertThat(map.get("states")).hasToString("{\"1600\":\"unknown\"}");
+    assertThat(map.get("workers")).hasSize(2_000);
+    assertThat(map.get("workers").get("worker-" + SOURCE_WORKER_COUNT).toString())
+        .startsWith("[1000,1600,3500,");
+  }
+
+  @Test
+  void replayAfterARestartIsNotCountedAsThroughput() {
+    List<String> rates = new ArrayList<>();
+    for (long nextPosition : new long[] {100, 150, 120, 160}) {
+      position = nextPosition;
+      rates.add(takeNextSample().get("records_per_second").asText());
+    }
+
+    assertThat(rates).containsExactly("null", "10000", "0", "2000");
+  }
+
+  @Test
+  void onlyTheWorstStalenessGrowsWhileOneOwnerIsDown() {
+    takeNextSample();
+    downTasks.add(AGGREGATE);
+    takeNextSample();
+
+    JsonNode sample = takeNextSample();
+
+    assertThat(sample.get("worst_staleness_ms").asLong()).isEqualTo(10_000);
+    assertThat(sample.get("median_staleness_ms").asLong()).isZero();
+  }
+
+  private JsonNode takeNextSample() {
+    elapsedMillis += 5_000;
+    JsonNode history = readOverview().get("history");
+    return history.get(history.size() - 1);
+  }
+
+  private JsonNode readOverview() {
+    return Json.parseObject(cache.getOverview().join().body());
+  }
+
+  private CompletableFuture<Observation> observeJob() {
+    observationCount++;
+    JobSnapshot job = createSnapshot();
+    Set<NodeInfo> workers = Set.copyOf(JobOverview.selectWorkers(job));
+    Map<TaskMetric, Long> values =
+        Map.of(
+            TaskMetric.POSITION,
+            position,
+            TaskMetric.COMPLETE_THROUGH_MILLIS,
+            START_MILLIS + elapsedMillis);
+    JobStatistics statistics =
+        new JobStatistics(
+            job.tasks(),
+            job.tasks().stream()
+                .filter(task -> task.state() != null && workers.contains(task.worker()))
+                .map(task -> new TaskStatistics(1, task.task(), 1, values, List.of(), List.of()))
+                .toList());
+    return CompletableFuture.completedFuture(
+        new Observation(
+            job,
+            statistics,
+            JobReport.describeJob(job, statistics, List.of()),
+            new ClusterReport(List.of(), List.of(), true)));
+  }
+
+  private JobSnapshot createSnapshot() {
+    List<TaskStatus> tasks = new ArrayList<>();
+    for (TaskId task : topology.listTasks()) {
+      int worker =
+          task.kind() == TaskKind.SOURCE
+              ? task.index() % SOURCE_WORKER_COUNT
+              : SOURCE_WORKER_COUNT + task.index() % 1_900;
+      TaskState state = downTasks.contains(task) ? null : TaskState.RUNNING;
+      tasks.add(
+          new TaskStatus(
+              task,
+              new NodeInfo("worker-" + worker, "", "", ""),
+              0,
+              1,
+              state,
+              null,
+              0,
+              null,
+              false,
+              false));
+    }
+    return new JobSnapshot(
+        new JobStatus(topology, JobStatus.State.RUNNING, tasks.size(), tasks.size()),
+        tasks,
+        List.of());
+  }
+
+  private final class TestClock implements Clock {
+    @Override
+    public long getNanos() {
+      return TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
+    }
+
+    @Override
+    public long getWallMillis() {
+      return START_MILLIS + elapsedMillis;
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.braid.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.server.OpenApiDocument;
+import dev.braid.server.node.TestClient.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares the replies of a running cluster with docs/openapi.yaml. */
+class OpenApiIT {
+  private static final String ROW = "/v1/jobs/{job}/views/{view}/rows/{key}";
+  private static final String JOB = "/v1/jobs/{job}";
+
+  private final OpenApiDocument document = new OpenApiDocument();
+
+  @Test
+  void repliesOfBothRolesMatchTheDocument(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      cluster.startNodes();
+      TestClient worker = new TestClient(cluster.workers.get(0));
+      String kafka = cluster.kafka.getBootstrapServers();
+      CountingJob job = new CountingJob(cluster, "orders");
+      checkReply("POST /v1/jobs", 201, job.submitJob(worker, kafka, kafka));
+      checkReply("POST /v1/jobs", 409, job.submitJob(worker, kafka, kafka));
+      checkReply("POST /v1/jobs", 400, worker.post("/v1/jobs", Map.of("name", "a", "sql", "oops")));
+      cluster.produceRecords("orders", 0, List.of("not JSON"));
+      checkPost(worker, "/v1/workers/{worker}/drain", 202, Map.of());
+      job.checkProgress(List.of(worker));
+
+      for (TestClient client : List.of(worker, new TestClient(cluster.coordinators.get(0)))) {
+        for (String signature : document.listSignatures()) {
+          if (signature.startsWith("GET ")) {
+            TestCluster.waitUntilAsserted(
+                () -> checkReply(signature, 200, client.get(fillPath(signature.substring(4)))));
+          }
+        }
+        checkReply("GET " + ROW, 404, client.get(fillPath(ROW.replace("{key}", "absent"))));
+        checkReply("GET " + ROW, 503, client.get(fillPath(ROW) + "?min_version=9&timeout_ms=50"));
+        checkPost(
+            client, "/v1/jobs/{job}/views/{view}/batch-get", 200, Map.of("keys", List.of("a", 7)));
+      }
+
+      TestCluster.waitUntilAsserted(
+          () -> checkPost(worker, "/v1/jobs/{job}/tasks/{task}/restart", 202, Map.of()));
+      TestCluster.waitUntilAsserted(
+          () ->
+              assertThat(worker.get(fillPath(JOB)).text()).contains("task_restart", "\"reason\""));
+      checkReply("GET " + JOB, 200, worker.get(fillPath(JOB)));
+      checkReply("DELETE " + JOB, 200, worker.delete(fillPath(JOB)));
+    }
+  }
+
+  private void checkPost(TestClient client, String path, int expectedStatus, Object body) {
+    checkReply("POST " + path, expectedStatus, client.post(fillPath(path), body));
+  }
+
+  private void checkReply(String signature, int expectedStatus, Reply reply) {
+    assertThat(reply.status()).as("%s: %s", signature, reply.text()).isEqualTo(expectedStatus);
+    String mediaType = reply.headers().firstValue("Content-Type").orElseThrow().split(";", 2)[0];
+    document.assertDescribesReply(signature, reply.status(), mediaType, reply.text());
+  }
+
+  private static String fillPath(String path) {
+    return path.replace("{job}", "orders")
+        .replace("{view}", "shops")
+        .replace("{key}", "a")
+        .replace("{task}", "source-1")
+        .replace("{worker}", "worker-1");
+  }
+}

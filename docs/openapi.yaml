@@ -1,0 +1,509 @@
+openapi: 3.1.0
+info:
+  title: Braid
+  version: "1"
+  description: >
+    Every node answers every route. Send reads to workers, because a coordinator only forwards them. Replies may gain
+    fields. http.md explains the behaviour and the limits, and security.md the tokens.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://127.0.0.1:7400
+    description: A node without a cluster secret. With one, the scheme is https and a token is required.
+security: [{}, { readToken: [] }, { adminToken: [] }]
+
+paths:
+  /v1/jobs/{job}/views/{view}/rows/{key}:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - $ref: "#/components/parameters/view"
+      - $ref: "#/components/parameters/key"
+    get:
+      operationId: getRow
+      summary: Read one row
+      parameters:
+        - name: min_version
+          in: query
+          description: Wait for at least this version.
+          schema: { type: integer, format: int64, minimum: 0, default: 0 }
+        - $ref: "#/components/parameters/timeout_ms"
+      responses:
+        "200":
+          description: The row.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Row" } } }
+        "404": { $ref: "#/components/responses/Error", description: "The key has no events, or the job or view does not exist." }
+        "409": { $ref: "#/components/responses/Error", description: The job is cancelled. }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/views/{view}/batch-get:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - $ref: "#/components/parameters/view"
+    post:
+      operationId: getRows
+      summary: Read many rows
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [keys]
+              properties:
+                keys: { type: array, maxItems: 10000, items: { $ref: "#/components/schemas/Key" } }
+                timeout_ms: { $ref: "#/components/schemas/Timeout" }
+      responses:
+        "200":
+          description: One result for each key, in request order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, status]
+                      properties:
+                        key: { $ref: "#/components/schemas/Key" }
+                        status: { enum: [ok, absent, unavailable] }
+                        row: { $ref: "#/components/schemas/Row" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/views/{view}/paths/{key}:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - $ref: "#/components/parameters/view"
+      - $ref: "#/components/parameters/key"
+    get:
+      operationId: getPath
+      summary: Find the tasks of a key
+      parameters: [{ $ref: "#/components/parameters/timeout_ms" }]
+      responses:
+        "200":
+          description: Task ids.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [owner, partials, sink]
+                properties:
+                  owner: { type: string }
+                  partials: { type: array, items: { type: string }, description: The tasks that hold a part of the key. }
+                  sink: { type: [string, "null"], description: The task of the view's first sink. }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs:
+    get:
+      operationId: listJobs
+      summary: List the jobs
+      responses:
+        "200":
+          description: Cancelled jobs are included.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [jobs]
+                properties:
+                  jobs:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, state, views]
+                      properties:
+                        name: { type: string }
+                        state: { $ref: "#/components/schemas/JobState" }
+                        views: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: submitJob
+      summary: Submit a job, or resume a cancelled one
+      security: [{}, { adminToken: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, sql]
+              properties:
+                name: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$" }
+                sql: { type: string }
+                parameters: { type: object, additionalProperties: { type: string } }
+                parallelism: { type: [integer, "null"], minimum: 1, maximum: 100000, description: Aggregate tasks for each view. }
+      responses:
+        "201":
+          description: The job is stored. Poll until its state is `running`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Job" } } }
+        "400": { $ref: "#/components/responses/Error", description: "A field, the SQL or a topic is invalid." }
+        "409": { $ref: "#/components/responses/Error", description: The name or a result topic is in use. }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}:
+    parameters: [{ $ref: "#/components/parameters/job" }]
+    get:
+      operationId: getJob
+      summary: Get a job's status
+      responses:
+        "200":
+          description: The status, for which the coordinator asks all the job's workers.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Job" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: cancelJob
+      summary: Cancel a job
+      security: [{}, { adminToken: [] }]
+      parameters:
+        - name: delete_state
+          in: query
+          description: Also delete its checkpoints, and free its name.
+          schema: { type: boolean, default: false }
+      responses:
+        "200":
+          description: Every task has stopped.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, state]
+                properties: { name: { type: string }, state: { const: cancelled } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/overview:
+    parameters: [{ $ref: "#/components/parameters/job" }]
+    get:
+      operationId: getOverview
+      summary: Get the dashboard's data
+      responses:
+        "200":
+          description: A cached sample, which is cheap to poll.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Overview" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/tasks:
+    parameters: [{ $ref: "#/components/parameters/job" }]
+    get:
+      operationId: listTasks
+      summary: List a job's tasks
+      responses:
+        "200":
+          description: Sources, then each view's partial and aggregate tasks, then sinks.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tasks]
+                properties:
+                  tasks: { type: array, items: { $ref: "#/components/schemas/Task" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/tasks/{task}/restart:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - { name: task, in: path, required: true, schema: { type: string }, example: aggregate-sellers-3 }
+    post:
+      operationId: restartTask
+      summary: Discard a task's memory, and recover it
+      security: [{}, { adminToken: [] }]
+      parameters:
+        - name: hold_ms
+          in: query
+          description: Keep the task down for this long first.
+          schema: { type: integer, minimum: 0, maximum: 86400000, default: 0 }
+      responses:
+        "202":
+          description: The epoch that has ended.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [task, epoch]
+                properties: { task: { type: string }, epoch: { type: integer } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: List workers and coordinators
+      responses:
+        "200":
+          description: What the answering coordinator sees.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/workers/{worker}/drain:
+    parameters: [{ name: worker, in: path, required: true, schema: { type: string } }]
+    post:
+      operationId: drainWorker
+      summary: Move all tasks off a worker
+      security: [{}, { adminToken: [] }]
+      responses:
+        "202":
+          description: Repeat the request until `task_count` is 0.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [worker, task_count]
+                properties: { worker: { type: string }, task_count: { type: integer } }
+        "409": { $ref: "#/components/responses/Error", description: No other worker takes tasks. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get this node's metrics
+      responses:
+        "200": { description: The Prometheus text format., content: { text/plain: {} } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Check that this node serves HTTP
+      security: []
+      responses:
+        "200": { description: It does., content: { text/plain: {} } }
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Check that this worker holds a lease, or this coordinator grants leases
+      security: []
+      responses:
+        "200": { description: It does., content: { text/plain: {} } }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /:
+    get:
+      operationId: getDashboard
+      summary: Get the dashboard
+      security: []
+      responses:
+        "200": { description: The page. Its files are under /dashboard/., content: { text/html: {} } }
+
+components:
+  securitySchemes:
+    readToken: { type: http, scheme: bearer }
+    adminToken: { type: http, scheme: bearer }
+
+  parameters:
+    job: { name: job, in: path, required: true, schema: { type: string }, example: pollenfeed }
+    view: { name: view, in: path, required: true, schema: { type: string }, example: sellers }
+    key:
+      name: key
+      in: path
+      required: true
+      description: Percent-encoded UTF-8. A view with several grouping columns takes one path segment for each.
+      schema: { type: string }
+      example: s-42
+    timeout_ms: { name: timeout_ms, in: query, schema: { $ref: "#/components/schemas/Timeout" } }
+
+  responses:
+    Error:
+      description: A refusal or a failure. 401 is a missing or unknown token, and 403 one of too low a level.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Unavailable:
+      description: Try again. A change may still take effect.
+      headers: { Retry-After: { schema: { type: integer } } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: { type: string }
+        line: { type: integer, description: For a mistake in the SQL. }
+        column: { type: integer }
+        cause: { type: string }
+
+    Timeout:
+      description: How long to wait for a key that is recovering, in milliseconds.
+      type: integer
+      minimum: 0
+      maximum: 240000
+      default: 2000
+
+    Key:
+      description: One grouping column, or an array of several.
+      type: [string, number, boolean, "null", array]
+      items: { type: [string, number, boolean, "null"] }
+
+    Row:
+      description: The view's columns, and these two.
+      type: object
+      additionalProperties: true
+      required: [version, complete_through]
+      properties:
+        version: { type: integer, format: int64, description: The number of events that the row covers. }
+        complete_through:
+          type: [string, "null"]
+          format: date-time
+          description: Every event acknowledged before this time is included.
+
+    JobState:
+      enum: [starting, running, recovering, failed, cancelling, cancelled, deleting]
+
+    TaskKind:
+      enum: [source, partial, aggregate, sink]
+
+    TaskState:
+      enum: [pending, unknown, restoring, catching_up, running, held, stopped, failed]
+
+    OptionalCount:
+      description: Null while a task that it depends on gives no value.
+      type: [integer, "null"]
+      format: int64
+
+    Job:
+      type: object
+      required: [name, state, views, task_count, running_task_count, rejected_count, hot_keys, recoveries, failures]
+      properties:
+        name: { type: string }
+        state: { $ref: "#/components/schemas/JobState" }
+        views: { type: array, items: { type: string } }
+        consumer_group: { type: string, description: The Kafka group that holds the checkpointed offsets. }
+        task_count: { type: integer }
+        running_task_count: { type: integer }
+        lag_offsets: { $ref: "#/components/schemas/OptionalCount" }
+        complete_through: { type: [string, "null"], format: date-time }
+        records_read: { $ref: "#/components/schemas/OptionalCount" }
+        rejected_count: { type: integer, format: int64 }
+        rejected_count_is_current: { type: boolean }
+        rejected_records:
+          type: array
+          items:
+            type: object
+            properties: { partition: { type: integer }, offset: { type: integer, format: int64 }, reason: { type: string } }
+        hot_keys:
+          type: array
+          items:
+            type: object
+            properties: { view: { type: string }, key: { $ref: "#/components/schemas/Key" } }
+        recoveries: { type: array, items: { $ref: "#/components/schemas/Recovery" }, description: Newest first. }
+        failures:
+          type: array
+          items:
+            type: object
+            properties: { task: { type: string }, cause: { type: [string, "null"] } }
+
+    Recovery:
+      description: Each phase's time counts from `started_at`, and is null until all the tasks have completed it.
+      type: object
+      properties:
+        cause: { enum: [worker_lost, task_restart, planned_move] }
+        worker: { type: string }
+        tasks: { type: array, items: { type: string } }
+        started_at: { type: string, format: date-time }
+        placed_after_ms: { type: [integer, "null"] }
+        fenced_after_ms: { type: [integer, "null"] }
+        restored_after_ms: { type: [integer, "null"] }
+        running_after_ms: { type: [integer, "null"] }
+
+    Task:
+      type: object
+      required: [id, kind, worker, epoch, state, storage_prefix, restored_bytes]
+      properties:
+        id: { type: string }
+        kind: { $ref: "#/components/schemas/TaskKind" }
+        partition: { type: integer, description: Of a source. }
+        view: { type: string, description: Of any other task. }
+        worker: { type: [string, "null"] }
+        epoch: { type: integer, description: "Rises with each restart or move of this task, and only then." }
+        state: { $ref: "#/components/schemas/TaskState" }
+        storage_prefix: { type: string }
+        restored_bytes: { type: integer, format: int64 }
+        is_state_local: { type: boolean }
+        moving_to: { type: [string, "null"] }
+        standby: { type: [string, "null"] }
+        is_standby_warm: { type: boolean }
+        cause: { type: [string, "null"], description: Why an epoch of this task last ended. }
+        metrics: { type: object, additionalProperties: { type: integer, format: int64 } }
+
+    Cluster:
+      type: object
+      required: [workers, coordinators, storage_is_reachable]
+      properties:
+        workers:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: string }
+              rack: { type: string }
+              address: { type: string }
+              url: { type: string }
+              state: { enum: [live, draining, drained, suspected, revoked] }
+              loop_count: { type: integer }
+              task_count: { type: integer }
+        coordinators:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: string }
+              address: { type: string }
+              url: { type: string }
+              state: { enum: [live, unreachable] }
+        storage_is_reachable: { type: boolean }
+
+    Overview:
+      type: object
+      required: [refresh_interval_ms, job, cluster, task_map, buffers, sampled_aggregate_count, history]
+      properties:
+        refresh_interval_ms: { type: integer, description: How long this reply is cached. }
+        job:
+          $ref: "#/components/schemas/Job"
+          description: Its `complete_through` is null unless the sample covers every aggregate task.
+        cluster: { $ref: "#/components/schemas/Cluster" }
+        task_map:
+          description: >
+            A task is an index into the concatenated stages. Its id is its stage's prefix, followed by its index within
+            that stage.
+          type: object
+          properties:
+            stages:
+              type: array
+              items:
+                type: object
+                properties:
+                  prefix: { type: string }
+                  kind: { $ref: "#/components/schemas/TaskKind" }
+                  task_count: { type: integer }
+            workers:
+              description: The tasks by worker id.
+              type: object
+              additionalProperties: { type: array, items: { type: integer } }
+            states:
+              description: The tasks that are not running.
+              type: object
+              additionalProperties: { $ref: "#/components/schemas/TaskState" }
+        buffers:
+          description: The output buffers of the job's sources on each worker, and that worker's budget for all jobs.
+          type: array
+          items:
+            type: object
+            properties:
+              worker: { type: string }
+              used_bytes: { type: integer, format: int64 }
+              limit_bytes: { type: integer, format: int64 }
+        sampled_aggregate_count: { type: integer, description: The tasks that the last staleness covers. }
+        history:
+          description: The last 15 minutes, oldest first. Staleness is the age of an aggregate task's `complete_through`.
+          type: array
+          items:
+            type: object
+            properties:
+              time_ms: { type: integer, format: int64 }
+              records_per_second: { $ref: "#/components/schemas/OptionalCount" }
+              lag_offsets: { $ref: "#/components/schemas/OptionalCount" }
+              median_staleness_ms: { $ref: "#/components/schemas/OptionalCount" }
+              worst_staleness_ms: { $ref: "#/components/schemas/OptionalCount" }
+              buffer_bytes: { type: integer, format: int64 }
