@@ -14,12 +14,14 @@ import java.util.List;
  *
  * @param sinkCount the number of sinks, which take the views in turn
  * @param sumCount the number of sums in a row, each of which identifies 31 events
+ * @param hasAllAggregates whether the views also have one aggregate of every other kind
  * @param startOffset the first offset of each initial input partition and result partition
  */
 public record JobShape(
     int viewCount,
     int sinkCount,
     int sumCount,
+    boolean hasAllAggregates,
     int partitionCount,
     int startOffset,
     Parallelism parallelism,

@@ -66,7 +66,7 @@ public final class ReadClient {
                     requestNanos,
                     minimumVersion,
                     result,
-                    hasRow ? job.decodeWords(view, result.row()) : NO_ROW);
+                    hasRow ? job.decodeResult(keys.get(index), result) : NO_ROW);
             context.coverage().countPath("read " + result.status());
             simulation.getCheckers().checkObservation(read);
             onReply.accept(read);

@@ -33,7 +33,7 @@ public record Scenario(
    * @param isTimed whether the cluster must be able to keep P3's 2 s, which excludes the limits
    *     that throttle even a healthy job, and gives it three coordinators or more
    */
-  static Scenario drawScenario(SeededRandom random, boolean isTimed) {
+  static Scenario drawScenario(SeededRandom random, boolean isTimed, boolean hasAllAggregates) {
     int workerCount = random.chooseInt(2, 3, 3, 4, 6);
     ClusterShape cluster =
         new ClusterShape(
@@ -51,7 +51,7 @@ public record Scenario(
             random.chooseInt(1, 2 << 10, 16 << 10, 64 << 20, 64 << 20));
     return new Scenario(
         cluster,
-        drawJobShape(random),
+        drawJobShape(random, hasAllAggregates),
         limits,
         random.chooseInt(1, 5, 30) * MILLISECOND,
         isTimed ? random.chooseInt(30, 500) : random.chooseInt(2, 10, 30, 500));
@@ -68,7 +68,7 @@ public record Scenario(
     return (isThrottled ? 600 : 60) * SECOND;
   }
 
-  private static JobShape drawJobShape(SeededRandom random) {
+  private static JobShape drawJobShape(SeededRandom random, boolean hasAllAggregates) {
     int viewCount = random.chooseInt(1, 1, 2);
     int partialCount = random.chooseInt(1, 2, 2, 3, 4);
     int resultPartitionCount = random.chooseInt(1, 2, 3, 4);
@@ -77,6 +77,7 @@ public record Scenario(
         viewCount,
         viewCount + random.chooseInt(-1, 0, 0, 0, 0, 0, 0, 1),
         random.chooseInt(2, 4, 8),
+        hasAllAggregates,
         random.chooseInt(1, 2, 2, 3, 4),
         random.chooseInt(0, 0, 5, 1000),
         new Parallelism(

@@ -23,6 +23,7 @@ public record SeedRun(
     Coverage coverage,
     @Nullable Violation violation) {
 
+  private static final int SEEDS_PER_RUN_WITH_ALL_AGGREGATES = 4;
   private static final double SINGLE_FAULT_SHARE = 0.2;
 
   public static SeedRun runSeed(long seed) {
@@ -35,7 +36,7 @@ public record SeedRun(
     SimulationContext context = SimulationContext.createContext(seed, output, includesDetails);
     Violation violation = null;
     try {
-      runPhases(context);
+      runPhases(context, seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0);
     } catch (Violation found) {
       violation = found;
     }
@@ -43,10 +44,10 @@ public record SeedRun(
         seed, context.trace().getHash(), context.getNanos(), context.coverage(), violation);
   }
 
-  private static void runPhases(SimulationContext context) {
+  private static void runPhases(SimulationContext context, boolean hasAllAggregates) {
     SeededRandom random = context.random().split();
     boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE);
-    Scenario scenario = Scenario.drawScenario(random, hasSingleFault);
+    Scenario scenario = Scenario.drawScenario(random, hasSingleFault, hasAllAggregates);
     Simulation simulation = new Simulation(scenario, context);
     RandomWorkload workload =
         new RandomWorkload(

@@ -48,7 +48,9 @@ public final class Simulation {
     JobShape shape = scenario.job();
     this.scenario = scenario;
     this.context = context;
-    job = new IdentityJob(shape.viewCount(), shape.sinkCount(), shape.sumCount());
+    job =
+        new IdentityJob(
+            shape.viewCount(), shape.sinkCount(), shape.sumCount(), shape.hasAllAggregates());
     SimulatedKafka kafka =
         new SimulatedKafka(context, scenario.maxFetchOffsetCount(), this::handleResult);
     for (int partition = 0; partition < shape.partitionCount(); partition++) {

@@ -348,6 +348,7 @@ final class ScriptedJob {
             1,
             1,
             24,
+            false,
             2,
             0,
             new Parallelism(2, 2, 2),

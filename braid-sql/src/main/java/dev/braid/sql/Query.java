@@ -23,7 +23,7 @@ record Query(
   static Query readQuery(TokenCursor tokens) throws JobFileException {
     refuseUnsupportedClause(tokens);
     tokens.expectKeyword("SELECT");
-    refuseUnsupportedClause(tokens);
+refuseUnsupportedPrefix(tokens);
     List<Item> items = readItems(tokens);
     if (!tokens.acceptKeyword("FROM")) {
       throw tokens.createExpectationError("',' or FROM");
@@ -69,10 +69,16 @@ record Query(
         throw tokens.createError(
             "a view has at most " + MAX_GROUPING_COLUMN_COUNT + " grouping columns");
       }
-      refuseUnsupportedClause(tokens);
-      groupBy.add(tokens.readExpression());
+      refuseUnsupportedPrefix(tokens); groupBy.add(tokens.readExpression());
     } while (tokens.acceptKeyword(","));
     return groupBy;
+  }
+
+  /** Before an expression, LEFT and RIGHT are functions. */
+  private static void refuseUnsupportedPrefix(TokenCursor tokens) throws JobFileException {
+    if (!BuiltInFunctions.NAMES.contains(tokens.peekKeyword())) {
+      refuseUnsupportedClause(tokens);
+    }
   }
 
   /** Names well-known clauses. Any other token fails the next expectation. */

@@ -96,7 +96,7 @@ final class ViewPlanner {
 
   private void addKeyColumn(Syntax entry) throws JobFileException {
     TypedExpression key = translator.translateValue(resolveGroupingEntry(entry));
-    if (findKeyColumn(key.expression()) >= 0) {
+    if (findKeyColumn(key) >= 0) {
       throw entry.createError(key.syntax().quoteText() + " is in GROUP BY twice");
     }
     String columnName = findColumnName(key.expression());
@@ -132,18 +132,13 @@ final class ViewPlanner {
       throws JobFileException {
     checkGrouping(value.expression(), item.value());
     String name = declareOutputName(item, findDefaultName(value));
-    int index = findKeyColumn(value.expression());
-    // A CAST can change the type or the scale of an expression and nothing else.
-    boolean isKey =
-        index >= 0
-            && keyColumns.get(index).type() == value.resolveType()
-            && keyColumns.get(index).scale() == value.scale();
-    return isKey ? new OutputColumn.Key(name, index) : row.buildOutputColumn(name, value);
+    int index = findKeyColumn(value);
+return index >= 0 ? new OutputColumn.Key(name, index) : row.buildOutputColumn(name, value);
   }
 
   /** Refuses an output that the key and the aggregates do not determine. */
   private void checkGrouping(Expression expression, Syntax output) throws JobFileException {
-    if (findKeyColumn(expression) >= 0) {
+    if (keyColumns.stream().anyMatch(column -> column.value().equals(expression))) {
       return;
     }
     if (expression instanceof Expression.ColumnReference column) {
@@ -190,8 +185,15 @@ final class ViewPlanner {
     return name;
   }
 
-  private int findKeyColumn(Expression value) {
-    return keyColumns.stream().map(KeyColumn::value).toList().indexOf(value);
+  /** A CAST can change the type or the scale of an expression and nothing else. */
+  private int findKeyColumn(TypedExpression value) {
+    for (int index = 0; index < keyColumns.size(); index++) {
+      KeyColumn column = keyColumns.get(index);
+      if (column.value().equals(value.expression()) && column.type() == value.resolveType() && column.scale() == value.scale()) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   private @Nullable String findColumnName(Expression value) {

@@ -4,21 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.braid.base.bytes.ByteWriter;
-import dev.braid.core.plan.JobPlan;
-import dev.braid.core.plan.ViewPlan;
-import dev.braid.core.record.RecordEvaluator;
-import dev.braid.core.record.RowFormatter;
-import dev.braid.state.table.Blobs;
-import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -28,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Compares the results of generated queries with those of the H2 database. */
 class GeneratedQueryTest {
-  private static final String COLUMNS = "(j VARCHAR, k VARCHAR, m BIGINT, n BIGINT, b BOOLEAN)";
+  private static final String COLUMNS = "j VARCHAR, k VARCHAR, m BIGINT, n BIGINT, b BOOLEAN";
   private static final String[] TEXTS = {
     null, "", "a", "a\0", "abcdefgh", "abcdefgh1", "abcdefgh2", "B", "é", "null", "\",]", "\\"
   };
@@ -42,7 +33,7 @@ class GeneratedQueryTest {
   void resultsEqualThoseOfAnotherSqlEngine() throws Exception {
     try (Connection database = DriverManager.getConnection("jdbc:h2:mem:");
         Statement statement = database.createStatement()) {
-      statement.execute("CREATE TABLE s " + COLUMNS);
+      statement.execute("CREATE TABLE s (" + COLUMNS + ")");
       List<byte[]> records = insertRecords(database);
       int rowCount = 0;
       for (int index = 0; index < 300; index++) {
@@ -94,37 +85,9 @@ class GeneratedQueryTest {
   }
 
   private List<String> runQuery(String query, List<byte[]> records) throws Exception {
-    String job =
-        "CREATE SOURCE s %s WITH (bootstrap_servers = 'h:1', topic = 't'); CREATE MATERIALIZED VIEW v AS %s"
-            .formatted(COLUMNS, query);
-    byte[] storedPlan = mapper.writeValueAsBytes(JobCompiler.compileJob(job, Map.of()));
-    JobPlan plan = mapper.readValue(storedPlan, JobPlan.class);
-    ViewPlan view = plan.views().get(0);
-    RecordEvaluator evaluator = new RecordEvaluator(plan);
-    Map<ByteBuffer, long[]> totals = new HashMap<>();
-    for (byte[] record : records) {
-      String reason =
-          evaluator.evaluateRecord(
-              record,
-              0,
-              record.length,
-              (viewIndex, key, offset, length, delta, blobs) -> {
-                ByteBuffer copy = ByteBuffer.wrap(Arrays.copyOfRange(key, offset, offset + length));
-                long[] row = totals.computeIfAbsent(copy, unused -> new long[delta.length]);
-                view.layout().merge(row, 0, delta, 0);
-              });
-      assertThat(reason).isNull();
-    }
-    List<String> rows = new ArrayList<>();
-    totals.forEach(
-        (key, row) -> {
-          byte[] keyBytes = new byte[key.remaining()];
-          key.get(0, keyBytes);
-          ByteWriter json = new ByteWriter();
-          new RowFormatter(view).writeFields(keyBytes, 0, keyBytes.length, row, Blobs.NONE, json);
-          rows.add("{" + new String(json.toByteArray(), UTF_8) + "}");
-        });
-    return rows;
+    LocalView view = new LocalView(COLUMNS, query);
+    records.forEach(record -> assertThat(view.addRecord(new String(record, UTF_8))).isNull());
+    return view.takeRows();
   }
 
   private String generateQuery() {

@@ -68,6 +68,10 @@ final class OutputProgram {
       rowInputs.add(input);
       return input.value;
     }
+    // A literal needs no key, even if it is one, and must have its value from the start.
+    if (expression instanceof Expression.Leaf && !(expression instanceof Expression.ColumnReference)) {
+      return null;
+    }
     int index = view.keyColumns().stream().map(KeyColumn::value).toList().indexOf(expression);
     needsKey |= index >= 0;
     return index >= 0 ? keyValues[index] : null;

@@ -17,6 +17,7 @@ import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.runtime.SimulatedExecutor;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
+import dev.braid.simulation.workload.IndexList;
 import dev.braid.state.RestoredCheckpoint;
 import dev.braid.state.StatePreloader;
 import dev.braid.state.StoreSpecification;
@@ -114,6 +115,7 @@ public final class WorkerLoop {
   }
 
   void postAssignment(HostAssignment assignment) {
+    assignment.jobs().forEach(job -> job.getTopology().plan().linkFunctions(IndexList.LIBRARY));
     thread.post(
         () -> {
           if (sessionLease == null || !sessionLease.lease().equals(assignment.lease())) {

@@ -39,6 +39,7 @@ record ScaleShape(int workerCount, int sourceCount, int taskCount, int eventsPer
         VIEW_COUNT,
         VIEW_COUNT,
         1,
+        false,
         sourceCount,
         0,
         Parallelism.ofAggregateCount(aggregateCount),

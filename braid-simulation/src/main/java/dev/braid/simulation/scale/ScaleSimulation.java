@@ -46,7 +46,8 @@ final class ScaleSimulation {
   private final ScaleShape shape;
   private final PrintWriter output;
   private final SimulationContext context;
-  private final IdentityJob job = new IdentityJob(ScaleShape.VIEW_COUNT, ScaleShape.VIEW_COUNT, 1);
+  private final IdentityJob job =
+      new IdentityJob(ScaleShape.VIEW_COUNT, ScaleShape.VIEW_COUNT, 1, false);
   private final TaskTracker tasks = new TaskTracker();
   private final UniqueKeyLoad load;
   private final SimulatedKafka kafka;

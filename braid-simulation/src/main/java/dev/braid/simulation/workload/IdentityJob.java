@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.read.ReadResult;
+import dev.braid.core.record.RowFormatter;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
@@ -13,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -27,17 +31,20 @@ public final class IdentityJob {
   private static final Map<String, JobPlan> PLANS_BY_TEXT = new ConcurrentHashMap<>();
 
   private final int sumCount;
+  private final boolean hasDerivedOutputs;
   private final JobPlan plan;
 
   /**
    * Creates a job of {@code viewCount} views, and {@code sinkCount} sinks that take the views in
    * turn.
+   *
+   * @param hasDerivedOutputs whether each view also has the {@link DerivedOutputs}
    */
-  public IdentityJob(int viewCount, int sinkCount, int sumCount) {
+  public IdentityJob(int viewCount, int sinkCount, int sumCount, boolean hasDerivedOutputs) {
+    this.hasDerivedOutputs = hasDerivedOutputs;
     this.sumCount = sumCount;
     this.plan =
-        PLANS_BY_TEXT.computeIfAbsent(
-            formatJobText(viewCount, sinkCount, sumCount), IdentityJob::compileJob);
+        PLANS_BY_TEXT.computeIfAbsent(formatJobText(viewCount, sinkCount), IdentityJob::compileJob);
   }
 
   public JobPlan getPlan() {
@@ -57,12 +64,26 @@ public final class IdentityJob {
       json.append("\"key").append(key.getView()).append("\":\"").append(key.getName());
       json.append("\",\"view").append(key.getView()).append("_id").append(index / EVENTS_PER_SUM);
       json.append("\":").append(1L << (2 * (index % EVENTS_PER_SUM)));
+      if (hasDerivedOutputs) {
+        json.append(",\"index").append(key.getView()).append("\":").append(index);
+      }
     }
     return json.append('}').toString().getBytes(UTF_8);
   }
 
-  /** Decodes the words of a row that was read from its owner. */
-  public DecodedRow decodeWords(int view, long[] words) {
+  /** Decodes a row that was read from its owner. */
+  public DecodedRow decodeResult(KeyHistory key, ReadResult result) {
+    int view = key.getView();
+    long[] words = result.row();
+    if (hasDerivedOutputs) {
+      byte[] keyBytes = key.encodeKey();
+      ByteWriter json = new ByteWriter();
+      json.writeByte('{');
+      new RowFormatter(plan.views().get(view))
+          .writeFields(keyBytes, 0, keyBytes.length, words, result.blobs(), json);
+      json.writeByte('}');
+      return decodeJson(json.toByteArray());
+    }
     int firstSum = plan.views().get(view).layout().countWords();
     long[] sums = new long[sumCount];
     for (int sum = 0; sum < sumCount; sum++) {
@@ -75,6 +96,7 @@ public final class IdentityJob {
   /** Decodes the value of a result record. */
   public DecodedRow decodeJson(byte[] value) {
     long version = 0;
+    Map<String, String> derivedOutputs = new TreeMap<>();
     long[] sums = new long[sumCount];
     try (JsonParser parser = JSON.createParser(value)) {
       parser.nextToken();
@@ -84,26 +106,38 @@ public final class IdentityJob {
           version = parser.getLongValue();
         } else if (field.startsWith("ids")) {
           sums[Integer.parseInt(field, 3, field.length(), 10)] = parser.getLongValue();
+        } else if (!field.startsWith("key")) {
+          derivedOutputs.put(field, parser.getText());
         }
       }
     } catch (IOException failure) {
       throw new Violation(
           IdentityJob.class, "cannot parse " + new String(value, UTF_8) + ": " + failure);
     }
-    return DecodedRow.ofSums(version, sums);
+    DecodedRow row = DecodedRow.ofSums(version, sums);
+    // The checkers report a row whose sums are wrong.
+    if (hasDerivedOutputs && row.repeatedEvents().isEmpty() && !row.events().isEmpty()) {
+      Map<String, String> expected = DerivedOutputs.computeOutputs(row.events());
+      if (!derivedOutputs.equals(expected)) {
+        throw new Violation(
+            IdentityJob.class, new String(value, UTF_8) + " should have " + expected);
+      }
+    }
+    return row;
   }
 
   private static JobPlan compileJob(String jobText) {
     try {
-      return JobCompiler.compileJob(jobText, Map.of());
+      return JobCompiler.compileJob(jobText, Map.of(), IndexList.LIBRARY);
     } catch (JobFileException failure) {
       throw new IllegalStateException("cannot compile " + jobText, failure);
     }
   }
 
-  private static String formatJobText(int viewCount, int sinkCount, int sumCount) {
+  private String formatJobText(int viewCount, int sinkCount) {
     List<String> columns = new ArrayList<>();
-    StringBuilder statements = new StringBuilder();
+    StringBuilder statements =
+        new StringBuilder(hasDerivedOutputs ? DerivedOutputs.DECLARATION : "");
     for (int view = 0; view < viewCount; view++) {
       columns.add("key" + view + " VARCHAR NOT NULL");
       statements.append("CREATE MATERIALIZED VIEW view" + view + " AS SELECT key" + view);
@@ -111,6 +145,10 @@ public final class IdentityJob {
         String column = "view" + view + "_id" + sum;
         columns.add(column + " BIGINT");
         statements.append(", COALESCE(SUM(" + column + "), 0) AS ids" + sum);
+      }
+      if (hasDerivedOutputs) {
+        columns.add("index" + view + " BIGINT NOT NULL");
+        statements.append(DerivedOutputs.formatSelectList("index" + view));
       }
       statements.append(" FROM events GROUP BY key" + view + ";\n");
     }

@@ -34,6 +34,19 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void blobsCountTowardTheBudgetAndSurviveEvictionAndRestore() {
+    worker.merger = TestTask.CONCATENATION;
+    TestTask task = worker.restoreTask();
+    for (int round = 0; round < 2; round++) { feedKeys(task, 0, 4000); }
+
+    assertThat(worker.sumStoredBytes()).isGreaterThan(5 * BUDGET_BYTES);
+    assertThat(peakMemoryBytes).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES * 11 / 10);
+    task.completeCheckpoint();
+    task.close();
+    worker.restoreTask().verifyAllRows();
+  }
+
+  @Test
   void evictedRowsAreReadFromTheDiskCache() {
     TestTask task = worker.restoreTask();
     feedKeys(task, 0, KEY_COUNT);

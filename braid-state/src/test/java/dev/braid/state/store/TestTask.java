@@ -26,6 +26,7 @@ final class TestTask {
   static final int WIDTH = 3;
   static final int RESIDENT_WIDTH = 2;
   private static final int MAX_POLLED_KEYS = 2000;
+  private static final int BLOB_BYTES_PER_DELTA = 500;
   static final RowMerger ADDITION =
       new RowMerger() {
         @Override
@@ -38,6 +39,30 @@ final class TestTask {
           for (int word = 0; word < WIDTH; word++) {
             target[targetOffset + word] += source[sourceOffset + word];
           }
+        }
+      };
+
+  /** Adds a blob, whose length is {@link #BLOB_BYTES_PER_DELTA} for each delta. */
+  static final RowMerger CONCATENATION =
+      new RowMerger() {
+        @Override
+        public int getWidth() {
+          return WIDTH;
+        }
+
+        @Override
+        public void merge(long[] target, int targetOffset, long[] source, int sourceOffset) {
+          ADDITION.merge(target, targetOffset, source, sourceOffset);
+        }
+
+        @Override
+        public int getBlobCount() {
+          return 1;
+        }
+
+        @Override
+        public byte[] mergeBlob(int index, byte[] left, byte[] right) {
+          return Arrays.copyOf(left, left.length + right.length);
         }
       };
 
@@ -71,7 +96,7 @@ final class TestTask {
     this.store =
         new LogStructuredStores(worker.objects, loop, loop.random, loop, worker.resources)
             .openStore(
-                new StoreSpecification(prefix, epoch, ADDITION, RESIDENT_WIDTH),
+                new StoreSpecification(prefix, epoch, worker.merger, RESIDENT_WIDTH),
                 () -> scheduleStep(loop.getNanos()));
   }
 
@@ -107,7 +132,11 @@ final class TestTask {
     reference.lazyRows().put(key, value);
     byte[] bytes = encodeKey(key);
     scheduleStep(loop.getNanos());
-    return store.getLazyTable().mergeRow(bytes, 0, bytes.length, delta);
+    int row = store.getLazyTable().mergeRow(bytes, 0, bytes.length, delta);
+    byte[][] blobs = Blobs.createBlobs(worker.merger.getBlobCount());
+    Arrays.setAll(blobs, index -> new byte[BLOB_BYTES_PER_DELTA]);
+    store.getLazyTable().mergeBlobs(row, blobs);
+    return row;
   }
 
   void mergeKeys(int firstKey, int endKey) {
@@ -126,7 +155,11 @@ final class TestTask {
   boolean pollKey(int key) {
     long[] value = {-1, -1, -1};
     byte[] bytes = encodeKey(key);
-    boolean isKnown = store.getLazyTable().readKey(bytes, 0, bytes.length, value, Blobs.NONE);
+    byte[][] blobs = Blobs.createBlobs(worker.merger.getBlobCount());
+    boolean isKnown = store.getLazyTable().readKey(bytes, 0, bytes.length, value, blobs);
+    for (byte[] blob : isKnown ? blobs : Blobs.NONE) {
+      assertThat(blob == null ? 0 : blob.length).isEqualTo(value[0] * BLOB_BYTES_PER_DELTA);
+    }
     return isKnown && checkValue(key, value);
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.state.store;
 
+import dev.braid.state.table.RowMerger;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,6 +9,9 @@ final class TestWorker {
   static final String PREFIX = "task/";
   static final StoreSettings SMALL_SEGMENTS =
       new StoreSettings(1L << 30, 4096, 128, 100 * TestLoop.MILLISECOND);
+
+  /** The layout of the rows of tasks that are opened later. */
+  RowMerger merger = TestTask.ADDITION;
 
   final TestLoop loop;
   final TestObjectStore objects;

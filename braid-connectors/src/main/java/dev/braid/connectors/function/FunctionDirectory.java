@@ -1,0 +1,115 @@
+package dev.braid.connectors.function;
+
+import dev.braid.api.UserFunction;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.function.FunctionLibrary;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The jars that the operator has put in one directory. A jar is read when it is first needed, so it
+ * can be installed while the process runs. Its classes come from the bytes that were hashed, so
+ * replacing the file cannot change a running job.
+ */
+public final class FunctionDirectory implements FunctionLibrary {
+  /** The limit on a jar, and on its unpacked content. */
+  static final int MAX_JAR_BYTES = 32 << 20;
+
+  private static final Pattern JAR_NAME = Pattern.compile("[A-Za-z0-9][\\w.+-]{0,123}\\.jar");
+
+  private final @Nullable Path directory;
+  private final Map<String, JarClassLoader> loadersByDigest = new ConcurrentHashMap<>();
+
+  /** Creates a library, which has no jars if {@code directory} is null. */
+  public FunctionDirectory(@Nullable Path directory) {
+    this.directory = directory;
+  }
+
+  @Override
+  public String computeDigest(String jarName) {
+    return hashContent(readJar(jarName));
+  }
+
+  @Override
+  public UserFunction loadFunction(String jarName, String sha256, String className) {
+    JarClassLoader loader =
+        loadersByDigest.computeIfAbsent(sha256, unused -> openJar(jarName, sha256));
+    String subject = "class %.200s in %s".formatted(className, jarName);
+    if (!loader.containsClass(className)) {
+      throw new PermanentFailureException("there is no " + subject);
+    }
+    try {
+      Class<?> type = loader.loadClass(className);
+      if (!UserFunction.class.isAssignableFrom(type)) {
+        throw new PermanentFailureException(
+            subject + " implements neither ScalarFunction nor AggregateFunction");
+      }
+      return type.asSubclass(UserFunction.class).getConstructor().newInstance();
+    } catch (ReflectiveOperationException | LinkageError | SecurityException failure) {
+      Throwable cause = failure instanceof InvocationTargetException ? failure.getCause() : failure;
+      throw new PermanentFailureException(
+          "cannot create %s with a public constructor without parameters: %.300s"
+              .formatted(subject, cause),
+          failure);
+    }
+  }
+
+  private JarClassLoader openJar(String jarName, String sha256) {
+    byte[] content = readJar(jarName);
+    String actual = hashContent(content);
+    if (!actual.equals(sha256)) {
+      throw new PermanentFailureException(
+          "%s in the function directory %s has the SHA-256 %s, but the job was submitted with %s"
+              .formatted(jarName, directory, actual, sha256));
+    }
+    try {
+      return new JarClassLoader(jarName, content);
+    } catch (IOException | IllegalArgumentException failure) {
+      throw new PermanentFailureException("cannot unpack " + jarName + ": " + failure, failure);
+    }
+  }
+
+  private byte[] readJar(String jarName) {
+    if (!JAR_NAME.matcher(jarName).matches()) {
+      throw new PermanentFailureException(
+          "'%.128s' is not a file name that ends in .jar".formatted(jarName));
+    }
+    if (directory == null) {
+      throw new PermanentFailureException(
+          jarName + " is needed, but --function-directory is not set");
+    }
+    Path file = directory.resolve(jarName);
+    if (!Files.isRegularFile(file)) {
+      throw new PermanentFailureException(
+          "the function directory " + directory + " has no " + jarName);
+    }
+    try (InputStream input = Files.newInputStream(file)) {
+      byte[] content = input.readNBytes(MAX_JAR_BYTES + 1);
+      if (content.length > MAX_JAR_BYTES) {
+        throw new PermanentFailureException(
+            file + " exceeds the limit of " + MAX_JAR_BYTES + " bytes");
+      }
+      return content;
+    } catch (IOException failure) {
+      throw new PermanentFailureException("cannot read " + file + ": " + failure, failure);
+    }
+  }
+
+  private static String hashContent(byte[] content) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+    } catch (NoSuchAlgorithmException failure) {
+      throw new IllegalStateException("every JDK has SHA-256", failure);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.braid.connectors.function;
+
+import dev.braid.api.UserFunction;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The classes and resources of one jar, in memory. They see the JDK and {@code dev.braid.api}, but
+ * none of Braid's libraries, so a jar can bring its own versions of those.
+ */
+final class JarClassLoader extends ClassLoader {
+  private static final String API_PREFIX = UserFunction.class.getPackageName() + ".";
+
+  private final Map<String, byte[]> entries = new HashMap<>();
+
+  JarClassLoader(String jarName, byte[] content) throws IOException {
+    super(jarName, getPlatformClassLoader());
+    int remainingBytes = FunctionDirectory.MAX_JAR_BYTES;
+    try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(content))) {
+      for (ZipEntry entry; (entry = input.getNextEntry()) != null; ) {
+        byte[] bytes = input.readNBytes(remainingBytes + 1);
+        remainingBytes -= bytes.length;
+        if (remainingBytes < 0) {
+          throw new IOException(
+              "its content exceeds the limit of " + FunctionDirectory.MAX_JAR_BYTES + " bytes");
+        }
+        entries.put(entry.getName(), bytes);
+      }
+    }
+  }
+
+  boolean containsClass(String className) {
+    return entries.containsKey(getEntryName(className));
+  }
+
+  @Override
+  public @Nullable InputStream getResourceAsStream(String name) {
+    byte[] bytes = entries.get(name);
+    return bytes == null ? null : new ByteArrayInputStream(bytes);
+  }
+
+  @Override
+  protected Class<?> findClass(String className) throws ClassNotFoundException {
+    if (className.startsWith(API_PREFIX)) {
+      return UserFunction.class.getClassLoader().loadClass(className);
+    }
+    byte[] bytes = entries.get(getEntryName(className));
+    if (bytes == null) {
+      throw new ClassNotFoundException(className + " is not in " + getName());
+    }
+    return defineClass(className, bytes, 0, bytes.length);
+  }
+
+  private static String getEntryName(String className) {
+    return className.replace('.', '/') + ".class";
+  }
+}

@@ -1,0 +1,200 @@
+package dev.braid.sql;
+
+import static dev.braid.sql.QueryGenerator.formatForBraid;
+import static dev.braid.sql.QueryGenerator.formatForPostgres;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** {@code -Dbraid.seed=N} and {@code -Dbraid.queries=N} search further. */
+class PostgresComparisonTest {
+  @RegisterExtension static final TestPostgres POSTGRES = new TestPostgres();
+
+  private static final long SEED = Long.getLong("braid.seed", 1);
+  private static final int QUERY_COUNT = Integer.getInteger("braid.queries", 500);
+  private static final int RECORD_COUNT = 60;
+  private static final String COLUMNS =
+      "k TEXT, m BIGINT, n BIGINT, p DECIMAL(8, 2), q DECIMAL(6, 3), t TIMESTAMP, u TIMESTAMP, b BOOLEAN";
+  private static final String SOURCE_COLUMNS = COLUMNS + ", r ROW(j TEXT)";
+  private static final String FAILURE = "failure";
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+  private static final List<String> RECORDS = new ArrayList<>();
+
+  private final QueryGenerator generator = new QueryGenerator(new Random(SEED));
+
+  @BeforeAll
+  static void insertRecords() throws Exception {
+    try (Statement statement = POSTGRES.getConnection().createStatement()) {
+      statement.execute("CREATE TABLE s (id INT, j TEXT, " + COLUMNS + ")");
+      // A failure ends a query, so this evaluates an expression on one record at a time.
+      statement.execute(
+          """
+          CREATE FUNCTION evaluate(expression TEXT, record_id INT) RETURNS TEXT AS $$
+          DECLARE result TEXT;
+          BEGIN
+            EXECUTE 'SELECT json_build_array(' || expression || ') FROM s WHERE id = ' || record_id INTO result;
+            RETURN result;
+          EXCEPTION WHEN data_exception THEN
+            RETURN CASE WHEN SQLERRM = 'bigint out of range' THEN NULL ELSE 'failure' END;
+          END $$ LANGUAGE plpgsql""");
+    }
+    Random random = new Random(SEED);
+    try (PreparedStatement insert =
+        POSTGRES
+            .getConnection()
+            .prepareStatement(
+                "INSERT INTO s SELECT * FROM json_populate_record(NULL::s, ?::json)")) {
+      for (int id = 0; id < RECORD_COUNT; id++) {
+        ObjectNode record = generateRecord(random).put("id", id);
+        insert.setString(1, record.toString());
+        insert.execute();
+        JsonNode nested = record.remove("j");
+        record.putObject("r").set("j", nested);
+        RECORDS.add(record.toString());
+      }
+    }
+  }
+
+  @Test
+  void expressionsHaveTheSameValuesAndFailOnTheSameRecords() throws Exception {
+    int failureCount = 0;
+    int overflowCount = 0;
+    for (int index = 0; index < QUERY_COUNT; index++) {
+      String text = generator.generateValue();
+      String query = "SELECT %1$s AS c FROM s GROUP BY 1".formatted(formatForBraid(text));
+      LocalView view = compileQuery(query);
+      List<String> results =
+          queryPostgres("SELECT evaluate(?, id) FROM s ORDER BY id", formatForPostgres(text));
+      for (int id = 0; id < RECORD_COUNT; id++) {
+        String rejection = view.addRecord(RECORDS.get(id));
+        List<String> rows = view.takeRows();
+        String result = results.get(id);
+        // PostgreSQL's BIGINT overflows in any step, and Braid's DECIMAL where it is stored.
+        if (result == null || (rejection != null && rejection.endsWith("exceeds 64 bits"))) {
+          overflowCount++;
+          continue;
+        }
+        failureCount += rejection == null ? 0 : 1;
+        assertThat(rejection != null ? FAILURE : normalizeRow(rows.get(0)).get(0))
+            .as("%s on %s (%s)", query, RECORDS.get(id), rejection)
+            .isEqualTo(result.equals(FAILURE) ? FAILURE : normalizeRow(result).get(0));
+      }
+    }
+    assertThat(failureCount).isGreaterThan(QUERY_COUNT);
+    assertThat(overflowCount).isLessThan(QUERY_COUNT * RECORD_COUNT / 100);
+  }
+
+  @Test
+  void queriesHaveTheSameRows() throws Exception {
+    int rowCount = 0;
+    for (int index = 0; index < QUERY_COUNT; index++) {
+      String text = generator.generateQuery();
+      String query = formatForBraid(text);
+      LocalView view = compileQuery(query);
+      RECORDS.forEach(record -> assertThat(view.addRecord(record)).as(query).isNull());
+      List<String> expected =
+          queryPostgres("SELECT row_to_json(v) FROM (" + formatForPostgres(text) + ") v");
+      assertThat(view.takeRows().stream().map(PostgresComparisonTest::normalizeRow))
+          .as(query)
+          .containsExactlyInAnyOrderElementsOf(
+              expected.stream().map(PostgresComparisonTest::normalizeRow).toList());
+      rowCount += expected.size();
+    }
+    assertThat(rowCount).isGreaterThan(5 * QUERY_COUNT);
+  }
+
+  private static LocalView compileQuery(String query) throws Exception {
+    try {
+      return new LocalView(SOURCE_COLUMNS, query);
+    } catch (JobFileException refusal) {
+      throw new AssertionError(query + " is refused: " + refusal.getMessage(), refusal);
+    }
+  }
+
+  private static List<String> queryPostgres(String query, String... parameters) {
+    try (PreparedStatement statement = POSTGRES.getConnection().prepareStatement(query)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setString(index + 1, parameters[index]);
+      }
+      List<String> values = new ArrayList<>();
+      try (ResultSet results = statement.executeQuery()) {
+        while (results.next()) {
+          values.add(results.getString(1));
+        }
+      }
+      return values;
+    } catch (SQLException failure) {
+      throw new AssertionError(query + List.of(parameters) + ": " + failure, failure);
+    }
+  }
+
+  /** Drops trailing zeros, because PostgreSQL has a scale for each value, not for each column. */
+  private static List<String> normalizeRow(String json) {
+    List<String> values = new ArrayList<>();
+    try {
+      for (JsonNode value : MAPPER.readTree(json)) {
+        values.add(
+            value.isNumber()
+                ? value.decimalValue().stripTrailingZeros().toPlainString()
+                : value.toString());
+      }
+    } catch (IOException failure) {
+      throw new AssertionError(json, failure);
+    }
+    return values;
+  }
+
+  private static ObjectNode generateRecord(Random random) {
+    List<String> texts =
+        List.of(
+            "", "a", " a b ", "aaa-b-", "Éé😀a", "A_b%", "\\", "\",]", "12", " -7 ", "1.25",
+            "-.05e1", "Жß");
+    List<String> times =
+        List.of(
+            "2027-01-06T12:20:00.123",
+            "2024-02-29T23:59:59.999",
+            "1969-12-31T23:59:59.5",
+            "2023-01-01T00:00:00",
+            "0999-08-17T05:06:07");
+    ObjectNode record = MAPPER.createObjectNode().put("b", random.nextBoolean());
+    for (String name : List.of("j", "k")) {
+      record.put(name, texts.get(random.nextInt(texts.size())));
+    }
+    for (String name : List.of("t", "u")) {
+      record.put(name, times.get(random.nextInt(times.size())));
+    }
+    for (String name : List.of("m", "n")) {
+      record.put(name, random.nextBoolean() ? random.nextInt(-2, 4) : random.nextInt(-9999, 9999));
+    }
+    record.put(
+        "p",
+        BigDecimal.valueOf(
+            random.nextBoolean() ? 25 * random.nextInt(-4, 8) : random.nextInt(-99999, 99999), 2));
+    record.put(
+        "q",
+        BigDecimal.valueOf(
+            random.nextBoolean() ? 500 * random.nextInt(-2, 4) : random.nextInt(-9999, 9999), 3));
+    for (String name : List.of("j", "k", "m", "n", "p", "q", "t", "u", "b")) {
+      if (random.nextInt(6) == 0) {
+        record.putNull(name);
+      }
+    }
+    return record;
+  }
+}
