@@ -23,7 +23,7 @@ record Query(
   static Query readQuery(TokenCursor tokens) throws JobFileException {
     refuseUnsupportedClause(tokens);
     tokens.expectKeyword("SELECT");
-refuseUnsupportedPrefix(tokens);
+    refuseUnsupportedPrefix(tokens);
     List<Item> items = readItems(tokens);
     if (!tokens.acceptKeyword("FROM")) {
       throw tokens.createExpectationError("',' or FROM");
@@ -69,7 +69,8 @@ refuseUnsupportedPrefix(tokens);
         throw tokens.createError(
             "a view has at most " + MAX_GROUPING_COLUMN_COUNT + " grouping columns");
       }
-      refuseUnsupportedPrefix(tokens); groupBy.add(tokens.readExpression());
+      refuseUnsupportedPrefix(tokens);
+      groupBy.add(tokens.readExpression());
     } while (tokens.acceptKeyword(","));
     return groupBy;
   }

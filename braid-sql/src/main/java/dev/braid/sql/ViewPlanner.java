@@ -133,7 +133,7 @@ final class ViewPlanner {
     checkGrouping(value.expression(), item.value());
     String name = declareOutputName(item, findDefaultName(value));
     int index = findKeyColumn(value);
-return index >= 0 ? new OutputColumn.Key(name, index) : row.buildOutputColumn(name, value);
+    return index >= 0 ? new OutputColumn.Key(name, index) : row.buildOutputColumn(name, value);
   }
 
   /** Refuses an output that the key and the aggregates do not determine. */
@@ -189,7 +189,9 @@ return index >= 0 ? new OutputColumn.Key(name, index) : row.buildOutputColumn(na
   private int findKeyColumn(TypedExpression value) {
     for (int index = 0; index < keyColumns.size(); index++) {
       KeyColumn column = keyColumns.get(index);
-      if (column.value().equals(value.expression()) && column.type() == value.resolveType() && column.scale() == value.scale()) {
+      if (column.value().equals(value.expression())
+          && column.type() == value.resolveType()
+          && column.scale() == value.scale()) {
         return index;
       }
     }

@@ -70,7 +70,8 @@ class ExpressionTest {
           """)
   void failureRejectsTheRecord(String aggregate, String condition, String reason) throws Exception {
     LocalView view =
-        new LocalView(COLUMNS, "SELECT %s AS c FROM s WHERE %s GROUP BY k".formatted(aggregate, condition));
+        new LocalView(
+            COLUMNS, "SELECT %s AS c FROM s WHERE %s GROUP BY k".formatted(aggregate, condition));
 
     assertThat(view.addRecord(RECORD)).startsWith("in view v: ").contains(reason);
     assertThat(view.takeRows()).isEmpty();
@@ -81,7 +82,8 @@ class ExpressionTest {
   void failureBehindAFilterRejectsNothing() throws Exception {
     String query = "SELECT SUM(n / zero) FILTER (WHERE zero <> 0) AS c FROM s GROUP BY k";
     assertThat(runQuery(query, RECORD)).containsExactly("{\"c\":null,\"version\":1}");
-    assertThat(runQuery("SELECT SUM(n / zero) FROM s WHERE zero <> 0 GROUP BY 1 / zero", RECORD)).isEmpty();
+    assertThat(runQuery("SELECT SUM(n / zero) FROM s WHERE zero <> 0 GROUP BY 1 / zero", RECORD))
+        .isEmpty();
   }
 
   @Test
@@ -115,13 +117,15 @@ class ExpressionTest {
             "{\"t\":8}",
             "{\"k\":\"zz\",\"n\":-9223372036854775808}");
 
-    assertThat(rows).containsExactly("{\"a\":\"b\",\"b\":-2,\"min\":\"\",\"max\":-1,\"version\":5}");
+    assertThat(rows)
+        .containsExactly("{\"a\":\"b\",\"b\":-2,\"min\":\"\",\"max\":-1,\"version\":5}");
   }
 
   @Test
   void textBeyondALimitRejectsTheRecord() throws Exception {
     LocalView stored = new LocalView(COLUMNS, "SELECT MAX(k) FROM s GROUP BY n");
-    LocalView computed = new LocalView(COLUMNS, "SELECT COUNT(REPLACE(k, 'x', k)) FROM s GROUP BY n");
+    LocalView computed =
+        new LocalView(COLUMNS, "SELECT COUNT(REPLACE(k, 'x', k)) FROM s GROUP BY n");
 
     assertThat(stored.addRecord(createTextRecord(16 << 10))).isNull();
     assertThat(stored.addRecord(createTextRecord((16 << 10) + 1))).contains("limit of 16384 bytes");

@@ -41,7 +41,12 @@ class UserFunctionTest {
   private static final class Summarize implements ScalarFunction {
     @Override
     public Signature getSignature() {
-      return Signature.of(SqlType.VARCHAR, SqlType.VARCHAR, SqlType.ofDecimal(2), SqlType.TIMESTAMP, SqlType.BOOLEAN);
+      return Signature.of(
+          SqlType.VARCHAR,
+          SqlType.VARCHAR,
+          SqlType.ofDecimal(2),
+          SqlType.TIMESTAMP,
+          SqlType.BOOLEAN);
     }
 
     @Override
@@ -93,7 +98,8 @@ class UserFunctionTest {
 
   @Test
   void functionsGetTypedArgumentsAndSkipNull() throws Exception {
-    LocalView view = createView("SELECT summarize(k, n, t, n > 0) AS d, padding(n) * 2 AS a FROM s GROUP BY d");
+    LocalView view =
+        createView("SELECT summarize(k, n, t, n > 0) AS d, padding(n) * 2 AS a FROM s GROUP BY d");
 
     view.addRecord("{\"k\":\"x\",\"n\":3,\"t\":1}");
     view.addRecord("{\"k\":\"x\",\"n\":3,\"t\":1}");
@@ -111,7 +117,8 @@ class UserFunctionTest {
     LocalView view = createView("SELECT padding(n) AS a FROM s GROUP BY summarize(k, 1, 0, TRUE)");
 
     assertThat(view.addRecord("{\"k\":\"exception\"}"))
-        .isEqualTo("in view v: function summarize (Summarize in a.jar) has thrown java.lang.IllegalStateException: no rate");
+        .isEqualTo(
+            "in view v: function summarize (Summarize in a.jar) has thrown java.lang.IllegalStateException: no rate");
     assertThat(view.addRecord("{\"k\":\"type\"}")).contains("expected a java.lang.String");
     assertThat(view.addRecord("{\"n\":-1}")).contains("function padding", "NegativeArraySize");
     assertThat(view.addRecord("{\"n\":65537}")).contains("the limit is 65536");
@@ -161,7 +168,10 @@ class UserFunctionTest {
     assertThatExceptionOfType(MissingLibraryException.class)
         .isThrownBy(() -> JobCompiler.compileJob(DECLARATIONS, Map.of()));
     assertThatExceptionOfType(JobFileException.class)
-        .isThrownBy(() -> JobCompiler.compileJob("CREATE FUNCTION round AS 'A' USING JAR 'a.jar'", Map.of(), LIBRARY))
+        .isThrownBy(
+            () ->
+                JobCompiler.compileJob(
+                    "CREATE FUNCTION round AS 'A' USING JAR 'a.jar'", Map.of(), LIBRARY))
         .withMessageContaining("is a built-in function");
   }
 

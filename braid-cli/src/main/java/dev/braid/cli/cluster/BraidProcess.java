@@ -59,6 +59,7 @@ final class BraidProcess implements NodeProcess {
     arguments.add("--coordinators=" + formatCoordinatorAddresses());
     arguments.add("--storage=" + directory.formatStorageUri(cluster.settings()));
     arguments.add("--data-directory=" + getDataDirectory());
+    arguments.add("--function-directory=" + directory.getFunctionDirectory());
     if (layout.role() == NodeRole.WORKER) {
       arguments.add("--rack=" + cluster.formatRack(layout));
       arguments.add("--threads=" + jvmOptions.getWorkerThreadCount());

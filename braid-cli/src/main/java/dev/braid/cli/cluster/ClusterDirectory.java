@@ -29,6 +29,10 @@ record ClusterDirectory(Path root) {
     return root.resolve(nodeId);
   }
 
+  Path getFunctionDirectory() {
+    return root.resolve("functions");
+  }
+
   Path getLogFile(String nodeId) {
     return root.resolve("logs").resolve(nodeId + ".log");
   }

@@ -2,9 +2,11 @@ package dev.braid.cli.job;
 
 import dev.braid.cli.CommandException;
 import dev.braid.cli.TextFiles;
+import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
+import dev.braid.sql.MissingLibraryException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -45,18 +47,20 @@ public final class JobFileOptions {
   }
 
   /** Compiles the file, and reports a mistake as {@code FILE:line:column: cause}. */
-  public JobPlan compileJob(Map<String, String> defaultParameters) {
+  public void checkJob(Map<String, String> defaultParameters) {
     try {
-      return JobCompiler.compileJob(getText(), mergeParameters(defaultParameters));
+      JobCompiler.compileJob(getText(), mergeParameters(defaultParameters));
+    } catch (MissingLibraryException e) {
+      // Only the cluster has the jars, so it checks the rest of the file.
     } catch (JobFileException e) {
       throw describeMistake(e);
     }
   }
 
   /** Compiles the file to run without Kafka, so that the Kafka options need no values. */
-  public JobPlan compileLocalJob() {
+  public JobPlan compileLocalJob(FunctionLibrary functions) {
     try {
-      return JobCompiler.compileLocalJob(getText(), parameters, null);
+      return JobCompiler.compileLocalJob(getText(), parameters, functions);
     } catch (JobFileException e) {
       throw describeMistake(e);
     }

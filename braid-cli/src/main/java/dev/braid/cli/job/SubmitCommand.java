@@ -41,7 +41,7 @@ public final class SubmitCommand implements Runnable {
             .findLocalManifest()
             .map(local -> Map.of("kafka", local.kafka()))
             .orElse(Map.of());
-    jobFile.compileJob(defaultParameters);
+    jobFile.checkJob(defaultParameters);
     String jobName = name != null ? name : getBaseName();
     BraidClient client = clientOptions.openClient();
     client.submitJob(

@@ -55,6 +55,12 @@ abstract class NodeCommand implements Callable<Integer> {
   private Path dataDirectory;
 
   @Option(
+      names = "--function-directory",
+      paramLabel = "PATH",
+      description = "The jars that CREATE FUNCTION can use. Default: none.")
+  private @Nullable Path functionDirectory;
+
+  @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
       defaultValue = "127.0.0.1:7401",
@@ -102,6 +108,7 @@ abstract class NodeCommand implements Callable<Integer> {
                   coordinatorAddresses,
                   storage,
                   dataDirectory,
+                  functionDirectory,
                   security.readSettings(System.getenv()),
                   security.readKafkaSettings()));
     } catch (IOException | IllegalArgumentException e) {

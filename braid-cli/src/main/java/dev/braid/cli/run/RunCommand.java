@@ -1,15 +1,20 @@
 package dev.braid.cli.run;
 
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Progress;
 import dev.braid.cli.job.JobFileOptions;
+import dev.braid.connectors.function.FunctionDirectory;
+import dev.braid.core.plan.JobPlan;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -38,12 +43,21 @@ public final class RunCommand implements Callable<Integer> {
       description = "One JSON object on each line, in UTF-8. - is standard input.")
   private String inputPath;
 
+  @Option(
+      names = "--function-directory",
+      paramLabel = "PATH",
+      description = "The jars that CREATE FUNCTION can use. Default: none.")
+  private @Nullable Path functionDirectory;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = command.commandLine().getOut();
-    try (LocalRun run = new LocalRun(jobFile.compileLocalJob(), ROW_MEMORY_BYTES)) {
+    JobPlan plan = jobFile.compileLocalJob(new FunctionDirectory(functionDirectory));
+    try (LocalRun run = new LocalRun(plan, ROW_MEMORY_BYTES)) {
       evaluateInput(run);
       run.printResults(output, command.commandLine().getErr());
+    } catch (PermanentFailureException failure) {
+      throw new CommandException(String.valueOf(failure.getMessage()), failure);
     }
     if (output.checkError()) {
       throw new CommandException("cannot write all rows to standard output");
@@ -61,10 +75,11 @@ public final class RunCommand implements Callable<Integer> {
     } catch (IOException exception) {
       throw new CommandException("cannot read the input " + exception.getMessage(), exception);
     } catch (ExecutionException exception) {
+      Throwable cause = exception.getCause();
       String reason =
-          exception.getCause() instanceof IOException failure
-              ? failure.getMessage()
-              : String.valueOf(exception.getCause());
+          cause instanceof IOException || cause instanceof PermanentFailureException
+              ? cause.getMessage()
+              : String.valueOf(cause);
       throw new CommandException(
           "cannot process the input " + inputPath + ": " + reason, exception);
     }

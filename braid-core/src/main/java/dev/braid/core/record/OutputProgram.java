@@ -69,7 +69,8 @@ final class OutputProgram {
       return input.value;
     }
     // A literal needs no key, even if it is one, and must have its value from the start.
-    if (expression instanceof Expression.Leaf && !(expression instanceof Expression.ColumnReference)) {
+    if (expression instanceof Expression.Leaf
+        && !(expression instanceof Expression.ColumnReference)) {
       return null;
     }
     int index = view.keyColumns().stream().map(KeyColumn::value).toList().indexOf(expression);

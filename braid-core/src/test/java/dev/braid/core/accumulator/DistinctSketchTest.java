@@ -69,7 +69,8 @@ class DistinctSketchTest {
       return blobs.get(0);
     }
     int split = 1 + random.nextInt(blobs.size() - 1);
-    return sketch.mergeBlobs(mergeTree(blobs.subList(0, split)), mergeTree(blobs.subList(split, blobs.size())));
+    return sketch.mergeBlobs(
+        mergeTree(blobs.subList(0, split)), mergeTree(blobs.subList(split, blobs.size())));
   }
 
   private static List<byte[]> createBlobs(int valueCount) {

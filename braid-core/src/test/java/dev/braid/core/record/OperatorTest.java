@@ -34,7 +34,10 @@ class OperatorTest {
   void arithmeticIsExactAroundTheLimitsOf64Bits() {
     List<BigInteger> numbers =
         Stream.of(2, 31, 32, 62, 63, 64)
-            .flatMap(bits -> Stream.of(-3, -2, -1, 0, 1).map(delta -> BigInteger.TWO.pow(bits).add(BigInteger.valueOf(delta))))
+            .flatMap(
+                bits ->
+                    Stream.of(-3, -2, -1, 0, 1)
+                        .map(delta -> BigInteger.TWO.pow(bits).add(BigInteger.valueOf(delta))))
             .flatMap(number -> Stream.of(number, number.negate()))
             .toList();
     Value[] arguments = {new Value(), new Value()};
@@ -46,7 +49,8 @@ class OperatorTest {
             for (BigInteger y : numbers) {
               arguments[0].setInteger(x);
               arguments[1].setInteger(y);
-              BigInteger expected = reference.apply(new BigDecimal(x), new BigDecimal(y)).toBigIntegerExact();
+              BigInteger expected =
+                  reference.apply(new BigDecimal(x), new BigDecimal(y)).toBigIntegerExact();
               assertThat(operator.computeResult()).isNull();
               assertThat(result.toBigInteger()).as("%s %s %s", x, operation, y).isEqualTo(expected);
               assertThat(result.wide != null).isEqualTo(expected.bitLength() >= Long.SIZE);
@@ -57,12 +61,15 @@ class OperatorTest {
 
   @Test
   void decimalTextMatchesBigDecimal() {
-    List<String> pieces = List.of("0", "5", "49", "9", ".", ".", "-", "+", "e", "922337203685477580", "7", "8");
+    List<String> pieces =
+        List.of("0", "5", "49", "9", ".", ".", "-", "+", "e", "922337203685477580", "7", "8");
     Random random = new Random(1);
     int acceptedCount = 0;
     for (int trial = 0; trial < 100_000; trial++) {
       StringBuilder text = new StringBuilder();
-      random.ints(random.nextInt(6), 0, pieces.size()).forEach(index -> text.append(pieces.get(index)));
+      random
+          .ints(random.nextInt(6), 0, pieces.size())
+          .forEach(index -> text.append(pieces.get(index)));
       if (text.toString().matches(".*e[-+]?[0-9]{3}.*")) {
         continue;
       }
@@ -71,7 +78,9 @@ class OperatorTest {
       Value value = new Value();
       value.setText(text.toString());
       ByteWriter written = new ByteWriter();
-      if (mayRound ? DecimalText.parseRounded(value, scale) : DecimalText.parseExact(value, scale)) {
+      if (mayRound
+          ? DecimalText.parseRounded(value, scale)
+          : DecimalText.parseExact(value, scale)) {
         DecimalText.writeDecimal(value, scale, written);
         acceptedCount++;
       }
@@ -105,7 +114,9 @@ class OperatorTest {
   /** Returns the empty string if the text is refused. */
   private static String formatReference(String text, int scale, boolean mayRound) {
     try {
-      BigDecimal number = new BigDecimal(text).setScale(scale, mayRound ? RoundingMode.HALF_UP : RoundingMode.UNNECESSARY);
+      BigDecimal number =
+          new BigDecimal(text)
+              .setScale(scale, mayRound ? RoundingMode.HALF_UP : RoundingMode.UNNECESSARY);
       return number.unscaledValue().bitLength() < Long.SIZE ? number.toPlainString() : "";
     } catch (NumberFormatException | ArithmeticException invalid) {
       return "";

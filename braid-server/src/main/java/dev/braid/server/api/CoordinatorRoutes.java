@@ -3,6 +3,7 @@ package dev.braid.server.api;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.server.api.OverviewCache.Observation;
@@ -42,12 +43,13 @@ public final class CoordinatorRoutes {
       Supplier<ClusterState> clusterState,
       NodeClient client,
       TopicAdministrator topics,
+      FunctionLibrary functions,
       Executor submissionExecutor) {
     this.access = access;
     this.clusterState = clusterState;
     this.client = client;
     directory = new JobDirectory(client, clusterState);
-    submitter = new JobSubmitter(access, topics, submissionExecutor);
+    submitter = new JobSubmitter(access, topics, functions, submissionExecutor);
   }
 
   public void addRoutes(Router router) {

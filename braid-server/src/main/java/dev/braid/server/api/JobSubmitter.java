@@ -9,6 +9,7 @@ import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobDefaults;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.JobSubmission;
+import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
@@ -33,10 +34,16 @@ final class JobSubmitter {
 
   private final CoordinatorAccess access;
   private final TopicAdministrator topics;
+  private final FunctionLibrary functions;
   private final Executor executor;
   private final Semaphore permits = new Semaphore(MAX_PENDING_SUBMISSIONS);
 
-  JobSubmitter(CoordinatorAccess access, TopicAdministrator topics, Executor blockingExecutor) {
+  JobSubmitter(
+      CoordinatorAccess access,
+      TopicAdministrator topics,
+      FunctionLibrary functions,
+      Executor blockingExecutor) {
+    this.functions = functions;
     this.topics = topics;
     this.access = access;
     executor = blockingExecutor;
@@ -58,7 +65,7 @@ final class JobSubmitter {
   private BiConsumer<Coordinator, Callback<JobTopology>> prepareJob(
       byte[] body, ClusterSnapshot cluster) {
     try {
-      SubmitRequest request = SubmitRequest.parseBody(body);
+      SubmitRequest request = SubmitRequest.parseBody(body, functions);
       for (JobStatus job : cluster.jobs()) {
         if (job.topology().name().equals(request.name())
             && job.state() != JobStatus.State.DELETING) {

@@ -2,6 +2,7 @@ package dev.braid.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.core.coordinator.JobSubmission;
+import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Json;
@@ -28,7 +29,7 @@ record SubmitRequest(String name, JobPlan plan, @Nullable Integer aggregateCount
    * Throws {@link IllegalArgumentException} for an invalid name, and otherwise {@link
    * HttpException}.
    */
-  static SubmitRequest parseBody(byte[] body) {
+  static SubmitRequest parseBody(byte[] body, FunctionLibrary functions) {
     JsonNode root = Json.parseObject(body);
     String name = getText("name", root.path("name"));
     JobSubmission.checkName(name);
@@ -37,13 +38,14 @@ record SubmitRequest(String name, JobPlan plan, @Nullable Integer aggregateCount
       String text = root.get("parallelism").toString();
       aggregateCount = (int) Request.parseLong("parallelism", text, 1, MAX_AGGREGATE_COUNT);
     }
-    JobPlan plan = compileJob(getText("sql", root.path("sql")), getParameters(root));
+    JobPlan plan = compileJob(getText("sql", root.path("sql")), getParameters(root), functions);
     return new SubmitRequest(name, plan, aggregateCount);
   }
 
-  private static JobPlan compileJob(String sql, Map<String, String> parameters) {
+  private static JobPlan compileJob(
+      String sql, Map<String, String> parameters, FunctionLibrary functions) {
     try {
-      return JobCompiler.compileJob(sql, parameters);
+      return JobCompiler.compileJob(sql, parameters, functions);
     } catch (JobFileException mistake) {
       String message = String.valueOf(mistake.getMessage());
       JobFileError error =

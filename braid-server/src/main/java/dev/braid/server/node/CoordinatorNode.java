@@ -68,6 +68,7 @@ public final class CoordinatorNode {
             () -> clusterState,
             runtime.client,
             runtime.topics,
+            runtime.functions,
             runtime.startPool("submission", SUBMISSION_THREAD_COUNT))
         .addRoutes(router);
     return runtime.startServing(

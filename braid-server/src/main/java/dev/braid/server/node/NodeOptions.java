@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param coordinatorAddresses the {@code host:port} of every coordinator's node traffic as this
  *     node dials it. A coordinator's list includes itself
  * @param dataDirectory is created and locked, and may be deleted between runs
+ * @param functionDirectory holds the jars of user-defined functions; null if there are none
  * @param security null for a node without TLS and tokens, which may listen only on loopback
  * @param kafka the settings for the Kafka clusters that need TLS or SASL
  */
@@ -26,6 +27,7 @@ public record NodeOptions(
     List<String> coordinatorAddresses,
     URI storage,
     Path dataDirectory,
+    @Nullable Path functionDirectory,
     @Nullable SecuritySettings security,
     List<KafkaSettings> kafka) {
   private static final Pattern LABEL = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");

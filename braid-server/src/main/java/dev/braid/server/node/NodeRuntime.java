@@ -1,5 +1,6 @@
 package dev.braid.server.node;
 
+import dev.braid.connectors.function.FunctionDirectory;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.storage.BlockingObjectStores;
 import dev.braid.connectors.storage.ObjectStorePool;
@@ -46,6 +47,7 @@ final class NodeRuntime {
   final NodeMetrics metrics;
   final NodeClient client;
   final TopicAdministrator topics;
+  final FunctionDirectory functions;
   final ObjectStorePool objectStore;
 
   /** Owns both listeners: a worker's loop for task traffic, or a coordinator's control loop. */
@@ -84,6 +86,7 @@ final class NodeRuntime {
                 options.httpAddress().getAdvertisedHost(),
                 startPool("tls", TLS_THREAD_COUNT));
     client = new NodeClient(httpExecutor, resolver, tls);
+    functions = new FunctionDirectory(options.functionDirectory());
     topics = new TopicAdministrator(options.kafka());
     metrics = new NodeMetrics(httpExecutor);
     objectStore =

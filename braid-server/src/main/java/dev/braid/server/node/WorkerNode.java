@@ -56,6 +56,7 @@ public final class WorkerNode {
 
   private final NodeRuntime runtime;
   private final KafkaConnectors kafka;
+
   private final BackgroundPool background;
   private final StoreResources storeResources;
   private final BufferBudget bufferBudget = new BufferBudget(OUTPUT_BUFFER_BYTES);
@@ -70,6 +71,7 @@ public final class WorkerNode {
   private WorkerNode(WorkerOptions options, NodeResources resources) throws IOException {
     runtime = new NodeRuntime(options.node(), options.rack(), resources);
     kafka = resources.addResource(new KafkaConnectors(options.node().kafka()));
+
     int threadCount = Math.max(MIN_BACKGROUND_THREAD_COUNT, options.loopCount());
     background = runtime.startPool("background", threadCount);
     // One thread stays free for sinks and checkpoints.
@@ -151,6 +153,7 @@ public final class WorkerNode {
   }
 
   private void applyAssignment(int loopIndex, HostAssignment assignment) {
+    assignment.jobs().forEach(job -> job.getTopology().plan().linkFunctions(runtime.functions));
     taskLoops.applyAssignment(loopIndex, assignment);
     warmUp.handleAssignment(assignment);
     if (loopIndex == 0) {

@@ -84,6 +84,7 @@ class NodeStartTest {
             directory.toUri(),
             directory.resolve(id),
             null,
+            null,
             List.of());
     return WorkerNode.start(new WorkerOptions(options, "rack", 1));
   }

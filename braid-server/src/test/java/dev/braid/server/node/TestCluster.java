@@ -134,6 +134,7 @@ final class TestCluster implements AutoCloseable {
         coordinators,
         directory.resolve("storage").toUri(),
         directory.resolve(id),
+        null,
         security,
         kafkaSettings);
   }

@@ -37,7 +37,9 @@ class MemoryBudgetTest {
   void blobsCountTowardTheBudgetAndSurviveEvictionAndRestore() {
     worker.merger = TestTask.CONCATENATION;
     TestTask task = worker.restoreTask();
-    for (int round = 0; round < 2; round++) { feedKeys(task, 0, 4000); }
+    for (int round = 0; round < 2; round++) {
+      feedKeys(task, 0, 4000);
+    }
 
     assertThat(worker.sumStoredBytes()).isGreaterThan(5 * BUDGET_BYTES);
     assertThat(peakMemoryBytes).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES * 11 / 10);

@@ -1,0 +1,178 @@
+package dev.braid.systemtests.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.api.UserFunction;
+import dev.braid.cli.client.TaskInfo;
+import dev.braid.cli.cluster.NodeEntry;
+import dev.braid.cli.cluster.NodeRole;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Builds the example functions, and runs them beside every built-in aggregate. */
+class UserFunctionIT {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster("--workers 2 --coordinators 1 --worker-memory 512m --worker-threads 1");
+
+  private static final Path EXAMPLES = BraidScript.CHECKOUT.resolve("examples");
+
+  private final BraidScript braid = CLUSTER.getScript();
+  private final Topics topics = new Topics(CLUSTER.readManifest().kafka());
+  private final Path functionDirectory = CLUSTER.getDirectory().resolve("functions");
+  private final Path jar = functionDirectory.resolve("pricing-1.jar");
+  private final List<String> records = new ArrayList<>();
+  private final Random random = new Random(1);
+
+  @Test
+  void clusterMatchesALocalRunThroughFailuresAndNeverRunsAnotherJar() throws Exception {
+    String functionJob = EXAMPLES.resolve("functions/net-prices.sql").toString();
+    topics.createTopic("orders", 2);
+    sendOrders();
+    assertThat(braid.runCommand("submit", functionJob).expectFailure())
+        .contains("has no pricing-1.jar");
+    byte[] original = buildJar();
+    braid.runCommand("submit", functionJob).expectSuccess();
+    braid.runCommand("submit", EXAMPLES.resolve("pricing.sql").toString()).expectSuccess();
+    sendOrders();
+    assertClusterMatchesLocalRuns();
+
+    Files.write(jar, new byte[] {1}, StandardOpenOption.APPEND);
+    restartWorkers();
+    sendOrders();
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(braid.runCommand("status", "net-prices").output())
+                .contains("failed", "pricing-1.jar", "but the job was submitted with"));
+
+    Files.write(jar, original);
+    Polling.waitUntilAsserted(this::restartFailedTasks);
+    assertClusterMatchesLocalRuns();
+  }
+
+  private byte[] buildJar() throws Exception {
+    Path classes = braid.directory().resolve("classes");
+    String api =
+        Path.of(UserFunction.class.getProtectionDomain().getCodeSource().getLocation().toURI())
+            .toString();
+    List<String> arguments = new ArrayList<>(List.of("-cp", api, "-d", classes.toString()));
+    try (Stream<Path> files = Files.list(EXAMPLES.resolve("functions"))) {
+      files.map(Path::toString).filter(name -> name.endsWith(".java")).forEach(arguments::add);
+    }
+    runTool("javac", arguments.toArray(String[]::new));
+    Files.createDirectories(functionDirectory);
+    runTool("jar", "--create", "--file", jar.toString(), "-C", classes.toString(), ".");
+    try (URLClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()})) {
+      loader
+          .loadClass("example.CheckFunctions")
+          .getMethod("main", String[].class)
+          .invoke(null, (Object) new String[0]);
+    }
+    return Files.readAllBytes(jar);
+  }
+
+  /** One item is hot and has thousands of customers. One country has no tax rate. */
+  private void sendOrders() throws Exception {
+    for (int partition = 0; partition < 2; partition++) {
+      List<String> orders = new ArrayList<>();
+      for (int index = 0; index < 10_000; index++) {
+        orders.add(
+            """
+            {"ts":%s,"item_id":"item-%s","status":"%s","quantity":%s,"price":%s.%s,\
+            "customer":{"id":"c-%s","address":{"country":"%s"}}}"""
+                .formatted(
+                    random.nextInt(1000),
+                    random.nextBoolean() ? 0 : random.nextInt(200),
+                    random.nextBoolean() ? "paid" : "refunded",
+                    random.nextInt(5),
+                    random.nextInt(1000),
+                    random.nextInt(100),
+                    random.nextInt(20_000),
+                    List.of("DE", "FR", "XX").get(random.nextInt(3))));
+      }
+      topics.sendValues("orders", partition, orders);
+      records.addAll(orders);
+    }
+  }
+
+  private void restartWorkers() throws Exception {
+    for (NodeEntry node : CLUSTER.readManifest().nodes()) {
+      if (node.role() == NodeRole.WORKER) {
+        CLUSTER.openNodes().killNode(node.id());
+        CLUSTER.runClusterCommand("start-node", node.id()).expectSuccess();
+      }
+    }
+  }
+
+  /** Passes once every task runs. */
+  private void restartFailedTasks() {
+    List<TaskInfo> tasks = CLUSTER.openWorkerClients().get(0).listTasks("net-prices");
+    for (TaskInfo task : tasks) {
+      if (task.state().equals("failed")) {
+        braid.runCommand("restart", "net-prices", task.id());
+      }
+    }
+    assertThat(tasks).allMatch(TaskInfo::isRunning);
+  }
+
+  private void assertClusterMatchesLocalRuns() throws IOException {
+    Files.write(braid.directory().resolve("orders.jsonl"), records);
+    List<String> netPrices = runLocally("functions/net-prices.sql");
+    List<String> prices = runLocally("pricing.sql");
+    assertThat(netPrices).hasSize(200);
+    Polling.waitUntilAsserted(
+        () -> {
+          assertThat(topics.readLastValues("net-prices").values())
+              .containsExactlyInAnyOrderElementsOf(netPrices);
+          assertThat(topics.readLastValues("prices").values())
+              .containsExactlyInAnyOrderElementsOf(prices);
+        });
+    JsonNode hotRow =
+        CLUSTER
+            .openWorkerClients()
+            .get(0)
+            .getRows(
+                "pricing",
+                "prices",
+                List.of(List.of("item-0", "DE")),
+                Polling.TIMEOUT.dividedBy(10))
+            .get(0)
+            .row();
+    assertThat(prices.get(0))
+        .contains(
+            "\"latest_status\":" + hotRow.get("latest_status"),
+            "\"customers\":" + hotRow.get("customers") + ",");
+    assertThat(hotRow.get("customers").asLong()).isGreaterThan(1024);
+  }
+
+  /** Returns the rows as a result topic has them. */
+  private List<String> runLocally(String job) {
+    return braid
+        .runCommand(
+            "run",
+            EXAMPLES.resolve(job).toString(),
+            "--input=orders.jsonl",
+            "--function-directory=" + functionDirectory)
+        .expectSuccess()
+        .lines()
+        .map(row -> row.replaceFirst("\"view\":\"\\w+\",", ""))
+        .toList();
+  }
+
+  private static void runTool(String name, String... arguments) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
+  }
+}
