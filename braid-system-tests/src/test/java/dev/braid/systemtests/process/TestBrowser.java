@@ -1,16 +1,14 @@
 package dev.braid.systemtests.process;
 
+import static dev.braid.systemtests.OmittedTests.findProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.systemtests.OmittedTests;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.logging.Level;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
@@ -35,12 +33,7 @@ final class TestBrowser implements ExecutionCondition, BeforeEachCallback, After
 
   @Override
   public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
-    boolean isInstalled =
-        findProgram("chromium").isPresent() && findProgram("chromedriver").isPresent();
-    if (isInstalled || System.getenv("BRAID_REQUIRE_CHROMIUM") != null) {
-      return ConditionEvaluationResult.enabled("Chromium is installed or required");
-    }
-    return OmittedTests.reportOmission(context, "the programs chromium and chromedriver on PATH");
+    return OmittedTests.requirePrograms(context, "chromium", "chromedriver");
   }
 
   @Override
@@ -129,12 +122,5 @@ final class TestBrowser implements ExecutionCondition, BeforeEachCallback, After
   void enterText(String selector, String text) {
     driver.findElement(By.cssSelector(selector)).clear();
     driver.findElement(By.cssSelector(selector)).sendKeys(text + "\n");
-  }
-
-  private static Optional<File> findProgram(String name) {
-    return Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
-        .map(directory -> new File(directory, name))
-        .filter(File::canExecute)
-        .findFirst();
   }
 }

@@ -19,11 +19,7 @@ public final class TestMinio implements ExecutionCondition, BeforeAllCallback, A
 
   @Override
   public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
-    if (LocalMinio.findExecutable().isPresent() || System.getenv("BRAID_REQUIRE_MINIO") != null) {
-      return ConditionEvaluationResult.enabled("MinIO is installed or required");
-    }
-    return OmittedTests.reportOmission(
-        context, "the program minio on PATH. See docs/object-stores.md");
+    return OmittedTests.requirePrograms(context, "minio");
   }
 
   @Override
