@@ -111,8 +111,14 @@ final class BenchmarkOptions {
       names = "--celebrity-period",
       paramLabel = "TIME",
       description =
-          "Throughput: changes the celebrity after this much input at --rate. Default: 5s.")
-  private Duration celebrityPeriod = Duration.ofSeconds(5);
+          "Changes the celebrity after this much input at --rate. Default: 5s for throughput, never for freshness.")
+  private @Nullable Duration celebrityPeriod;
+
+  @Option(
+      names = "--past-hot-keys",
+      paramLabel = "N",
+      description = "Freshness: makes this many sellers hot once before the warm-up. Default: 0.")
+  private int pastHotKeyCount;
 
   @Option(
       names = "--celebrity-share",
@@ -209,20 +215,31 @@ final class BenchmarkOptions {
     if (rate < MIN_RATE) {
       throw new CommandException("--rate is " + rate + ", but must be at least " + MIN_RATE);
     }
-    return createWorkload(Workload.CONSTANT_CELEBRITY);
+    return createWorkload(
+        celebrityPeriod == null
+            ? Workload.CONSTANT_CELEBRITY
+            : Workload.countEvents(celebrityPeriod, rate));
   }
 
   Workload createThroughputWorkload() {
-    return createWorkload(Workload.countEvents(celebrityPeriod, rate));
+    return createWorkload(
+        Workload.countEvents(
+            Objects.requireNonNullElse(celebrityPeriod, Duration.ofSeconds(5)), rate));
   }
 
   FreshnessOptions createFreshnessOptions(boolean hasPeers) {
+    if (pastHotKeyCount < 0 || pastHotKeyCount > sellerCount) {
+      throw new CommandException(
+          "--past-hot-keys is %d, but must be from 0 to --sellers, %d"
+              .formatted(pastHotKeyCount, sellerCount));
+    }
     return new FreshnessOptions(
         Objects.requireNonNullElse(warmUp, Duration.ofSeconds(isQuick ? 6 : 15)),
         Objects.requireNonNullElse(steadyWindow, Duration.ofSeconds(isQuick ? 4 : 15)),
         Objects.requireNonNullElse(faultWindow, Duration.ofSeconds(isQuick ? 5 : 30)),
         hold,
         commitInterval,
+        pastHotKeyCount,
         hasPeers ? listPeerFaults() : listFaults());
   }
 

@@ -38,6 +38,9 @@ public final class FreshnessBenchmark {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration LAST_PROBE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Allows for the time between two windows, in which the celebrity goes on changing. */
+  private static final Duration REPAIR_TIME = Duration.ofSeconds(10);
+
   private final Engine engine;
   private final String kafka;
   private final boolean hasHttp;
@@ -50,7 +53,6 @@ public final class FreshnessBenchmark {
   private final ProbeTracker topicTracker;
   private final Violations violations = new Violations();
 
-  /** The workload's celebrity must be constant. */
   public FreshnessBenchmark(
       Engine engine,
       String kafka,
@@ -64,7 +66,12 @@ public final class FreshnessBenchmark {
     this.options = options;
     this.output = output;
     generator = new EventGenerator(workload);
-    keys = new ProbeKeys(generator.getCelebrity(0), workload.sellerCount());
+    keys =
+        ProbeKeys.selectKeys(
+            workload,
+            options
+                .getTotalDuration()
+                .plus(REPAIR_TIME.multipliedBy(1L + options.faults().size())));
     httpTracker = new ProbeTracker(keys);
     topicTracker = new ProbeTracker(keys);
   }
@@ -80,21 +87,40 @@ public final class FreshnessBenchmark {
       if (hasHttp) {
         poller.startPolling();
       }
+      PastHotKeys pastHotKeys = writePastHotKeys();
       Timeline timeline = runTimeline(verifier);
       waitUntilProbesAreIncluded();
       poller.close();
 
       output.println("verifying every key");
+      verifier.countEvents(pastHotKeys::generateEvent, pastHotKeys.countEvents());
       verifier.countEvents(this::generateEvent, timeline.eventCount());
       List<Probe> probes = timeline.probes();
       verifier.countEvents(index -> probes.get((int) index).getEvent(), probes.size());
       Verification verification = verifier.verifyResults(engine.openHttpClients());
       FreshnessReport report = createReport(timeline);
       List<String> lines = reportDriver(timeline, poller.getFailedRequestCount());
+      if (pastHotKeys.sellerCount() > 0) {
+        lines.add(pastHotKeys.describeSplit(engine));
+      }
       lines.addAll(report.reportWindows(timeline.windows(), output));
       return new BenchmarkResult(
           "freshness", lines, report.formatSeriesRows(timeline.windows()), verification);
     }
+  }
+
+  /** One writer keeps the events of each partition in order. */
+  private PastHotKeys writePastHotKeys() throws InterruptedException {
+    List<KafkaEventWriter> writers = openWriters(1);
+    PastHotKeys pastHotKeys =
+        new PastHotKeys(options.pastHotKeyCount(), writers.get(0).getPartitionCount());
+    LoadRunner.startLoad(
+            pastHotKeys::generateEvent,
+            LoadRunner.UNLIMITED_RATE,
+            pastHotKeys.countEvents(),
+            writers)
+        .awaitCompletion();
+    return pastHotKeys;
   }
 
   private Timeline runTimeline(ResultVerifier verifier) throws IOException, InterruptedException {
@@ -127,7 +153,7 @@ public final class FreshnessBenchmark {
           new FaultSequence(
                   engine,
                   options,
-                  paths.getKeyPath(View.SELLERS, keys.celebrity()),
+                  paths.getKeyPath(View.SELLERS, keys.getCelebrity(0)),
                   () -> load.getEventCount() + probeLoad.getEventCount(),
                   output)
               .runWindows();

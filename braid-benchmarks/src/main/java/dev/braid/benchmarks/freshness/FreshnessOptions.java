@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hold how long a fault that holds a task keeps it down
  * @param commitInterval null for each engine's own
+ * @param pastHotKeyCount the number of sellers that were hot before the warm-up
  */
 public record FreshnessOptions(
     Duration warmUp,
@@ -17,6 +18,7 @@ public record FreshnessOptions(
     Duration faultWindow,
     Duration hold,
     @Nullable Duration commitInterval,
+    int pastHotKeyCount,
     List<Fault> faults) {
 
   Duration getWindow(Fault fault) {

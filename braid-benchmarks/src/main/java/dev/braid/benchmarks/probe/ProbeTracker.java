@@ -22,7 +22,7 @@ public final class ProbeTracker implements RowListener {
     for (View view : View.values()) {
       Map<Integer, KeyState> states = new HashMap<>();
       for (int key : keys.listKeys(view)) {
-        boolean isHot = view == View.SELLERS && key == keys.celebrity();
+        boolean isHot = view == View.SELLERS && keys.isCelebrity(key);
         states.put(key, new KeyState(isHot ? new RevenueDecoder() : new VersionDecoder()));
       }
       keyStates.put(view, states);

@@ -48,9 +48,9 @@ public final class ProbeWriter implements EventWriter {
     long dueNanos = startNanos + firstIndex * NANOS_PER_PROBE;
     for (Event event : events) {
       long slot =
-          event.seller() == keys.celebrity()
+          keys.isCelebrity(event.seller())
               ? event.id() / HOT_PROBE_PERIOD
-              : event.seller() - keys.firstColdSeller();
+              : keys.getColdIndex(event.seller());
       Probe probe = new Probe(event, (int) (slot % writer.getPartitionCount()), dueNanos);
       probes.add(probe);
       trackers.forEach(tracker -> tracker.addProbe(probe));

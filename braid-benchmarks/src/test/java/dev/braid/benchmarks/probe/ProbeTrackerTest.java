@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cli.pollenfeed.Row;
 import dev.braid.cli.pollenfeed.View;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ProbeTrackerTest {
-  private static final ProbeKeys KEYS = new ProbeKeys(7, 100);
+  private static final ProbeKeys KEYS = new ProbeKeys(List.of(7), 0, 100);
 
   private final ProbeTracker tracker = new ProbeTracker(KEYS);
 

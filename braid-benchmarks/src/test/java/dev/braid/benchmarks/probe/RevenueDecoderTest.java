@@ -99,7 +99,8 @@ class RevenueDecoderTest {
   private void addProbes(int count) {
     for (int index = 0; index < count; index++, probeCount++) {
       long amount = AmountCode.createAmount(probeCount, random);
-      Probe probe = new Probe(new ProbeKeys(0, 1).createHotEvent(probeCount, amount), 0, 0);
+      Probe probe =
+          new Probe(new ProbeKeys(List.of(0), 0, 1).createHotEvent(probeCount, amount), 0, 0);
       pendingProbes.add(probe);
       decoder.addProbe(probe);
     }

@@ -19,6 +19,7 @@ final class WarmUpConnectors implements Connectors {
   private final Executor loop;
   private final long startOffset;
   private long endOffset;
+  private long highestReadOffset;
 
   WarmUpConnectors(InputPartition input, Executor loop, long startOffset) {
     this.input = input;
@@ -26,9 +27,12 @@ final class WarmUpConnectors implements Connectors {
     this.startOffset = startOffset;
   }
 
-  /** Makes later readers stop after the batch that contains {@code offset}. */
+  /**
+   * Makes later readers stop after the batch that contains {@code offset}, or one that was read
+   * before.
+   */
   void setEndOffset(long offset) {
-    endOffset = offset;
+    endOffset = Math.max(offset, highestReadOffset);
   }
 
   @Override
@@ -70,6 +74,7 @@ final class WarmUpConnectors implements Connectors {
     public @Nullable RecordBatch pollBatch() {
       RecordBatch batch = nextOffset < endOffset ? reader.pollBatch() : null;
       nextOffset = batch == null ? nextOffset : batch.toOffset();
+      highestReadOffset = Math.max(highestReadOffset, nextOffset);
       return batch;
     }
 

@@ -37,7 +37,7 @@ class WarmUpJobTest {
   private boolean isDeleted;
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 5000})
+  @ValueSource(ints = {0, 300, 5000})
   void everyRoundRecoversAllTasksAndOnlyExistingRecordsAreRead(int recordCount) {
     WarmUpJob job = runJob(recordCount, 64 << 20);
 
