@@ -7,16 +7,16 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An object store on the heap of one event loop, with the operations that tasks use. */
 final class MemoryObjectStore implements ObjectStore {
-  private final Executor loop;
+  private final Consumer<Runnable> loop;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private long writtenByteCount;
 
-  MemoryObjectStore(Executor loop) {
+  MemoryObjectStore(Consumer<Runnable> loop) {
     this.loop = loop;
   }
 
@@ -78,6 +78,6 @@ final class MemoryObjectStore implements ObjectStore {
   }
 
   private <T> void complete(Callback<T> callback, T result) {
-    loop.execute(() -> callback.handleSuccess(result));
+    loop.accept(() -> callback.handleSuccess(result));
   }
 }

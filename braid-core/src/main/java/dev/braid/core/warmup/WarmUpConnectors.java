@@ -10,18 +10,18 @@ import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a range of a real partition as the whole input, and discards all results. */
 final class WarmUpConnectors implements Connectors {
   private final InputPartition input;
-  private final Executor loop;
+  private final Consumer<Runnable> loop;
   private final long startOffset;
   private long endOffset;
   private long highestReadOffset;
 
-  WarmUpConnectors(InputPartition input, Executor loop, long startOffset) {
+  WarmUpConnectors(InputPartition input, Consumer<Runnable> loop, long startOffset) {
     this.input = input;
     this.loop = loop;
     this.startOffset = startOffset;
@@ -54,7 +54,7 @@ final class WarmUpConnectors implements Connectors {
     @Override
     public void requestOffsets(Callback<PartitionOffsets> callback) {
       PartitionOffsets offsets = new PartitionOffsets(startOffset, endOffset, Long.MAX_VALUE, 1);
-      loop.execute(() -> callback.handleSuccess(offsets));
+      loop.accept(() -> callback.handleSuccess(offsets));
     }
 
     @Override
@@ -87,7 +87,7 @@ final class WarmUpConnectors implements Connectors {
   private final class DiscardingWriter implements ResultWriter {
     @Override
     public void initialize(Callback<long[]> callback) {
-      loop.execute(() -> callback.handleSuccess(new long[1]));
+      loop.accept(() -> callback.handleSuccess(new long[1]));
     }
 
     @Override
@@ -98,7 +98,7 @@ final class WarmUpConnectors implements Connectors {
     @Override
     public void scanRecords(
         long[] fromOffsets, long[] toOffsets, RecordVisitor visitor, Callback<Long> callback) {
-      loop.execute(() -> callback.handleSuccess(0L));
+      loop.accept(() -> callback.handleSuccess(0L));
     }
 
     @Override

@@ -2,7 +2,7 @@ package dev.braid.core.warmup;
 
 import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.base.runtime.Clock;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
  * @param memoryBytes bounds each of the copy's state, output buffer and checkpoints
  */
 public record WarmUpEnvironment(
-    Executor loop,
+    Consumer<Runnable> loop,
     Clock clock,
     RandomGenerator random,
     BackgroundExecutor background,

@@ -196,7 +196,7 @@ public final class WarmUpJob {
   }
 
   private void sendPacket(Endpoint destination, byte[] packet) {
-    environment.loop().execute(() -> host.handlePacket(packet));
+    environment.loop().accept(() -> host.handlePacket(packet));
   }
 
   private static JobTopology copyTopology(JobTopology job, long startOffset) {

@@ -43,7 +43,7 @@ final class WorkerWarmUp {
     this.connectors = kafka.createConnectors(loop);
     this.environment =
         new WarmUpEnvironment(
-            loop,
+            loop::execute,
             SystemClock.INSTANCE,
             CoreWiring.createRandom(),
             background.bindToLoop(loop),
