@@ -6,9 +6,9 @@ import dev.braid.core.channel.PacketSender;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.source.BufferBudget;
+import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.TaskStoreOpener;
-import dev.braid.state.store.Permits;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  *
  * @param endpoint the address at which other event loops reach this one
  * @param bufferBudget shared by all event loops of the worker
- * @param chunkPermits bounds the chunks of input that the worker's sources decode in the background
+ * @param chunkBudget bounds the chunks of input that the worker's sources decode in the background
  */
 public record HostEnvironment(
     Endpoint endpoint,
@@ -28,5 +28,5 @@ public record HostEnvironment(
     Connectors connectors,
     HostListener listener,
     BufferBudget bufferBudget,
-    Permits chunkPermits,
+    ChunkBudget chunkBudget,
     TaskSettings settings) {}

@@ -113,7 +113,7 @@ final class LoadedTask {
               context,
               restoredStore,
               environment.bufferBudget(),
-              environment.chunkPermits(),
+              environment.chunkBudget(),
               partitionCount ->
                   environment
                       .listener()

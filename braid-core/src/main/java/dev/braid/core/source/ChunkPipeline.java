@@ -2,7 +2,6 @@ package dev.braid.core.source;
 
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.task.TaskContext;
-import dev.braid.state.store.Permits;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -31,19 +30,31 @@ final class ChunkPipeline {
   private final TaskContext context;
   private final RecordWindow window;
   private final DeltaSender sender;
-  private final Permits permits;
+  private final ChunkBudget budget;
   private final int blockSize;
   private final ArrayDeque<PendingChunk> chunks = new ArrayDeque<>(0);
   private final ArrayDeque<ChunkDecoder> idleDecoders = new ArrayDeque<>(0);
   private long decodersExpiryNanos;
+  private boolean isLagging;
+  private boolean isRecovering = true;
 
-  /** Each chunk holds one of the worker's {@code permits} until it is taken or discarded. */
-  ChunkPipeline(TaskContext context, RecordWindow window, DeltaSender sender, Permits permits) {
+  /** Each chunk counts toward {@code budget} until it is taken or discarded. */
+  ChunkPipeline(TaskContext context, RecordWindow window, DeltaSender sender, ChunkBudget budget) {
     this.context = context;
     this.window = window;
     this.sender = sender;
-    this.permits = permits;
+    this.budget = budget;
     this.blockSize = context.getTopology().hotKeyPolicy().blockSize();
+  }
+
+  /**
+   * A source that {@code isRecovering} shares its loop with running tasks, and always uses chunks.
+   */
+  void recordLag(long lagOffsets, boolean isRecovering) {
+    boolean isLagging = lagOffsets > context.getSettings().replayBudget();
+    budget.addLaggingSources(Boolean.compare(isLagging, this.isLagging));
+    this.isLagging = isLagging;
+    this.isRecovering = isRecovering;
   }
 
   /** Returns the offset up to which the source has to decode by itself. */
@@ -55,9 +66,9 @@ final class ChunkPipeline {
   void startChunks(long position, long limit, long nowNanos) {
     while (!chunks.isEmpty() && chunks.getLast().toOffset > limit) {
       chunks.removeLast();
-      permits.releasePermits(1);
+      budget.releaseChunks(1);
     }
-    while (permits.tryAcquirePermit()) {
+    while ((isRecovering || budget.hasIdleCore(isLagging)) && budget.tryAcquireChunk()) {
       // The first chunk needs a whole block before it in the window.
       long fromOffset =
           chunks.isEmpty()
@@ -65,7 +76,7 @@ final class ChunkPipeline {
               : chunks.getLast().toOffset;
       long toOffset = collectRecords(fromOffset, limit);
       if (toOffset <= fromOffset) {
-        permits.releasePermits(1);
+        budget.releaseChunks(1);
         return;
       }
       startChunk(new PendingChunk(fromOffset, toOffset));
@@ -78,7 +89,7 @@ final class ChunkPipeline {
     ChunkDecoder.Chunk chunk = chunks.getFirst().result;
     if (chunk != null) {
       chunks.removeFirst();
-      permits.releasePermits(1);
+      budget.releaseChunks(1);
     }
     return chunk;
   }
@@ -91,7 +102,8 @@ final class ChunkPipeline {
   }
 
   void close() {
-    permits.releasePermits(chunks.size());
+    recordLag(0, false);
+    budget.releaseChunks(chunks.size());
     chunks.clear();
   }
 

@@ -3,7 +3,6 @@ package dev.braid.core.source;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.task.TaskContext;
-import dev.braid.state.store.Permits;
 
 /**
  * Turns a partition's next records into batches and passes them to the sender. It decodes them on
@@ -25,7 +24,7 @@ final class LiveReader {
       RecordWindow window,
       PartitionObserver observer,
       DeltaSender sender,
-      Permits chunkPermits) {
+      ChunkBudget chunkBudget) {
     this.context = context;
     this.window = window;
     this.observer = observer;
@@ -37,7 +36,7 @@ final class LiveReader {
             observer,
             observer.getHistory(),
             sender.getEndOffset());
-    this.chunks = new ChunkPipeline(context, window, sender, chunkPermits);
+    this.chunks = new ChunkPipeline(context, window, sender, chunkBudget);
   }
 
   /** Returns the first offset that has not been read. */
@@ -74,6 +73,11 @@ final class LiveReader {
       flushBatch(nowNanos);
     }
     return true;
+  }
+
+  /** Takes the partition's latest stable offset, and whether the source is current. */
+  void recordStableOffset(long stableOffset, boolean isCurrent) {
+    chunks.recordLag(stableOffset - getPosition(), !isCurrent);
   }
 
   /** Sends the open batch if it is due, and returns the time of the next call. */

@@ -18,7 +18,6 @@ import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.TaskStore;
-import dev.braid.state.store.Permits;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntConsumer;
@@ -71,7 +70,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
       TaskContext context,
       TaskStore store,
       BufferBudget budget,
-      Permits chunkPermits,
+      ChunkBudget chunkBudget,
       IntConsumer onPartitionsAdded) {
     JobTopology topology = context.getTopology();
     int partition = context.getId().index();
@@ -116,7 +115,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
             new RecordWindow(records, leaderEpochs, position),
             observer,
             sender,
-            chunkPermits);
+            chunkBudget);
     this.captured = new Coverage(position, getTrimBlock());
     this.confirmed = captured;
     this.retained =
@@ -291,6 +290,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
       initialHead = Math.min(offsets.stableOffset(), inheritedLimit);
       sender.requestNotices();
     }
+    reader.recordStableOffset(offsets.stableOffset(), isCurrent);
     long firstReplayableOffset = Math.max(sender.getTrimOffset(), offsets.startOffset());
     observer
         .getHistory()

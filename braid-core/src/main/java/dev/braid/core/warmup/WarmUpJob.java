@@ -20,10 +20,10 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.read.ReadRequest;
 import dev.braid.core.source.BufferBudget;
+import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.store.DiskCache;
 import dev.braid.state.store.LogStructuredStores;
-import dev.braid.state.store.Permits;
 import dev.braid.state.store.StoreResources;
 import dev.braid.state.store.StoreSettings;
 import java.util.Collections;
@@ -126,7 +126,7 @@ public final class WarmUpJob {
                 connectors,
                 new StateRecorder(),
                 new BufferBudget(environment.memoryBytes()),
-                new Permits(1),
+                new ChunkBudget(1, 1),
                 TaskSettings.DEFAULT));
     startRound();
   }

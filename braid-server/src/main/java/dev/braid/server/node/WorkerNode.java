@@ -14,6 +14,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.source.BufferBudget;
+import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.core.worker.ServiceProber;
 import dev.braid.core.worker.WorkerAgent;
@@ -30,7 +31,6 @@ import dev.braid.server.transport.Handshake;
 import dev.braid.server.transport.Transport;
 import dev.braid.server.transport.TransportOwner;
 import dev.braid.state.store.LogStructuredStores;
-import dev.braid.state.store.Permits;
 import dev.braid.state.store.StoreResources;
 import dev.braid.state.store.StoreSettings;
 import java.io.IOException;
@@ -60,7 +60,7 @@ public final class WorkerNode {
   private final BackgroundPool background;
   private final StoreResources storeResources;
   private final BufferBudget bufferBudget = new BufferBudget(OUTPUT_BUFFER_BYTES);
-  private final Permits chunkPermits;
+  private final ChunkBudget chunkBudget;
   private final TaskMetrics taskMetrics = new TaskMetrics();
   private final Transport taskTransport;
   private final TaskLoops taskLoops;
@@ -75,7 +75,10 @@ public final class WorkerNode {
     int threadCount = Math.max(MIN_BACKGROUND_THREAD_COUNT, options.loopCount());
     background = runtime.startPool("background", threadCount);
     // One thread stays free for sinks and checkpoints.
-    chunkPermits = new Permits((int) Math.min(threadCount - 1, HEAP_BYTES / HEAP_BYTES_PER_CHUNK));
+    chunkBudget =
+        new ChunkBudget(
+            (int) Math.min(threadCount - 1, HEAP_BYTES / HEAP_BYTES_PER_CHUNK),
+            options.loopCount());
     Path dataDirectory = options.node().dataDirectory();
     long diskCacheBytes = Files.getFileStore(dataDirectory).getTotalSpace() / 2;
     storeResources =
@@ -129,7 +132,7 @@ public final class WorkerNode {
                 kafka.createConnectors(loop),
                 new ReportForwarder(),
                 bufferBudget,
-                chunkPermits,
+                chunkBudget,
                 TaskSettings.DEFAULT));
     loop.setStateMachine(host::step);
     resources.addResource(() -> loop.requestClose(host::close));

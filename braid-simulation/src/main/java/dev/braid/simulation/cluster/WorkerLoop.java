@@ -81,7 +81,7 @@ public final class WorkerLoop {
                 infrastructure.kafka().openConnectors(thread),
                 new ReportForwarder(),
                 worker.getBufferBudget(),
-                worker.getChunkPermits(),
+                worker.getChunkBudget(),
                 cluster.getLimits().task()));
     thread.startStepping(host::step);
   }

@@ -4,12 +4,12 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.core.control.ExternalService;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.source.BufferBudget;
+import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.worker.ServiceProber;
 import dev.braid.core.worker.WorkerAgent;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.simulation.storage.SimulatedDisk;
-import dev.braid.state.store.Permits;
 import dev.braid.state.store.StoreResources;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +22,7 @@ public final class WorkerProcess {
   private final SimulatedThread heartbeatThread;
   private final SimulatedDisk disk;
   private final BufferBudget bufferBudget;
-  private final Permits chunkPermits = new Permits(3);
+  private final ChunkBudget chunkBudget = new ChunkBudget(3, 4);
   private final StoreResources storeResources;
   private final List<WorkerLoop> loops = new ArrayList<>();
   private final WorkerAgent agent;
@@ -73,8 +73,8 @@ public final class WorkerProcess {
     return bufferBudget;
   }
 
-  Permits getChunkPermits() {
-    return chunkPermits;
+  ChunkBudget getChunkBudget() {
+    return chunkBudget;
   }
 
   public StoreResources getStoreResources() {
