@@ -22,6 +22,12 @@ import java.util.stream.IntStream;
 
 /** An owner's edges to the tasks of one sink, and their part of its checkpoint (R10). */
 final class SinkOutput implements UnconfirmedRows.Table {
+  /** {@code spillRowCount} is meant for keys up to this length, and shrinks for longer ones. */
+  private static final int SHORT_KEY_BYTES = 128;
+
+  /** The mean key length covers about this many rows. */
+  private static final int KEY_SAMPLE_COUNT = 64;
+
   private final TaskContext context;
   private final TaskStore store;
   private final LazyTable table;
@@ -37,6 +43,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private final BitSet spillingEdges = new BitSet();
 
   private final BitSet readyEdges = new BitSet();
+
+  /** A moving sum of the lengths of changed keys. */
+  private int recentKeyBytes;
 
   /**
    * Restores the unconfirmed keys from {@code metadata}, or starts at the result topic's start
@@ -94,6 +103,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     if (rows.isQueued(row)) {
       return;
     }
+    recentKeyBytes += length - recentKeyBytes / KEY_SAMPLE_COUNT;
     int edge = findEdge(key, offset, length);
     if (spillingEdges.get(edge)) {
       spilledRows.spillRow(edge, key, offset, length);
@@ -111,7 +121,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
     if (isCurrent) {
       sender.markCurrent();
     }
-    int spillRowCount = context.getSettings().spillRowCount();
+    int keyWeight = 1 + recentKeyBytes / KEY_SAMPLE_COUNT / SHORT_KEY_BYTES;
+    int spillRowCount = Math.max(1, context.getSettings().spillRowCount() / keyWeight);
     boolean isScanning =
         isPublishing && spilledRows.refillQueues(nowNanos, readyEdges, 1 + spillRowCount / 4);
     long deadline = isPublishing ? sender.sendRows(nowNanos, 0) : Clock.NEVER;
@@ -120,8 +131,12 @@ final class SinkOutput implements UnconfirmedRows.Table {
       boolean isReady = isPublishing && !isStalled;
       boolean hasManyRows = rows.countRows(edge) >= spillRowCount;
       // Wide rows on many edges can exhaust the budget while every edge is below the row limit.
+      // Each checkpoint copies all unconfirmed keys, so long ones spill before the sink stalls.
       spillingEdges.set(
-          edge, store.isOverBudget() ? hasManyRows || !isReady : hasManyRows && isStalled);
+          edge,
+          store.isOverBudget()
+              ? hasManyRows || !isReady
+              : hasManyRows && (isStalled || keyWeight > 1));
       readyEdges.set(edge, isReady);
     }
     return isScanning

@@ -130,7 +130,8 @@ final class TestCluster implements AutoCloseable {
     return new NodeOptions(
         id,
         address,
-        ListenAddress.ofLoopback(0),
+        // Nodes treat a host name in an https:// URL differently from an IP address.
+        security == null ? ListenAddress.ofLoopback(0) : new ListenAddress("localhost", 0, null),
         coordinators,
         directory.resolve("storage").toUri(),
         directory.resolve(id),

@@ -53,14 +53,14 @@ public final class TestSecrets {
     return HttpClient.newBuilder().sslContext(((JdkSslContext) tls.build()).context()).build();
   }
 
-  /** Writes an RSA key, and its certificate for 127.0.0.1 from the authority {@code name}. */
+  /** Writes an RSA key, and its certificate for loopback from the authority {@code name}. */
   public static CertificateFiles writeCertificate(String name, Path directory)
       throws IOException, GeneralSecurityException {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
     generator.initialize(2048);
     KeyPair keys = generator.generateKeyPair();
     X509Certificate certificate =
-        createAuthority(name).issueCertificate(keys.getPublic(), List.of("127.0.0.1"));
+        createAuthority(name).issueCertificate(keys.getPublic(), List.of("127.0.0.1", "localhost"));
     return new CertificateFiles(
         writePem(directory, "CERTIFICATE", certificate.getEncoded()),
         writePem(directory, "PRIVATE KEY", keys.getPrivate().getEncoded()));

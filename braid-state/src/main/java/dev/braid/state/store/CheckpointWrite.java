@@ -55,13 +55,13 @@ final class CheckpointWrite {
     this.cache = cache;
     this.metadata = metadata.clone();
     this.onStored = onStored;
-    long blobBytes = table.getDirtyBlobBytes();
+    long extraBytes = table.getDirtyExtraBytes();
     RowBatch lazyRows = table.beginSnapshot();
     this.snapshot =
         new Snapshot(
             lazyRows,
             resident.takeSnapshot(context.settings.blockBytes() / BLOCK_BYTES_PER_RESIDENT_ROW));
-    this.snapshotBytes = lazyRows.getMemoryBytes() + blobBytes;
+    this.snapshotBytes = lazyRows.getMemoryBytes() + extraBytes;
     context.memory.addBufferBytes(snapshotBytes);
   }
 

@@ -33,6 +33,12 @@ final class MemoryTable {
   private static final int CAPTURED_ROWS_PER_STEP = 4096;
   private static final int CAPTURED_ROWS_PER_GROUP = 32;
 
+  /** A row's own size covers a checkpoint's copies of a key up to this length. */
+  private static final int SHORT_KEY_BYTES = 64;
+
+  /** The growing snapshot, the encoded entries and the segments exist at the same time. */
+  private static final int LONG_KEY_COPY_COUNT = 4;
+
   final PagedRowTable rows;
   final BlobTable blobs;
   private final RowMerger merger;
@@ -45,7 +51,7 @@ final class MemoryTable {
   private BitSet dirtyRows = new BitSet();
 
   private int dirtyRowCount;
-  private long dirtyBlobBytes;
+  private long dirtyExtraBytes;
   private int dirtyFlag = DIRTY_EVEN;
   private BitSet snapshotRows = new BitSet();
   private int nextSnapshotRow;
@@ -92,7 +98,7 @@ final class MemoryTable {
 
   void mergeBlobs(int row, byte[][] source) {
     int growthBytes = blobs.mergeRow(row, source, merger);
-    dirtyBlobBytes += hasFlag(row, dirtyFlag) ? growthBytes : 0;
+    dirtyExtraBytes += hasFlag(row, dirtyFlag) ? growthBytes : 0;
   }
 
   /** Copies the row's value if it is known. */
@@ -118,14 +124,15 @@ final class MemoryTable {
     return rows.getMemoryBytes() + blobs.getMemoryBytes();
   }
 
-  /** Returns the size of the blobs that the next snapshot will keep alive. */
-  long getDirtyBlobBytes() {
-    return dirtyBlobBytes;
+  /** Returns what the next checkpoint needs for blobs, and for its copies of long keys. */
+  long getDirtyExtraBytes() {
+    return dirtyExtraBytes;
   }
 
   /** Returns an estimate of the memory that a checkpoint would make evictable. */
   long getDirtyBytes() {
-    return rows.getMemoryBytes() * dirtyRowCount / Math.max(1, rows.getRowCount()) + dirtyBlobBytes;
+    return rows.getMemoryBytes() * dirtyRowCount / Math.max(1, rows.getRowCount())
+        + dirtyExtraBytes;
   }
 
   @Nullable Lookup getLookup(int row) {
@@ -224,7 +231,7 @@ final class MemoryTable {
     nextSnapshotRow = snapshotRows.nextSetBit(0);
     dirtyRows = new BitSet(snapshotRows.length());
     dirtyRowCount = 0;
-    dirtyBlobBytes = 0;
+    dirtyExtraBytes = 0;
     dirtyFlag ^= DIRTY;
     return batch;
   }
@@ -261,7 +268,8 @@ final class MemoryTable {
   private void addDirtyRow(int row) {
     dirtyRows.set(row);
     dirtyRowCount++;
-    dirtyBlobBytes += blobs.getRowBytes(row);
+    dirtyExtraBytes += blobs.getRowBytes(row);
+    dirtyExtraBytes += LONG_KEY_COPY_COUNT * Math.max(0L, rows.getKeyLength(row) - SHORT_KEY_BYTES);
   }
 
   private void captureRow(int row) {

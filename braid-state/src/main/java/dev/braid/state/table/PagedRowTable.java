@@ -180,6 +180,11 @@ public final class PagedRowTable {
     page[start] = (page[start] & ~(long) FLAG_MASK) | flags;
   }
 
+  public int getKeyLength(int row) {
+    int tag = getKeyTag(row);
+    return tag == LONG_KEY_TAG ? (int) getPage(row)[getRowOffset(row) + 2] : tag - 1;
+  }
+
   public void copyKey(int row, ByteWriter target) {
     long[] page = getPage(row);
     int start = getRowOffset(row);

@@ -49,6 +49,19 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void longKeysAskForACheckpointWhileItsCopiesOfThemStillFit() {
+    TestTask task = worker.restoreTask();
+    byte[] key = new byte[4096];
+    int keyCount = 0;
+    while (!task.store.isCheckpointNeeded()) {
+      key[keyCount++] = 1;
+      task.store.getLazyTable().mergeRow(key, 0, key.length, new long[] {1, 0, 0});
+    }
+
+    assertThat((long) keyCount * key.length).isLessThan(BUDGET_BYTES / 5);
+  }
+
+  @Test
   void evictedRowsAreReadFromTheDiskCache() {
     TestTask task = worker.restoreTask();
     feedKeys(task, 0, KEY_COUNT);

@@ -21,7 +21,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 public final class RecordCursor {
   /** A batch that exhausted the heap would end one worker after another. */
   private static final int MAX_DECOMPRESSED_BATCH_BYTES =
-      (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+      (int) Math.min(256 << 20, Math.max(20 << 20, Runtime.getRuntime().maxMemory() / 16));
 
   private static final int EXPECTED_COMPRESSION_RATIO = 4;
 
@@ -181,7 +181,7 @@ public final class RecordCursor {
       while (batchEnd == array.length) {
         if (batchEnd > MAX_DECOMPRESSED_BATCH_BYTES) {
           throw new InvalidRecordException(
-              "the batch at offset %d exceeds %d bytes when decompressed (an eighth of the heap, up to 256 MiB)"
+              "the batch at offset %d exceeds %d bytes when decompressed (a sixteenth of the heap, from 20 to 256 MiB)"
                   .formatted(baseOffset, MAX_DECOMPRESSED_BATCH_BYTES));
         }
         array = Arrays.copyOf(array, limitCapacity(2L * array.length));

@@ -1,0 +1,40 @@
+# Input limits under a small heap
+
+## The problem
+
+Every limit was documented, and tested one request or one record at a time on a large heap. To see whether they hold together,
+two workers with 256 MiB of heap ran the main job while a script sent input at and beyond each limit.
+
+## What happened
+
+| Input | Before | Change | After |
+| --- | --- | --- | --- |
+| 12 clients, bodies of 16 MB with one string | Heap exhausted | A limit on strings, and budgets that follow the heap | 400 or 503 |
+| 6,000 connections, each with 64 KiB of an unfinished request line | Direct memory exhausted | One connection for each 256 KiB of heap | The excess is closed |
+| 150 connections, each pipelining 100 waiting reads with 30 KB of target and headers | Heap exhausted | Headers are dropped after routing, and long targets count like bodies | The worker keeps serving |
+| Bodies with 1,000 long keys, 980,000 tokens or a long job file; 60 clients with full batches; 17,000 idle connections; replies left unread | The worker kept serving | | The same |
+| Records of 16 MiB; of 17 MiB; nested 1,000 and 100,000 deep; empty; tombstones | Not run | | Counted, or rejected with the reason |
+| A record of 200 MiB in a small zstd batch | Not run; the limit was the whole heap | A sixteenth of the heap | The source stops and names the limit |
+| 20,000 distinct keys of 16 KiB in two views | Heaps of 256 MiB, 512 MiB and 1 GiB exhausted | See below | Exact with 1 GiB. 512 MiB is still exhausted. |
+
+Reading the code showed one more gap: a finished reply counted against its budget only when it was written, so replies could
+pile up behind one waiting read. They now count from their completion.
+
+For connections, a budget of bytes would have kept the limit at 16,384. But Netty's decoder keeps its line buffer for the life
+of a connection, and the sizes of its buffers are not visible from outside. A count is cruder, and easy to state.
+
+## Long keys
+
+I expected the output buffers. Heap dumps showed checkpoints instead, whose cost was estimated for short keys. A changed key
+exists in the snapshot, whose buffer doubles as it grows, then in the encoded entries and in the segments. Counting four
+copies of each byte beyond the 64th was not enough by itself: 1 GiB was still exhausted, now by the metadata, which lists every
+key that the sink has not confirmed, up to 65,536 for each edge. That threshold now shrinks with the mean key length, and such
+keys spill without waiting for the sink to stall. The second change was not run without the first.
+
+What is left at 512 MiB is many buffers of 4 to 22 MiB, in sources and checkpoints, that no shared budget covers. With 1 GiB,
+the oversized batch still exhausted the heaps when it came right after those keys.
+
+## Decoders
+
+Fuzzing packets, reads, control messages and hot-set metadata, 5,000 mutations for each sample, found nothing: every count is
+checked against the remaining bytes in one place, `ByteReader`. Checkpoint objects had such a test already.
