@@ -14,8 +14,10 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -64,7 +66,10 @@ final class ReadDriver {
   /** Opens {@code count} connections to each worker. */
   void openConnections(List<URI> workers, int count) throws InterruptedException, SSLException {
     Credentials credentials = Credentials.ofEnvironment();
-    SslContext tls = credentials.startTlsContext().build();
+    SslContext tls =
+        SslContextBuilder.forClient()
+            .trustManager(credentials.findCaFile().map(Path::toFile).orElse(null))
+            .build();
     for (int index = 0; index < count * workers.size(); index++) {
       URI worker = workers.get(index % workers.size());
       String headers =

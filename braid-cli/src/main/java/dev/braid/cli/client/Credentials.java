@@ -2,10 +2,9 @@ package dev.braid.cli.client;
 
 import dev.braid.cli.CommandException;
 import dev.braid.cli.SecretSource;
+import dev.braid.server.security.ClientTls;
 import dev.braid.server.security.Secret;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +32,7 @@ public final class Credentials {
     authorization = tokens.isEmpty() ? null : "Bearer " + tokens.get(0).revealValue();
     String variablePath = SecretSource.findVariable(environment, "BRAID_CA_FILE");
     this.caFile = caFile != null || variablePath == null ? caFile : Path.of(variablePath);
-    tls = this.caFile == null ? null : createJdkContext();
+    tls = this.caFile == null ? null : createContext(this.caFile);
     socketFactory = tls == null ? null : tls.getSocketFactory();
   }
 
@@ -61,22 +59,19 @@ public final class Credentials {
     return request;
   }
 
-  /** Returns the TLS settings for a Netty client. */
-  public SslContextBuilder startTlsContext() {
-    SslContextBuilder builder = SslContextBuilder.forClient();
-    return caFile == null ? builder : builder.trustManager(caFile.toFile());
+  public Optional<Path> findCaFile() {
+    return Optional.ofNullable(caFile);
   }
 
   Optional<SSLSocketFactory> findSocketFactory() {
     return Optional.ofNullable(socketFactory);
   }
 
-  private SSLContext createJdkContext() {
+  private static SSLContext createContext(Path caFile) {
     try {
-      return ((JdkSslContext) startTlsContext().sslProvider(SslProvider.JDK).build()).context();
-    } catch (IllegalArgumentException | SSLException e) {
-      throw new CommandException(
-          "the CA file " + caFile + " is missing or holds no PEM certificate", e);
+      return ClientTls.createContext(caFile);
+    } catch (IOException e) {
+      throw new CommandException(String.valueOf(e.getMessage()), e);
     }
   }
 }
