@@ -160,3 +160,26 @@ healthy workers as `pending`, which the manual defines as having no worker. It n
 ## After the last fixes
 
 All 15 scenarios passed on `4b5dc4a`. On `fbeeee3`, `run --seed 101` passed P1 to P5, with 106 task restarts.
+
+## S3, large state, disks, racks and moves
+
+Four scenarios and `run --s3` were added by someone who had written neither the engine nor the check. All ran on a shared
+machine, at a load of 25 to 50 on 32 cores. The first, `large-state`, failed three times, and its workload and heap were not changed.
+
+| Attempt | Failure | Cause and fix |
+| --- | --- | --- |
+| 1 | All three workers ran out of heap about 15 s into the load. | At 75% of the budget every store checkpointed, and copied its changed rows outside the budget. With 400-byte rows that doubles the state. `MemoryBudgetTest` had sampled just before and after the copy. It now sees it, and failed at 119% of the budget. Changed rows now count twice. |
+| 2 | They ran out of heap after the loss of all nodes. | My guess was unconfirmed rows, since each edge could pin 65,536 whatever the budget. That was a defect (`OutageTest` now shows it), but not the cause. |
+| 3 | The same | Metrics showed at most 8,000 unconfirmed rows, and both budgets kept. The heap ran out as the sources began to refill their buffers. The budgets were 65% of the heap, and the rest needed more than 35% of 256 MiB. They now apply to the heap less 128 MiB. I did not take a heap dump, so how that rest divides is not known. |
+
+Then every checker passed, in one run each. Times are until 4,000 cold keys were current.
+
+| Run | Figures |
+| --- | --- |
+| `run --s3 --seed 311` | Off-path events took at most 0.5 s. |
+| `large-state` | 99 MB of 480 MB of rows in memory. 0.2 s without a fault, 1.0 s after the loss of a worker, 3.0 s after that of all nodes. |
+| `disk-faults` | 0.8 s with damaged disks, 1.3 s restored to a full one, 2.4 s after a start on corrupt ones. |
+| `racks-lost` | **67 s**, as long as the download at the scenario's 1 MB/s. Events on the path took at most 1.7 s over HTTP, but up to 30 s in the topic. Off the path: 0.5 s. |
+| `workers-added-and-drained` | At most 0.25 s. No event took over 0.3 s. |
+
+The faults of `large-state` and `disk-faults` first followed each other within 3 s, so one could excuse another's delay. They are now 6 s apart.

@@ -48,8 +48,12 @@ import java.util.stream.Collectors;
  */
 public final class WorkerNode {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final long OUTPUT_BUFFER_BYTES = HEAP_BYTES / 4;
-  private static final long STATE_MEMORY_BYTES = HEAP_BYTES * 2 / 5;
+
+  /** For libraries, fetch responses and combiners, which do not shrink with the heap. */
+  private static final long RESERVED_HEAP_BYTES = Math.min(HEAP_BYTES / 2, 128 << 20);
+
+  private static final long OUTPUT_BUFFER_BYTES = (HEAP_BYTES - RESERVED_HEAP_BYTES) / 4;
+  private static final long STATE_MEMORY_BYTES = (HEAP_BYTES - RESERVED_HEAP_BYTES) * 2 / 5;
 
   private static final long HEAP_BYTES_PER_CHUNK = 128 << 20;
   private static final int MIN_BACKGROUND_THREAD_COUNT = 4;
