@@ -1,11 +1,12 @@
 package dev.braid.core.accumulator;
 
+import static java.lang.invoke.MethodType.methodType;
+
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
+import java.util.stream.IntStream;
 import org.apache.datasketches.hash.MurmurHash3;
 import org.apache.datasketches.hll.HllSketch;
-import org.apache.datasketches.hll.TgtHllType;
 import org.apache.datasketches.thetacommon.ThetaUtil;
 
 /**
@@ -23,11 +24,41 @@ final class HllCoupons {
   /** The hash function refuses an empty array, but not an empty range. */
   private static final byte[] PLACEHOLDER = new byte[1];
 
+  private static final int FRACTION_BITS = 37;
+  private static final int ZERO_COUNT_BITS = LOG_REGISTER_COUNT + 1;
+
   /**
-   * The public way to fill a sketch's registers, {@code HllSketch.heapify}, needs the library's
-   * memory module, of which no release runs on both JDK 17 and JDK 25.
+   * For each rank, {@code 2^-rank} in fixed point, above a field that is 1 for rank zero. So one
+   * addition for each register yields both inputs of the estimator.
    */
-  private static final MethodHandle UPDATE_WITH_COUPON = findCouponUpdate();
+  private static final long[] SUMMANDS =
+      IntStream.rangeClosed(0, MAX_RANK)
+          .mapToLong(
+              rank -> (((1L << FRACTION_BITS) >>> rank) << ZERO_COUNT_BITS) | (rank == 0 ? 1 : 0))
+          .toArray();
+
+  // The public way to give the estimator its input, HllSketch.heapify, needs the library's memory
+  // module, of which no release runs on both JDK 17 and JDK 25.
+  private static final MethodHandle CREATE_ARRAY;
+  private static final MethodHandle SET_INVERSE_POWER_SUM;
+  private static final MethodHandle SET_ZERO_COUNT;
+  private static final MethodHandle GET_ESTIMATE;
+
+  static {
+    try {
+      MethodHandles.Lookup lookup =
+          MethodHandles.privateLookupIn(HllSketch.class, MethodHandles.lookup());
+      Class<?> array = lookup.findClass(HllSketch.class.getPackageName() + ".Hll8Array");
+      CREATE_ARRAY = lookup.findConstructor(array, methodType(void.class, int.class));
+      SET_INVERSE_POWER_SUM =
+          lookup.findVirtual(array, "putKxQ0", methodType(void.class, double.class));
+      SET_ZERO_COUNT =
+          lookup.findVirtual(array, "putNumAtCurMin", methodType(void.class, int.class));
+      GET_ESTIMATE = lookup.findVirtual(array, "getCompositeEstimate", methodType(double.class));
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError("this version of DataSketches has another Hll8Array", failure);
+    }
+  }
 
   private HllCoupons() {}
 
@@ -50,28 +81,22 @@ final class HllCoupons {
     return (byte) (coupon >>> ADDRESS_BITS);
   }
 
-  /** Uses the composite estimator, which depends on the registers alone. */
+  /** Uses the composite estimator, which depends only on two sums over the registers. */
   static long estimateCount(byte[] registers) {
-    HllSketch sketch = new HllSketch(LOG_REGISTER_COUNT, TgtHllType.HLL_8);
+    long sums = 0;
+    for (byte rank : registers) {
+      sums += SUMMANDS[rank];
+    }
     try {
-      for (int register = 0; register < REGISTER_COUNT; register++) {
-        UPDATE_WITH_COUPON.invokeExact(sketch, (registers[register] << ADDRESS_BITS) | register);
-      }
-    } catch (RuntimeException | Error failure) {
+      Object array = CREATE_ARRAY.invoke(LOG_REGISTER_COUNT);
+      SET_INVERSE_POWER_SUM.invoke(
+          array, Math.scalb((double) (sums >>> ZERO_COUNT_BITS), -FRACTION_BITS));
+      SET_ZERO_COUNT.invoke(array, (int) sums & ((1 << ZERO_COUNT_BITS) - 1));
+      return Math.round((double) GET_ESTIMATE.invoke(array));
+    } catch (Error failure) {
       throw failure;
     } catch (Throwable failure) {
-      throw new IllegalStateException("HllSketch.couponUpdate has failed", failure);
-    }
-    return Math.round(sketch.getCompositeEstimate());
-  }
-
-  private static MethodHandle findCouponUpdate() {
-    try {
-      return MethodHandles.privateLookupIn(HllSketch.class, MethodHandles.lookup())
-          .findVirtual(
-              HllSketch.class, "couponUpdate", MethodType.methodType(void.class, int.class));
-    } catch (ReflectiveOperationException failure) {
-      throw new LinkageError("this version of DataSketches lacks HllSketch.couponUpdate", failure);
+      throw new IllegalStateException("the estimator of DataSketches has failed", failure);
     }
   }
 }
