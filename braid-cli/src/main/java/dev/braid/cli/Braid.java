@@ -18,13 +18,14 @@ import dev.braid.cli.run.RunCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -35,29 +36,30 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "A stream processor that recovers one failed task while the others keep running.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    versionProvider = Braid.VersionProvider.class,
-    subcommands = {
-      DemoCommand.class,
-      RunCommand.class,
-      ClusterCommand.class,
-      CoordinatorCommand.class,
-      WorkerCommand.class,
-      CaCertificateCommand.class,
-      SubmitCommand.class,
-      StatusCommand.class,
-      GetCommand.class,
-      TasksCommand.class,
-      RestartCommand.class,
-      CancelCommand.class,
-      DrainCommand.class,
-      LoadCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    versionProvider = Braid.VersionProvider.class)
 public final class Braid {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          RunCommand.class,
+          ClusterCommand.class,
+          CoordinatorCommand.class,
+          WorkerCommand.class,
+          CaCertificateCommand.class,
+          SubmitCommand.class,
+          StatusCommand.class,
+          GetCommand.class,
+          TasksCommand.class,
+          RestartCommand.class,
+          CancelCommand.class,
+          DrainCommand.class,
+          LoadCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Braid() {}
 
   public static void main(String[] arguments) {
-    System.exit(executeCommand(new Braid(), arguments));
+    System.exit(executeCommand(createCommand(arguments), arguments));
   }
 
   /**
@@ -90,7 +92,20 @@ public final class Braid {
 
   /** Runs one of the commands of Braid on the given writers, and returns the exit code. */
   public static int executeBraid(PrintWriter output, PrintWriter errors, String... arguments) {
-    return executeCommand(new Braid(), output, errors, arguments);
+    return executeCommand(createCommand(arguments), output, errors, arguments);
+  }
+
+  /** Reflecting on all subcommands would take much of a short command's time. */
+  private static CommandSpec createCommand(String[] arguments) {
+    String name = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> type != CommandLine.HelpCommand.class)
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    CommandLine root = new CommandLine(new Braid());
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(root::addSubcommand);
+    return root.getCommandSpec();
   }
 
   private static int reportUsageError(ParameterException failure, PrintWriter errors) {
@@ -118,7 +133,7 @@ public final class Braid {
   }
 
   private static PrintWriter openWriter(FileDescriptor descriptor) {
-    return new PrintWriter(new FileOutputStream(descriptor), true, StandardCharsets.UTF_8);
+    return new Utf8Writer(new FileOutputStream(descriptor));
   }
 
   /** Reads the version from the jar's manifest. */

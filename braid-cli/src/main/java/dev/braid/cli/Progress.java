@@ -5,9 +5,11 @@ import java.io.PrintWriter;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Tells on standard error how far a long command is. A quick one prints nothing. */
+/** Tells how far a long command is, if standard error is a terminal. Scripts see nothing. */
 public final class Progress {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final boolean IS_ENABLED = Boolean.getBoolean("braid.errorsGoToTerminal");
 
   private final PrintWriter errors;
   private long printedNanos = System.nanoTime();
@@ -21,8 +23,14 @@ public final class Progress {
    */
   public synchronized void maybePrint(Supplier<String> line) {
     if (System.nanoTime() - printedNanos >= INTERVAL_NANOS) {
-      printedNanos = System.nanoTime();
-      errors.println(TerminalText.escapeControls(line.get()));
+      printLine(line.get());
+    }
+  }
+
+  public synchronized void printLine(String line) {
+    printedNanos = System.nanoTime();
+    if (IS_ENABLED) {
+      errors.println(TerminalText.escapeControls(line));
     }
   }
 }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client of the HTTP API. Failed requests throw {@link ApiException}. */
@@ -59,6 +60,11 @@ public final class BraidClient {
 
   /** Returns the job's status once every task runs. Throws as soon as the job cannot run. */
   public JsonNode waitUntilRunning(String job, Duration timeout) {
+    return waitUntilRunning(job, timeout, progress -> {});
+  }
+
+  /** Passes {@code onProgress} a clause, such as "its state is starting", after each poll. */
+  public JsonNode waitUntilRunning(String job, Duration timeout, Consumer<String> onProgress) {
     Deadline deadline = new Deadline(timeout);
     String progress;
     do {
@@ -81,6 +87,7 @@ public final class BraidClient {
         }
         progress = e.getMessage();
       }
+      onProgress.accept(progress);
     } while (deadline.waitForRetry());
     throw new CommandException(
         "job " + job + " is not running after " + timeout.toSeconds() + " s: " + progress);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Json;
+import dev.braid.cli.Progress;
 import dev.braid.cli.cluster.ClusterCommand.DirectoryOption;
 import dev.braid.cli.output.OutputOptions;
 import dev.braid.cli.output.Table;
@@ -79,6 +80,8 @@ final class ClusterUpCommand implements Runnable {
   public void run() {
     ClusterSettings base =
         LocalCluster.findSettings(directory.path).orElse(ClusterSettings.DEFAULT);
+    new Progress(spec.commandLine().getErr())
+        .printLine("Starting the nodes. Their logs are in " + directory.path.resolve("logs"));
     LocalCluster cluster = LocalCluster.startCluster(directory.path, overrideSettings(base));
     try {
       cluster.registerAsDefault();

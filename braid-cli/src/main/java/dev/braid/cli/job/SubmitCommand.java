@@ -1,6 +1,7 @@
 package dev.braid.cli.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.Progress;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClientOptions;
 import dev.braid.cli.output.OutputOptions;
@@ -9,11 +10,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code braid submit}. */
 @Command(name = "submit", description = "Validates and starts a job, and returns when it runs.")
 public final class SubmitCommand implements Runnable {
+  @Spec private CommandSpec spec;
   @Mixin private JobFileOptions jobFile;
   @Mixin private ClientOptions clientOptions;
   @Mixin private OutputOptions outputOptions;
@@ -46,7 +50,12 @@ public final class SubmitCommand implements Runnable {
     BraidClient client = clientOptions.openClient();
     client.submitJob(
         jobName, jobFile.getText(), jobFile.mergeParameters(defaultParameters), parallelism);
-    JsonNode status = client.waitUntilRunning(jobName, timeout);
+    Progress progress = new Progress(spec.commandLine().getErr());
+    JsonNode status =
+        client.waitUntilRunning(
+            jobName,
+            timeout,
+            clause -> progress.maybePrint(() -> "Waiting for " + jobName + ": " + clause));
     outputOptions.printResult(
         status,
         output ->

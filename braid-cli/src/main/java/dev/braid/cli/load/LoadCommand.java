@@ -1,6 +1,7 @@
 package dev.braid.cli.load;
 
 import dev.braid.cli.CommandException;
+import dev.braid.cli.Progress;
 import dev.braid.cli.load.KafkaEventWriter.Partitioning;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -25,6 +26,8 @@ public final class LoadCommand implements Callable<Integer> {
   private static final int NOMINAL_EVENTS_PER_SECOND = 1_000_000;
 
   private static final int MAX_THREAD_COUNT = 64;
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   @Spec private CommandSpec spec;
 
@@ -102,6 +105,10 @@ public final class LoadCommand implements Callable<Integer> {
       signal.runOnRequest(runner::requestStop);
       if (rate == null && duration != null) {
         signal.requestAfter(duration);
+      }
+      Progress progress = new Progress(spec.commandLine().getErr());
+      while (!runner.hasEnded() && !signal.awaitRequest(POLL_INTERVAL)) {
+        progress.maybePrint(() -> "Events so far: " + runner.getEventCount());
       }
       long eventCount = runner.awaitCompletion();
       printSummary(eventCount, System.nanoTime() - startNanos, runner.takeMaxLagNanos());

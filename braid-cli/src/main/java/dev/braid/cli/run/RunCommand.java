@@ -85,11 +85,7 @@ public final class RunCommand implements Callable<Integer> {
     }
   }
 
-  /** Scripts read the rejected count from standard error, so only a terminal gets progress. */
   private LongConsumer createProgressListener() {
-    if (!Boolean.getBoolean("braid.errorsGoToTerminal")) {
-      return byteCount -> {};
-    }
     Progress progress = new Progress(command.commandLine().getErr());
     return byteCount -> progress.maybePrint(() -> "Read " + byteCount / 1_000_000 + " MB");
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
 
 /** The rows of one view that all threads add to. They are sharded, and spill to sorted files. */
 final class ViewTotals implements Closeable {
@@ -104,11 +105,20 @@ final class ViewTotals implements Closeable {
     sizeBytes.set(0);
   }
 
+  /**
+   * A shard sorts within the cache. New references in that order let the merge read in sequence.
+   */
+  private static Stream<RowReference> sortShard(ViewRows shard) {
+    return RowReference.streamRows(shard)
+        .sorted()
+        .map(sorted -> new RowReference(shard, sorted.row()));
+  }
+
   private List<RowReference> sortRows() {
     RowReference[] rows =
         Arrays.stream(shards)
             .parallel()
-            .flatMap(RowReference::streamRows)
+            .flatMap(ViewTotals::sortShard)
             .toArray(RowReference[]::new);
     Arrays.parallelSort(rows);
     return Arrays.asList(rows);
