@@ -44,7 +44,7 @@ public final class LocalMinio implements Closeable {
   }
 
   /** Returns the program {@code minio} on {@code PATH}. */
-  public static Optional<Path> findExecutable() {
+  private static Optional<Path> findExecutable() {
     return Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
         .map(directory -> Path.of(directory, "minio").toAbsolutePath())
         .filter(Files::isExecutable)

@@ -30,9 +30,20 @@ public final class OmittedTests {
         || Arrays.stream(names).allMatch(name -> findProgram(name).isPresent())) {
       return ConditionEvaluationResult.enabled("the programs are installed or required");
     }
+    return reportOmission(context, String.join(" and ", names) + " on PATH");
+  }
+
+  public static ConditionEvaluationResult requireVariable(ExtensionContext context, String name) {
+    return System.getenv(name) != null
+        ? ConditionEvaluationResult.enabled(name + " is set")
+        : reportOmission(context, name);
+  }
+
+  private static ConditionEvaluationResult reportOmission(
+      ExtensionContext context, String requirement) {
     String reason =
-        "NOT TESTED: %s needs %s on PATH. See docs/testing.md."
-            .formatted(context.getRequiredTestClass().getSimpleName(), String.join(" and ", names));
+        "NOT TESTED: %s needs %s. See docs/testing.md."
+            .formatted(context.getRequiredTestClass().getSimpleName(), requirement);
     // Maven redirects System.err to a file.
     new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8).println(reason);
     return ConditionEvaluationResult.disabled(reason);

@@ -4,7 +4,6 @@ import static dev.braid.cli.pollenfeed.PollenfeedJob.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cli.Deadline;
-import dev.braid.cli.cluster.LocalCluster;
 import dev.braid.cli.cluster.NodeEntry;
 import dev.braid.cli.cluster.NodeRole;
 import dev.braid.cli.load.KafkaEventWriter.Partitioning;
@@ -45,16 +44,13 @@ class OperationsIT {
   @Test
   @Order(1)
   void rollingRestartUnderLoadHandsEveryTaskOverAndKeepsTotalsExact() throws Exception {
-    LocalCluster nodes = CLUSTER.openNodes();
     try (Load load = job.startSteadyLoad(1);
         VersionMonitor monitor = job.monitorVersions(load)) {
       for (NodeRole role : List.of(NodeRole.COORDINATOR, NodeRole.WORKER)) {
         for (NodeEntry node : CLUSTER.readManifest().listNodes(role)) {
           TaskSnapshot before = job.readRunningTasks();
 
-          nodes.findProcess(node.id()).orElseThrow().destroy();
-          Polling.waitUntilAsserted(() -> assertThat(nodes.findProcess(node.id())).isEmpty());
-          nodes.startNode(node.id());
+          CLUSTER.restartNode(node.id());
 
           assertThat(job.readRunningTasks().listRestartedTasks(before))
               .isEqualTo(before.listTasksOn(node.id()));
@@ -65,7 +61,7 @@ class OperationsIT {
     assertThat(job.openClient().getJob(NAME).get("recoveries"))
         .isNotEmpty()
         .allMatch(recovery -> recovery.get("cause").asText().equals("planned_move"));
-    assertThat(nodes.getLogFile("worker-1"))
+    assertThat(CLUSTER.openNodes().getLogFile("worker-1"))
         .content()
         .contains("worker-1 drains before it stops. Tasks left: 0")
         .containsPattern("Task pollenfeed/aggregate-\\S+ epoch [0-9]+ has stopped: ");

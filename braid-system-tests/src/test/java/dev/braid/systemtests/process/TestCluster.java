@@ -1,5 +1,7 @@
 package dev.braid.systemtests.process;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClusterManifest;
 import dev.braid.cli.cluster.LocalCluster;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.extension.TestWatcher;
  */
 final class TestCluster
     implements BeforeAllCallback, BeforeEachCallback, AfterAllCallback, TestWatcher {
+  private final Supplier<Path> script;
   private final Supplier<String> options;
   private final Thread shutdownHook = new Thread(this::stopNodes);
   private BraidScript braid;
@@ -37,13 +40,20 @@ final class TestCluster
 
   /** Reads {@code options} when the cluster starts. */
   TestCluster(Supplier<String> options) {
+    this(() -> BraidScript.CHECKOUT.resolve("bin/braid"), options);
+  }
+
+  /** Runs commands with {@code script}, which may be that of another version. */
+  TestCluster(Supplier<Path> script, Supplier<String> options) {
+    this.script = script;
     this.options = options;
   }
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
     String prefix = context.getRequiredTestClass().getSimpleName() + "-";
-    braid = new BraidScript(Files.createTempDirectory(Path.of("target"), prefix).toAbsolutePath());
+    Path directory = Files.createTempDirectory(Path.of("target"), prefix).toAbsolutePath();
+    braid = new BraidScript(script.get(), directory, new BraidScript(directory).environment());
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     runClusterCommand("up", options.get().split(" ")).expectSuccess();
   }
@@ -88,6 +98,14 @@ final class TestCluster
   /** Returns the handle through which tests inject faults. */
   LocalCluster openNodes() {
     return LocalCluster.openCluster(getDirectory());
+  }
+
+  /** Sends SIGTERM, waits for the exit, and starts the node from this JVM's class path. */
+  void restartNode(String id) {
+    LocalCluster nodes = openNodes();
+    nodes.findProcess(id).orElseThrow().destroy();
+    Polling.waitUntilAsserted(() -> assertThat(nodes.findProcess(id)).isEmpty());
+    nodes.startNode(id);
   }
 
   ClusterManifest readManifest() {

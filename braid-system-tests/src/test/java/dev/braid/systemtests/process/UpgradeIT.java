@@ -1,0 +1,53 @@
+package dev.braid.systemtests.process;
+
+import static dev.braid.cli.pollenfeed.PollenfeedJob.NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cli.cluster.NodeEntry;
+import dev.braid.cli.cluster.NodeRole;
+import dev.braid.cli.load.KafkaEventWriter;
+import dev.braid.systemtests.OmittedTests;
+import dev.braid.systemtests.process.MainJob.Load;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExecutionCondition;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A cluster of the last release, which {@code BRAID_RELEASE_DIRECTORY} holds, under load. */
+class UpgradeIT {
+  private static final String RELEASE_VARIABLE = "BRAID_RELEASE_DIRECTORY";
+
+  @RegisterExtension
+  static final ExecutionCondition RELEASE =
+      context -> OmittedTests.requireVariable(context, RELEASE_VARIABLE);
+
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster(
+          () -> Path.of(System.getenv(RELEASE_VARIABLE), "bin/braid"),
+          () -> "--workers 3 --partitions 4 --worker-memory 512m --worker-threads 1");
+
+  /** Versions that refuse each other pause the job meanwhile, but no result may be wrong. */
+  @Test
+  void replacingOneNodeAfterAnotherKeepsVersionsRisingAndTotalsExact() throws Exception {
+    MainJob job = new MainJob(CLUSTER);
+    job.submitJob();
+    job.sendEvents(1, 500_000, KafkaEventWriter.Partitioning.ROUND_ROBIN);
+    try (Load load = job.startSteadyLoad(2);
+        VersionMonitor monitor = job.monitorVersions(load)) {
+      for (NodeRole role : List.of(NodeRole.COORDINATOR, NodeRole.WORKER)) {
+        for (NodeEntry node : CLUSTER.readManifest().listNodes(role)) {
+          CLUSTER.restartNode(node.id());
+        }
+      }
+
+      job.readRunningTasks();
+      monitor.waitForNewVersions(load.listBusiestSellers());
+    }
+
+    job.assertExactTotals();
+    assertThat(job.openClient().getJob(NAME).get("consumer_group").asText())
+        .startsWith("braid-" + NAME);
+  }
+}
