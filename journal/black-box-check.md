@@ -182,4 +182,5 @@ Then every checker passed, in one run each. Times are until 4,000 cold keys were
 | `racks-lost` | **67 s**, as long as the download at the scenario's 1 MB/s. Events on the path took at most 1.7 s over HTTP, but up to 30 s in the topic. Off the path: 0.5 s. |
 | `workers-added-and-drained` | At most 0.25 s. No event took over 0.3 s. |
 
-The faults of `large-state` and `disk-faults` first followed each other within 3 s, so one could excuse another's delay. They are now 6 s apart.
+The faults of `large-state` and `disk-faults` first followed each other within 3 s, so one could excuse another's delay. They are now 6 s apart, and both
+scenarios passed again that way, with off-path events within 0.5 s.
