@@ -62,6 +62,22 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void blobsFollowTheirRowsWhenEvictionMovesThem() {
+    worker.merger = TestTask.CONCATENATION;
+    TestTask task = worker.restoreTask();
+    task.mergeKeys(0, 6000);
+    task.beginCheckpoint();
+    // Changed rows stay in memory, and keep every page from becoming empty.
+    IntStream.range(0, 60).forEach(index -> task.mergeKey(100 * index));
+
+    loop.runFor(TestLoop.SECOND);
+
+    assertThat(worker.resources.getUsedMemoryBytes()).isLessThan(BUDGET_BYTES);
+
+    task.verifyAllRows();
+  }
+
+  @Test
   void evictedRowsAreReadFromTheDiskCache() {
     TestTask task = worker.restoreTask();
     feedKeys(task, 0, KEY_COUNT);
