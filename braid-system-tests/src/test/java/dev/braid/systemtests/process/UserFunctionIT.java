@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.spi.ToolProvider;
@@ -29,6 +30,23 @@ class UserFunctionIT {
 
   private static final Path EXAMPLES = BraidScript.CHECKOUT.resolve("examples");
 
+  private static final String FAILING_CLASS =
+      """
+      import dev.braid.api.*;
+      public class Failing implements AggregateFunction<Long> {
+        public Signature getSignature() { return Signature.of(SqlType.BIGINT, SqlType.BIGINT); }
+        public Long createAccumulator(Arguments arguments) { return 0L; }
+        public Long mergeAccumulators(Long a, Long b) { throw new IllegalStateException("no merge"); }
+        public Long computeResult(Long accumulator) { return accumulator; }
+        public byte[] encodeAccumulator(Long accumulator) { return new byte[0]; }
+        public Long decodeAccumulator(byte[] bytes) { return 0L; }
+      }""";
+  private static final String FAILING_JOB =
+      """
+      CREATE SOURCE s (k BIGINT) WITH (bootstrap_servers = '${kafka}', topic = 'numbers');
+      CREATE FUNCTION failing AS 'Failing' USING JAR 'failing.jar';
+      CREATE MATERIALIZED VIEW v AS SELECT k, failing(k) AS f FROM s GROUP BY k;""";
+
   private final BraidScript braid = CLUSTER.getScript();
   private final Topics topics = new Topics(CLUSTER.readManifest().kafka());
   private final Path functionDirectory = CLUSTER.getDirectory().resolve("functions");
@@ -43,7 +61,7 @@ class UserFunctionIT {
     sendOrders();
     assertThat(braid.runCommand("submit", functionJob).expectFailure())
         .contains("has no pricing-1.jar");
-    byte[] original = buildJar();
+    byte[] original = buildAndCheckExamples();
     braid.runCommand("submit", functionJob).expectSuccess();
     braid.runCommand("submit", EXAMPLES.resolve("pricing.sql").toString()).expectSuccess();
     sendOrders();
@@ -62,18 +80,44 @@ class UserFunctionIT {
     assertClusterMatchesLocalRuns();
   }
 
-  private byte[] buildJar() throws Exception {
-    Path classes = braid.directory().resolve("classes");
+  @Test
+  void failureInAMergeStopsTheJobWithoutRestarts() throws Exception {
+    Path sources = Files.createDirectory(braid.directory().resolve("failing"));
+    Files.writeString(sources.resolve("Failing.java"), FAILING_CLASS);
+    Files.writeString(braid.directory().resolve("failing.sql"), FAILING_JOB);
+    buildJar(sources, functionDirectory.resolve("failing.jar"));
+    topics.createTopic("numbers", 1);
+    braid.runCommand("submit", "failing.sql").expectSuccess();
+
+    topics.sendValues("numbers", 0, Collections.nCopies(100_000, "{\"k\":1}"));
+
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(braid.runCommand("status", "failing").output())
+                .contains(
+                    "function failing (Failing in failing.jar) has failed in a merge", "no merge"));
+    assertThat(CLUSTER.openWorkerClients().get(0).listTasks("failing"))
+        .anyMatch(task -> task.state().equals("failed"))
+        .allMatch(task -> task.epoch() == 1);
+    braid.runCommand("cancel", "failing", "--delete-state").expectSuccess();
+  }
+
+  private void buildJar(Path sources, Path target) throws Exception {
+    Path classes = Files.createTempDirectory(braid.directory(), "classes");
     String api =
         Path.of(UserFunction.class.getProtectionDomain().getCodeSource().getLocation().toURI())
             .toString();
     List<String> arguments = new ArrayList<>(List.of("-cp", api, "-d", classes.toString()));
-    try (Stream<Path> files = Files.list(EXAMPLES.resolve("functions"))) {
+    try (Stream<Path> files = Files.list(sources)) {
       files.map(Path::toString).filter(name -> name.endsWith(".java")).forEach(arguments::add);
     }
     runTool("javac", arguments.toArray(String[]::new));
     Files.createDirectories(functionDirectory);
-    runTool("jar", "--create", "--file", jar.toString(), "-C", classes.toString(), ".");
+    runTool("jar", "--create", "--file", target.toString(), "-C", classes.toString(), ".");
+  }
+
+  private byte[] buildAndCheckExamples() throws Exception {
+    buildJar(EXAMPLES.resolve("functions"), jar);
     try (URLClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()})) {
       loader
           .loadClass("example.CheckFunctions")
