@@ -23,6 +23,12 @@ public record RecordBatch(
     int[] valueLengths) {
   public static final int UNKNOWN_LEADER_EPOCH = -1;
 
+  /** Returns the index of the first record at or after {@code offset}, or else the record count. */
+  public int findIndex(long offset) {
+    int found = Arrays.binarySearch(offsets, 0, recordCount, offset);
+    return found < 0 ? ~found : found;
+  }
+
   public long computeValueBytes() {
     return Arrays.stream(valueLengths, 0, recordCount).asLongStream().sum();
   }

@@ -51,7 +51,7 @@ final class Backfill {
     this.receivers = receivers;
     this.sender = sender;
     this.buffer = buffer;
-    this.hotSets = new BackfillHotSets(context.getTopology(), history);
+    this.hotSets = new BackfillHotSets(context.getTopology(), context.getId().index(), history);
     this.reader =
         new BackfillReader(input, context.getSettings().backfillRecords(), context::requestStep);
     this.liveStartOffset = sender.getEndOffset();
@@ -154,7 +154,7 @@ final class Backfill {
     records.forEach(leaderEpochs::checkBatch);
     if (!records.isEmpty()) {
       long toOffset = Math.min(records.get(records.size() - 1).toOffset(), gapEnd);
-      derivePiece(records, readOffset, fromOffset, toOffset, isWaitedFor);
+      derivePiece(records, fromOffset, toOffset, isWaitedFor);
     }
   }
 
@@ -171,21 +171,15 @@ final class Backfill {
     context.requestStep();
   }
 
-  /** The records from {@code readOffset} to {@code fromOffset} yield only hot sets, no batch. */
+  /** The records before {@code fromOffset} yield only hot sets, no batch. */
   private void derivePiece(
-      List<RecordBatch> records,
-      long readOffset,
-      long fromOffset,
-      long toOffset,
-      boolean isWaitedFor) {
-    HotSetHistory history = hotSets.preparePiece(fromOffset, toOffset);
+      List<RecordBatch> records, long fromOffset, long toOffset, boolean isWaitedFor) {
+
     if (builder == null) {
-      builder =
-          new BatchBuilder(
-              context.getTopology(), context.getId().index(), hotSets, history, readOffset);
+      builder = new BatchBuilder(context.getTopology(), context.getId().index());
     }
     BatchBuilder pieceBuilder = builder;
-    pieceBuilder.seek(history, readOffset);
+    hotSets.preparePiece(pieceBuilder, fromOffset, toOffset);
     long previousRecordCount = pieceBuilder.getRecordCount();
     LongSortedSet cuts = listCursorsBetween(fromOffset, toOffset);
     cuts.add(Math.min(fromOffset, toOffset));

@@ -2,9 +2,7 @@ package dev.braid.core.source;
 
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.JobTopology;
-import dev.braid.core.routing.HotKeyDetector;
 import dev.braid.core.routing.HotSetHistory;
-import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -14,20 +12,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While a piece is derived, only the background thread may use the detector.
  */
-final class BackfillHotSets implements BatchBuilder.Observer {
+final class BackfillHotSets {
   private final HotKeyPolicy policy;
-  private final int viewCount;
+  private final JobTopology topology;
+  private final int partition;
   private final HotSetHistory history;
-  private @Nullable HotKeyDetector detector;
+  private @Nullable PartitionObserver detector;
 
   /** The offsets that the detector has seen by the end of the last piece. */
   private long detectorFromOffset;
 
   private long detectorToOffset;
 
-  BackfillHotSets(JobTopology topology, HotSetHistory history) {
+  BackfillHotSets(JobTopology topology, int partition, HotSetHistory history) {
     this.policy = topology.hotKeyPolicy();
-    this.viewCount = topology.plan().views().size();
+    this.topology = topology;
+    this.partition = partition;
     this.history = history;
   }
 
@@ -62,40 +62,26 @@ final class BackfillHotSets implements BatchBuilder.Observer {
   }
 
   /**
-   * Returns the hot sets for reading from {@link #findReadOffset} to {@code toOffset}. The source
-   * does not modify them.
+   * Positions {@code builder} at {@link #findReadOffset}, with the hot sets up to {@code toOffset}.
+   * The source does not modify them.
    */
-  HotSetHistory preparePiece(long fromOffset, long toOffset) {
+  void preparePiece(BatchBuilder builder, long fromOffset, long toOffset) {
     if (isInHistory(fromOffset)) {
       detector = null;
-      return history.copyRange(fromOffset / policy.blockSize(), toOffset / policy.blockSize());
+      builder.seek(
+          new PartitionObserver(topology, partition, fromOffset),
+          history.copyRange(fromOffset / policy.blockSize(), toOffset / policy.blockSize()),
+          fromOffset);
+      return;
     }
     long readOffset = findReadOffset(fromOffset);
     if (detector == null || readOffset != detectorToOffset) {
-      detector = new HotKeyDetector(policy, viewCount, readOffset);
+      detector = new PartitionObserver(topology, partition, readOffset);
       detectorFromOffset = readOffset;
     }
     detectorToOffset = toOffset;
     detector.getHistory().discardBefore(readOffset / policy.blockSize());
-    return detector.getHistory();
-  }
-
-  @Override
-  public boolean isSampled(long offset) {
-    return detector != null && detector.isSampled(offset);
-  }
-
-  @Override
-  public void observeSample(
-      int view, long hash, boolean isHot, byte[] key, int offset, int length) {
-    Objects.requireNonNull(detector).addSample(view, hash);
-  }
-
-  @Override
-  public void observeBlockEnd(long block) {
-    if (detector != null) {
-      detector.completeBlock(block);
-    }
+    builder.seek(detector, detector.getHistory(), readOffset);
   }
 
   private boolean isInHistory(long offset) {

@@ -17,18 +17,6 @@ import java.util.Arrays;
  * use it, so they cannot route differently (R1).
  */
 final class BatchBuilder implements DeltaConsumer {
-  /** Sees the samples that hot sets derive from, and the rejected records. */
-  interface Observer {
-
-    boolean isSampled(long offset);
-
-    void observeSample(int view, long hash, boolean isHot, byte[] key, int offset, int length);
-
-    default void observeRejection(long offset, String reason) {}
-
-    void observeBlockEnd(long block);
-  }
-
   /** Keeps a frame far below the size limit of a packet, even with long keys or wide rows. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
@@ -37,8 +25,14 @@ final class BatchBuilder implements DeltaConsumer {
   private final KeyRouter router;
   private final RecordEvaluator evaluator;
   private final Combiner[] combiners;
-  private final Observer observer;
+
   private final ByteWriter sectionBytes = new ByteWriter();
+
+  /**
+   * Of one final class, since a second one would deoptimize the loop of every source of the JVM.
+   */
+  private PartitionObserver observer;
+
   private HotSetHistory history;
   private long fromOffset;
   private long position;
@@ -48,8 +42,13 @@ final class BatchBuilder implements DeltaConsumer {
   private int candidate;
   private boolean isSampled;
 
-  BatchBuilder(
-      JobTopology topology, int partition, Observer observer, HotSetHistory history, long offset) {
+  /** Creates a builder that {@link #seek} positions later. */
+  BatchBuilder(JobTopology topology, int partition) {
+    this(topology, partition, new PartitionObserver(topology, partition, 0), 0);
+  }
+
+  /** Creates a builder that takes its hot sets from {@code observer}. */
+  BatchBuilder(JobTopology topology, int partition, PartitionObserver observer, long offset) {
     this.partition = partition;
     this.blockSize = topology.hotKeyPolicy().blockSize();
     this.router = new KeyRouter(topology);
@@ -57,14 +56,15 @@ final class BatchBuilder implements DeltaConsumer {
     this.combiners = new Combiner[topology.plan().views().size()];
     Arrays.setAll(combiners, view -> new Combiner(topology, view));
     this.observer = observer;
-    this.history = history;
+    this.history = observer.getHistory();
     this.fromOffset = offset;
     this.position = offset;
     this.hotSet = history.getHotSet(offset / blockSize);
   }
 
   /** Continues at {@code offset}. The builder must be empty. */
-  void seek(HotSetHistory newHistory, long offset) {
+  void seek(PartitionObserver newObserver, HotSetHistory newHistory, long offset) {
+    observer = newObserver;
     history = newHistory;
     fromOffset = offset;
     position = offset;
@@ -103,15 +103,19 @@ final class BatchBuilder implements DeltaConsumer {
     long stopOffset = Math.min(blockEnd, Math.min(endOffset, records.toOffset()));
     hotSet = history.getHotSet(block);
     candidate = router.chooseCandidate(partition, block);
+    int endIndex = records.findIndex(stopOffset);
+    int stopIndex = evaluateRecords(records, records.findIndex(position), endIndex);
+    position = stopIndex < endIndex ? records.offsets()[stopIndex] : stopOffset;
+    if (position == blockEnd) {
+      observer.observeBlockEnd(block);
+    }
+  }
+
+  /** Returns the index of the first record that it has not added. */
+  private int evaluateRecords(RecordBatch records, int fromIndex, int toIndex) {
     long[] offsets = records.offsets();
-    int found = Arrays.binarySearch(offsets, 0, records.recordCount(), position);
-    for (int index = found < 0 ? ~found : found;
-        index < records.recordCount() && offsets[index] < stopOffset;
-        index++) {
-      if (sizeBytes >= MAX_BATCH_BYTES) {
-        stopOffset = offsets[index];
-        break;
-      }
+    int index = fromIndex;
+    for (; index < toIndex && sizeBytes < MAX_BATCH_BYTES; index++) {
       isSampled = observer.isSampled(offsets[index]);
       String rejection =
           evaluator.evaluateRecord(
@@ -122,12 +126,9 @@ final class BatchBuilder implements DeltaConsumer {
       if (rejection != null) {
         observer.observeRejection(offsets[index], rejection);
       }
-      recordCount++;
     }
-    position = stopOffset;
-    if (position == blockEnd) {
-      observer.observeBlockEnd(block);
-    }
+    recordCount += index - fromIndex;
+    return index;
   }
 
   @Override

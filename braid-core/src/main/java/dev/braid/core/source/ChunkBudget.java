@@ -23,7 +23,7 @@ public final class ChunkBudget {
    * Returns whether a core is likely to be idle. When most loops have a backlog of their own, more
    * threads only add overhead (journal/recovery-time.md).
    */
-  boolean hasIdleCore(boolean isCallerLagging) {
+  public boolean hasIdleCore(boolean isCallerLagging) {
     return laggingCount.get() + (isCallerLagging ? 0 : 1) <= maxLaggingCount;
   }
 

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -14,7 +13,7 @@ import java.util.stream.IntStream;
  * first hot set depends only on the sample of the block before (R8), so it decodes that sample too.
  * One thread at a time may use it.
  */
-final class ChunkDecoder implements BatchBuilder.Observer {
+final class ChunkDecoder {
   /**
    * The outcome for the offsets from the first batch's start to the last one's end.
    *
@@ -33,8 +32,8 @@ final class ChunkDecoder implements BatchBuilder.Observer {
     this.topology = topology;
     this.partition = partition;
     this.maxBatchDeltas = maxBatchDeltas;
-    this.observer = new PartitionObserver(topology, partition, 0, Optional.empty());
-    this.builder = new BatchBuilder(topology, partition, this, observer.getHistory(), 0);
+    this.observer = new PartitionObserver(topology, partition, 0);
+    this.builder = new BatchBuilder(topology, partition, observer, 0);
   }
 
   /**
@@ -46,8 +45,8 @@ final class ChunkDecoder implements BatchBuilder.Observer {
   Chunk decodeChunk(List<RecordBatch> records, long chunkOffset, LongSortedSet cuts) {
     long sampleOffset = chunkOffset - topology.hotKeyPolicy().blockSize();
     fromOffset = chunkOffset;
-    observer = new PartitionObserver(topology, partition, sampleOffset, Optional.empty());
-    builder.seek(observer.getHistory(), sampleOffset);
+    observer = new PartitionObserver(topology, partition, sampleOffset);
+    builder.seek(observer, observer.getHistory(), sampleOffset);
     List<RecordBatch> sample =
         records.stream()
             .filter(batch -> batch.fromOffset() < chunkOffset)
@@ -55,32 +54,10 @@ final class ChunkDecoder implements BatchBuilder.Observer {
             .toList();
     BatchCutter.buildBatches(
         builder, sample, LongSortedSets.singleton(chunkOffset), maxBatchDeltas);
+    observer.clearRejections();
     long previousRecordCount = builder.getRecordCount();
     List<DeltaBatch> batches = BatchCutter.buildBatches(builder, records, cuts, maxBatchDeltas);
     return new Chunk(batches, observer, builder.getRecordCount() - previousRecordCount);
-  }
-
-  @Override
-  public boolean isSampled(long offset) {
-    return observer.isSampled(offset);
-  }
-
-  @Override
-  public void observeSample(
-      int view, long hash, boolean isHot, byte[] key, int offset, int length) {
-    observer.observeSample(view, hash, isHot, key, offset, length);
-  }
-
-  @Override
-  public void observeRejection(long offset, String reason) {
-    if (offset >= fromOffset) {
-      observer.observeRejection(offset, reason);
-    }
-  }
-
-  @Override
-  public void observeBlockEnd(long block) {
-    observer.observeBlockEnd(block);
   }
 
   private RecordBatch selectSample(RecordBatch batch, long sampleOffset) {
@@ -91,7 +68,7 @@ final class ChunkDecoder implements BatchBuilder.Observer {
                 index ->
                     offsets[index] >= sampleOffset
                         && offsets[index] < fromOffset
-                        && isSampled(offsets[index]))
+                        && observer.isSampled(offsets[index]))
             .toArray();
     return new RecordBatch(
         batch.fromOffset(),

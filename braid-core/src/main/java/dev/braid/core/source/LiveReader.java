@@ -31,11 +31,7 @@ final class LiveReader {
     this.sender = sender;
     this.builder =
         new BatchBuilder(
-            context.getTopology(),
-            context.getId().index(),
-            observer,
-            observer.getHistory(),
-            sender.getEndOffset());
+            context.getTopology(), context.getId().index(), observer, sender.getEndOffset());
     this.chunks = new ChunkPipeline(context, window, sender, chunkBudget);
   }
 
@@ -106,7 +102,7 @@ final class LiveReader {
     chunk.batches().forEach(sender::sendBatch);
     observer.appendBlocks(
         chunk.observer(), builder.getPosition() / blockSize, sender.getEndOffset() / blockSize);
-    builder.seek(observer.getHistory(), sender.getEndOffset());
+    builder.seek(observer, observer.getHistory(), sender.getEndOffset());
     chunkRecordCount += chunk.recordCount();
     return true;
   }

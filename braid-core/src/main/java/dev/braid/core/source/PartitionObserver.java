@@ -18,7 +18,7 @@ import java.util.Optional;
  * What a source learns from reading each record once: hot sets, and the rejected records. Both are
  * functions of the partition's prefix, so saving them with the position keeps them exact.
  */
-final class PartitionObserver implements BatchBuilder.Observer {
+final class PartitionObserver {
   private static final int RECENT_REJECTION_COUNT = 20;
 
   private final int partition;
@@ -53,6 +53,11 @@ final class PartitionObserver implements BatchBuilder.Observer {
     }
   }
 
+  /** Creates an observer that has seen nothing before {@code startOffset}. */
+  PartitionObserver(JobTopology topology, int partition, long startOffset) {
+    this(topology, partition, startOffset, Optional.empty());
+  }
+
   void captureMetadata(ByteWriter metadata) {
     detector.writeTo(metadata);
     metadata.writeVarLong(rejectedCount);
@@ -72,6 +77,11 @@ final class PartitionObserver implements BatchBuilder.Observer {
     previousHotKeys = other.previousHotKeys;
   }
 
+  void clearRejections() {
+    rejectedCount = 0;
+    recentRejections.clear();
+  }
+
   HotSetHistory getHistory() {
     return detector.getHistory();
   }
@@ -84,14 +94,11 @@ final class PartitionObserver implements BatchBuilder.Observer {
     statistics.hotKeys().addAll(hotKeys.values());
   }
 
-  @Override
-  public boolean isSampled(long offset) {
+  boolean isSampled(long offset) {
     return detector.isSampled(offset);
   }
 
-  @Override
-  public void observeSample(
-      int view, long hash, boolean isHot, byte[] key, int offset, int length) {
+  void observeSample(int view, long hash, boolean isHot, byte[] key, int offset, int length) {
     detector.addSample(view, hash);
     if (isHot && !blockHotKeys.containsKey(hash + view)) {
       blockHotKeys.put(
@@ -99,8 +106,7 @@ final class PartitionObserver implements BatchBuilder.Observer {
     }
   }
 
-  @Override
-  public void observeRejection(long offset, String reason) {
+  void observeRejection(long offset, String reason) {
     rejectedCount++;
     if (recentRejections.size() == RECENT_REJECTION_COUNT) {
       recentRejections.removeFirst();
@@ -108,8 +114,7 @@ final class PartitionObserver implements BatchBuilder.Observer {
     recentRejections.add(new RejectedRecord(partition, offset, reason));
   }
 
-  @Override
-  public void observeBlockEnd(long block) {
+  void observeBlockEnd(long block) {
     detector.completeBlock(block);
     previousHotKeys = blockHotKeys;
     blockHotKeys = new Long2ObjectLinkedOpenHashMap<>();

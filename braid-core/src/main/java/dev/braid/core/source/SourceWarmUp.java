@@ -6,7 +6,6 @@ import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import dev.braid.core.job.JobTopology;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +30,8 @@ public final class SourceWarmUp {
       Runnable onAvailable) {
     endOffset = offsets.stableOffset();
     long startOffset = Math.max(offsets.startOffset(), endOffset - offsetCount);
-    PartitionObserver observer =
-        new PartitionObserver(topology, partition, startOffset, Optional.empty());
-    builder = new BatchBuilder(topology, partition, observer, observer.getHistory(), startOffset);
+    PartitionObserver observer = new PartitionObserver(topology, partition, startOffset);
+    builder = new BatchBuilder(topology, partition, observer, startOffset);
     reader = input.openReader(startOffset, onAvailable);
   }
 

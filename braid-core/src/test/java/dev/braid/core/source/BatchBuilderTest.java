@@ -11,7 +11,6 @@ import dev.braid.core.job.SampleTopologies;
 import dev.braid.core.plan.RowLayout;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -43,9 +42,8 @@ class BatchBuilderTest {
 
   private static Map<String, Long> countEventsByReceiverAndKey(LongSupplier batchSizes) {
     PartitionObserver observer =
-        new PartitionObserver(
-            TOPOLOGY, 0, TOPOLOGY.input().startOffsets().get(0), Optional.empty());
-    BatchBuilder builder = new BatchBuilder(TOPOLOGY, 0, observer, observer.getHistory(), 0);
+        new PartitionObserver(TOPOLOGY, 0, TOPOLOGY.input().startOffsets().get(0));
+    BatchBuilder builder = new BatchBuilder(TOPOLOGY, 0, observer, 0);
     Map<String, Long> counts = new TreeMap<>();
     while (builder.getPosition() < RECORD_COUNT) {
       long endOffset = Math.min(RECORD_COUNT, builder.getPosition() + batchSizes.getAsLong());

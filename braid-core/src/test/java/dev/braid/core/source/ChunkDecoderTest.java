@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,17 +30,13 @@ class ChunkDecoderTest {
   void chunksGiveTheBatchesAndTheCheckpointOfSequentialReading(int seed) {
     Random random = new Random(seed);
     List<RecordBatch> records = createRecords(random);
-    PartitionObserver expectedObserver = new PartitionObserver(TOPOLOGY, 0, 0, Optional.empty());
-    PartitionObserver observer = new PartitionObserver(TOPOLOGY, 0, 0, Optional.empty());
-    BatchBuilder sequential =
-        new BatchBuilder(TOPOLOGY, 0, expectedObserver, expectedObserver.getHistory(), 0);
+    PartitionObserver expectedObserver = new PartitionObserver(TOPOLOGY, 0, 0);
+    PartitionObserver observer = new PartitionObserver(TOPOLOGY, 0, 0);
+    BatchBuilder sequential = new BatchBuilder(TOPOLOGY, 0, expectedObserver, 0);
     LongSortedSet firstBlockEnd = LongSortedSets.singleton(BLOCK_SIZE);
     BatchCutter.buildBatches(sequential, records, firstBlockEnd, MAX_BATCH_DELTAS);
     BatchCutter.buildBatches(
-        new BatchBuilder(TOPOLOGY, 0, observer, observer.getHistory(), 0),
-        records,
-        firstBlockEnd,
-        MAX_BATCH_DELTAS);
+        new BatchBuilder(TOPOLOGY, 0, observer, 0), records, firstBlockEnd, MAX_BATCH_DELTAS);
     ChunkDecoder decoder = new ChunkDecoder(TOPOLOGY, 0, MAX_BATCH_DELTAS);
 
     for (long from = BLOCK_SIZE; from < END_OFFSET; from = sequential.getPosition()) {

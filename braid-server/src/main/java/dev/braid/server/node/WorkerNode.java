@@ -95,7 +95,7 @@ public final class WorkerNode {
       hostLoops.add(startHost(loopIndex, resources));
     }
     taskLoops = new TaskLoops(List.copyOf(hostLoops));
-    warmUp = new WorkerWarmUp(runtime.startLoop("warm-up"), kafka, background);
+    warmUp = new WorkerWarmUp(runtime.startLoop("warm-up"), kafka, background, chunkBudget);
     // Opened last, so it closes first: the coordinators must not restart stopping tasks here.
     heartbeatLoop = runtime.startLoop("heartbeat");
     agent =
@@ -162,7 +162,7 @@ public final class WorkerNode {
   private void applyAssignment(int loopIndex, HostAssignment assignment) {
     assignment.jobs().forEach(job -> job.getTopology().plan().linkFunctions(runtime.functions));
     taskLoops.applyAssignment(loopIndex, assignment);
-    warmUp.handleAssignment(assignment);
+    warmUp.handleAssignment(assignment, agent.getClusterState());
     if (loopIndex == 0) {
       background.execute(() -> assignment.jobs().forEach(job -> kafka.warmUp(job.getTopology())));
     }

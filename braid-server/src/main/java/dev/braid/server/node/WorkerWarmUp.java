@@ -5,8 +5,11 @@ import dev.braid.base.runtime.Clock;
 import dev.braid.connectors.kafka.KafkaConnectors;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.warmup.WarmUpEnvironment;
 import dev.braid.core.warmup.WarmUpJob;
 import dev.braid.server.runtime.BackgroundPool;
@@ -18,29 +21,44 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link WarmUpJob} once, on a loop of its own, if a job runs while this worker has never
- * had a task. It ends when the worker gets one.
+ * Runs a {@link WarmUpJob} once, on a loop of its own, unless a real recovery comes first. On a new
+ * worker that compiles the code. On one with tasks it shows the compiler the branches of a
+ * recovery, which would otherwise deoptimize the healthy tasks' code just then
+ * (journal/recovery-time.md).
  */
 final class WorkerWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmUp.class);
 
-  /** A new job's tasks are placed in several changes, so a worker may be about to get some. */
-  private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** After a restart of the cluster a worker learns of a job just before it gets its tasks. */
+  private static final long JOIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** All workers see a job start together, and must not all read from Kafka then. */
+  private static final long SPREAD_NANOS_PER_WORKER = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A worker that has seen the job start waits until the partition has this many offsets. */
+  private static final long MIN_OFFSET_COUNT = 100_000;
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final EventLoop loop;
   private final Connectors connectors;
+  private final ChunkBudget chunkBudget;
   private final WarmUpEnvironment environment;
   private @Nullable JobTopology topology;
   private @Nullable WarmUpJob job;
-  private long startNanos = Clock.NEVER;
-  private boolean isRequesting;
+  private boolean hasJoinedBeforeJob;
+  private int workerCount;
+  private long nextAttemptNanos = Clock.NEVER;
+  private long startNanos;
 
-  WorkerWarmUp(EventLoop loop, KafkaConnectors kafka, BackgroundPool background) {
+  WorkerWarmUp(
+      EventLoop loop, KafkaConnectors kafka, BackgroundPool background, ChunkBudget chunkBudget) {
     this.loop = loop;
     this.connectors = kafka.createConnectors(loop);
+    this.chunkBudget = chunkBudget;
     this.environment =
         new WarmUpEnvironment(
             loop::execute,
@@ -52,45 +70,70 @@ final class WorkerWarmUp {
   }
 
   /** Takes the assignment of any of the worker's loops, on any thread. */
-  void handleAssignment(HostAssignment assignment) {
-    if (!assignment.tasks().isEmpty()) {
-      loop.execute(this::endWarmUp);
-    } else if (!assignment.jobs().isEmpty()) {
-      loop.execute(() -> scheduleWarmUp(assignment.jobs().get(0).getTopology()));
-    }
-  }
-
-  private void scheduleWarmUp(JobTopology runningJob) {
-    if (topology == null) {
-      topology = runningJob;
-      startNanos = environment.clock().getNanos() + START_DELAY_NANOS;
-    }
+  void handleAssignment(HostAssignment assignment, ClusterState state) {
+    loop.execute(
+        () -> {
+          workerCount = state.getSessions().size();
+          if (assignment.tasks().stream().anyMatch(task -> task.epoch() > 1)) {
+            endWarmUp();
+          } else if (assignment.jobs().isEmpty()) {
+            hasJoinedBeforeJob = true;
+            topology = null;
+          } else {
+            if (topology == null) {
+              scheduleAttempt(hasJoinedBeforeJob ? drawDelayNanos() : JOIN_DELAY_NANOS);
+            }
+            topology = assignment.jobs().get(0).getTopology();
+          }
+        });
   }
 
   private long step() {
     long nowNanos = environment.clock().getNanos();
-    if (topology == null || nowNanos < startNanos) {
-      return startNanos;
+    if (job != null) {
+      long deadlineNanos = job.step();
+      if (job.isFinished() || nowNanos - startNanos >= TIMEOUT_NANOS) {
+        endWarmUp();
+      }
+      return Math.min(deadlineNanos, startNanos + TIMEOUT_NANOS);
     }
-    if (!isRequesting) {
-      requestInput(topology);
+    if (topology == null) {
+      return Clock.NEVER;
     }
-    long deadlineNanos = job == null ? Clock.NEVER : job.step();
-    if (nowNanos - startNanos >= TIMEOUT_NANOS || (job != null && job.isFinished())) {
-      endWarmUp();
+    if (nowNanos >= nextAttemptNanos) {
+      scheduleAttempt(drawDelayNanos());
+      if (chunkBudget.hasIdleCore(false)) {
+        requestInput(topology);
+      }
     }
-    return Math.min(deadlineNanos, startNanos + TIMEOUT_NANOS);
+    return nextAttemptNanos;
   }
 
+  private void scheduleAttempt(long delayNanos) {
+    nextAttemptNanos = environment.clock().getNanos() + delayNanos;
+  }
+
+  private long drawDelayNanos() {
+    return RETRY_INTERVAL_NANOS
+        + environment.random().nextLong(1 + workerCount * SPREAD_NANOS_PER_WORKER);
+  }
+
+  /** A failure leaves it to the next attempt. */
   private void requestInput(JobTopology runningJob) {
-    isRequesting = true;
     InputPartition input =
         connectors.openInputPartition(
             runningJob, environment.random().nextInt(runningJob.countSources()));
     input.requestOffsets(
-        Callback.of(
-            offsets -> job = new WarmUpJob(environment, runningJob, input, offsets),
-            failure -> endWarmUp()));
+        Callback.of(offsets -> maybeStartJob(runningJob, input, offsets), failure -> {}));
+  }
+
+  private void maybeStartJob(
+      JobTopology runningJob, InputPartition input, PartitionOffsets offsets) {
+    long offsetCount = offsets.stableOffset() - offsets.startOffset();
+    if (job == null && offsetCount >= (hasJoinedBeforeJob ? MIN_OFFSET_COUNT : 1)) {
+      startNanos = environment.clock().getNanos();
+      job = new WarmUpJob(environment, runningJob, input, offsets);
+    }
   }
 
   private void endWarmUp() {
