@@ -54,7 +54,7 @@ stop until it hears that the next epochs of that handover run. Every run was exa
 | 1, no warm-up | 85 | 193 to 501 | 146 to 233 | 153 to 339 | 58 to 260 | 7 of 48 | 522 | 119 |
 
 About 120 ms of a pause are the three store requests. The hottest key's worst event in seed 4 took 295 ms. The
-state was a few megabytes a task, so a move of a large state is unmeasured.
+state was a few megabytes a task. [performance.md](../docs/performance.md#planned-moves) has one run with 758 MB.
 
 Twenty to thirty tasks take about 15 handovers. A first run of seed 5, with a window of 12 s and a load average
 of 104, ended with one task still on the worker. No node had logged an error, and it was repeated with 20 s.

@@ -73,7 +73,9 @@ The table above has eight workers on 22 cores and 1,000 requests a second. I cha
 code. Production's survivors have a machine each, and its budget is 10 requests a second for each worker. But a small
 cluster with few cores and a slow store has to lower `--store-requests`.
 
-## What still misses
+## What still missed
+
+[restore-window.md](restore-window.md) continues from here.
 
 At 758 MB and 3 GB, the worst active event in the topic takes 2.2 and 2.5 s, and the worst cold read 346 and 539 ms. At
 3 GB the worst active event over HTTP takes 1.6 s. In the first two seconds of that restore, background lookups fetch
