@@ -45,7 +45,24 @@ When 2,000 workers connect to a restarted coordinator, its half is about 9 s of 
 connection that is not established within 2 s is dropped and dialed again, so this decided it. That storm was computed, not
 run. The computation also runs off the event loops, which carry heartbeats.
 
-MEASUREMENTS
+For steady traffic I expected BoringSSL to win as clearly, and it did not. At 100,000 reads/s the engine used 6.93 cores with the
+JDK and 6.86 with BoringSSL, both with a p99 of 11 ms. It only warmed up sooner: the first window's p99 was 62 ms against 10 ms.
+
+## What encryption costs
+
+All of these are single runs on a shared machine, on 8 cores. The idle machine was not available.
+
+| | Plain | TLS |
+| --- | --- | --- |
+| Ingest of 500,000 events/s | 1.75 cores | 1.83 |
+| The same, with 2 million keys/s in batches | 6.56 cores, p99 35 ms | 6.93, 35 ms |
+| The same, with 200,000 single reads/s | 6.92 cores, p99 19 ms | 7.26, 39 ms |
+| `throughput --events 20000000 --warm-runs 3`, last run | 581,000 events per CPU-second | 846,000 |
+
+The last row shows only that the other work on the machine mattered more than TLS. Cores also understate the cost of reads,
+because a busier loop handles more requests for each wake-up. In a profile at 100,000 reads/s, BoringSSL's read and write calls
+took 8.6% of the engine's CPU. An earlier run with TLS reached only 120,000 reads/s, with the engine at 5.9 cores. It had four
+driver threads instead of eight, and other tests ran beside it.
 
 ## Kafka credentials
 
