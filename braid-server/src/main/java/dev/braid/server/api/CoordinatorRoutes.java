@@ -154,7 +154,7 @@ public final class CoordinatorRoutes {
     return captureJob(name)
         .thenCompose(
             job ->
-                JobStatistics.collectFromWorkers(client, job, JobOverview.selectWorkers(job))
+                JobStatistics.collectSample(client, job)
                     .thenCompose(statistics -> completeObservation(job, statistics)));
   }
 

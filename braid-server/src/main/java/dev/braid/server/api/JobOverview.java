@@ -3,7 +3,9 @@ package dev.braid.server.api;
 import dev.braid.core.coordinator.TaskStatus;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.NodeInfo;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,6 +23,9 @@ record JobOverview(
   /** Beside the sources' workers, only this many are asked for their statistics. */
   static final int MAX_SAMPLED_WORKER_COUNT = 32;
 
+  /** Beside its sources, a worker reports on only this many aggregate tasks. */
+  static final int MAX_SAMPLED_TASK_COUNT = 32;
+
   /** The output buffers of the job's sources on one worker, and that worker's budget. */
   record BufferUse(String worker, long usedBytes, long limitBytes) {}
 
@@ -30,6 +35,17 @@ record JobOverview(
             streamWorkers(job, TaskKind.SOURCE),
             streamWorkers(job, TaskKind.AGGREGATE).limit(MAX_SAMPLED_WORKER_COUNT))
         .distinct()
+        .toList();
+  }
+
+  /** Returns those of one worker's statistics that an overview needs. */
+  static List<TaskStatistics> selectTasks(List<TaskStatistics> tasks) {
+    return Stream.concat(
+            tasks.stream().filter(each -> each.task().kind() == TaskKind.SOURCE),
+            tasks.stream()
+                .filter(each -> each.task().kind() == TaskKind.AGGREGATE)
+                .sorted(Comparator.comparingInt(each -> each.task().index()))
+                .limit(MAX_SAMPLED_TASK_COUNT))
         .toList();
   }
 

@@ -6,6 +6,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.server.http.Route;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,16 +38,18 @@ final class JobStatistics {
   static CompletableFuture<JobStatistics> collectFromWorkers(NodeClient client, JobSnapshot job) {
     List<NodeInfo> workers =
         job.tasks().stream().flatMap(task -> Stream.ofNullable(task.worker())).distinct().toList();
-    return collectFromWorkers(client, job, workers);
+    return pollWorkers(client, job, workers, Routes.GET_LOCAL_STATISTICS);
   }
 
-  static CompletableFuture<JobStatistics> collectFromWorkers(
-      NodeClient client, JobSnapshot job, List<NodeInfo> workers) {
+  /** Gets the statistics of all sources, and of a bounded sample of the aggregate tasks. */
+  static CompletableFuture<JobStatistics> collectSample(NodeClient client, JobSnapshot job) {
+    return pollWorkers(client, job, JobOverview.selectWorkers(job), Routes.GET_SAMPLED_STATISTICS);
+  }
+
+  private static CompletableFuture<JobStatistics> pollWorkers(
+      NodeClient client, JobSnapshot job, List<NodeInfo> workers, Route route) {
     return client
-        .pollNodes(
-            workers,
-            Routes.GET_LOCAL_STATISTICS.createTarget(job.getTopology().id()),
-            TaskStatistics[].class)
+        .pollNodes(workers, route.createTarget(job.getTopology().id()), TaskStatistics[].class)
         .thenApply(
             replies ->
                 new JobStatistics(job.tasks(), replies.stream().flatMap(Arrays::stream).toList()));

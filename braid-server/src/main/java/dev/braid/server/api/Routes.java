@@ -36,6 +36,8 @@ final class Routes {
   static final Route GET_LOCAL_STATISTICS =
       Route.ofQuery(GET, "/internal/v1/jobs/{job}/statistics");
 
+  static final Route GET_SAMPLED_STATISTICS = Route.ofQuery(GET, "/internal/v1/jobs/{job}/sample");
+
   static final Route RESTART_LOCAL_TASK =
       Route.ofCommand(POST, "/internal/v1/jobs/{job}/tasks/{task}/restart");
   static final Route GET_KNOWN_REJECTIONS =

@@ -73,6 +73,17 @@ class OverviewCacheTest {
   }
 
   @Test
+  void workerWithAllTasksReportsItsSourcesAndFewOthers() {
+    List<TaskStatistics> tasks =
+        topology.listTasks().stream()
+            .map(task -> new TaskStatistics(1, task, 1, Map.of(), List.of(), List.of()))
+            .toList();
+
+    assertThat(JobOverview.selectTasks(tasks))
+        .hasSize(topology.countSources() + JobOverview.MAX_SAMPLED_TASK_COUNT);
+  }
+
+  @Test
   void withoutClientsTheHistoryGrowsSlowlyAndKeepsFifteenMinutes() {
     for (; elapsedMillis <= 20 * 60_000; elapsedMillis += 1_000) {
       cache.maybeSampleHistory().join();
