@@ -3,6 +3,7 @@ package dev.braid.systemtests.process;
 import static dev.braid.cli.pollenfeed.PollenfeedJob.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.Json;
 import dev.braid.systemtests.process.MainJob.Load;
 import java.io.IOException;
@@ -40,7 +41,11 @@ class DashboardIT {
       BROWSER.waitForText("#trends .panel", "Throughput [0-9.]+K ?records/s");
       BROWSER.waitForText("#trends .panel", "Lag [0-9.K]+ ?offsets");
       BROWSER.waitForText("#trends .panel", "Freshness [0-9.]+ m?s ?median [0-9.]+ m?s ?worst");
-      BROWSER.waitForText("#trends .panel", "Output buffers [0-9.]+ [kM]B.* of 13. MB on worker-");
+      JsonNode tasks = job.openClient().getTasks(NAME);
+      long limitMegabytes = Math.round(tasks.findValue("buffer_limit_bytes").asLong() / 1e6);
+      BROWSER.waitForText(
+          "#trends .panel",
+          "Output buffers [0-9.]+ [kM]B.* of " + limitMegabytes + " MB on worker-");
       BROWSER.waitForCount("#map-cards .task", job.readRunningTasks().tasks().size());
       assertThat(BROWSER.listTexts("#map-cards h3")).containsExactly("rack-0", "rack-1");
       assertThat(BROWSER.listTexts("#map-cards button")).isEmpty();
