@@ -13,13 +13,15 @@ import dev.braid.base.bytes.ByteWriter;
  * @param sourceCount the number of partitions in the source's view of the job; a receiver that
  *     knows fewer can rely on neither of the other two claims
  * @param isCurrent whether the source has worked off the input that accumulated during its restart
+ * @param hasBacklog whether the source lags by more than the backlog threshold
  */
 public record SourceProgress(
     long head,
     long completeThroughMillis,
     long completeThroughOffset,
     int sourceCount,
-    boolean isCurrent) {
+    boolean isCurrent,
+    boolean hasBacklog) {
   public static final long UNKNOWN_HEAD = -1;
 
   public static SourceProgress decode(byte[] fields) {
@@ -29,6 +31,7 @@ public record SourceProgress(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
+        reader.readBoolean(),
         reader.readBoolean());
   }
 
@@ -39,6 +42,7 @@ public record SourceProgress(
     writer.writeVarLong(completeThroughOffset);
     writer.writeVarLong(sourceCount);
     writer.writeBoolean(isCurrent);
+    writer.writeBoolean(hasBacklog);
     return writer.toByteArray();
   }
 }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * grants credit (R4), and holds the sources' part of the barrier (R7).
  */
 public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer.Subject {
+  /** While every source has a backlog, a longer replay delays nothing that is fresh. */
+  private static final int BACKLOG_REPLAY_FACTOR = 20;
+
   private final TaskContext context;
   private final TaskStore store;
   private final ToIntFunction<ByteReader> deltaApplier;
@@ -42,6 +45,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
    * restart.
    */
   private final BitSet laggingPartitions = new BitSet();
+
+  private final BitSet backlogPartitions = new BitSet();
 
   // These two wrap around, and are only subtracted.
   private int[] consumedBytes = new int[0];
@@ -155,7 +160,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   @Override
   public Urgency getUrgency() {
     long replayVolume = Math.max(cursors.getLargestAdvance(), deltaCount - capturedDeltaCount);
-    if (replayVolume > context.getSettings().replayBudget()) {
+    int budgetFactor =
+        backlogPartitions.nextClearBit(0) == cursors.size() ? BACKLOG_REPLAY_FACTOR : 1;
+    if (replayVolume / budgetFactor > context.getSettings().replayBudget()) {
       return Urgency.BY_VOLUME;
     }
     return cursors.isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;
@@ -229,6 +236,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     if (barrier != null) {
       barrier.recordProgress(partition, progress.head(), cursor);
     }
+    backlogPartitions.set(partition, progress.hasBacklog());
     if (progress.isCurrent() && cursor >= progress.head()) {
       laggingPartitions.clear(partition);
     }

@@ -309,7 +309,8 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         mark.wallMillis(),
         mark.endOffset(),
         context.getTopology().countSources(),
-        isCurrent);
+        isCurrent,
+        getStableOffset() - reader.getPosition() > context.getSettings().backlogThresholdOffsets());
   }
 
   /** Returns the head once this epoch has sent everything before {@code offset}. */

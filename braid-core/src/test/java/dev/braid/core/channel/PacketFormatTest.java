@@ -23,7 +23,7 @@ class PacketFormatTest {
   @Test
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
-        .isEqualTo("0203613a31020107800605280512040100060800090a0a06016b020081d8040500080f0506");
+        .isEqualTo("0203613a3102010780060628051204010000060800090a0a06016b020081d8040500080f0506");
   }
 
   @Test
@@ -35,7 +35,7 @@ class PacketFormatTest {
     assertThat(messages).extracting(Message::target).containsExactly(FIRST_TARGET, SECOND_TARGET);
     assertThat(messages).extracting(Message::origin).containsOnly(ORIGIN);
     assertThat(SourceProgress.decode(messages.get(1).header().fields()))
-        .isEqualTo(new SourceProgress(20, 5, 18, 4, true));
+        .isEqualTo(new SourceProgress(20, 5, 18, 4, true, false));
     assertThat(DeltaFrame.readFrom(messages.get(1).payload()).toOffset()).isEqualTo(20);
   }
 
@@ -97,7 +97,7 @@ class PacketFormatTest {
             MessageType.DELTA_FRAME,
             7,
             TaskId.ofSource(3),
-            new SourceProgress(20, 5, 18, 4, true).encode());
+            new SourceProgress(20, 5, 18, 4, true, false).encode());
     Outbox outbox = new Outbox(ORIGIN);
     outbox.addMessage(
         DESTINATION,
