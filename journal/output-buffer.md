@@ -13,7 +13,19 @@ A recovering task needs its deltas since its checkpoint, from every source. A so
 | A 25% key | One delta for each flush | A quarter of the log |
 | A cursor inside a batch | The remainder must be derived again from Kafka. | Served from the log |
 
-Combined batches were chosen by this reasoning, without a measurement. A cursor lies inside a batch
+Combined batches were first chosen by this reasoning. `bin/braid-benchmark combining` later compared them
+with an uncombined log, which exists only in that benchmark. Each figure is for one input event, as the
+median of 9 passes over a million events on one thread of a busy machine. A replay serves one owner.
+
+| | Combined, 8 sources | Uncombined | Combined, 1,000 sources | Uncombined |
+| --- | --- | --- | --- | --- |
+| Buffer, bytes | 15.0 | 36.6 | 31.9 | 39.7 |
+| The source's live work, ns | 423 | 499 | 642 | 889 |
+| The source's work for a replay, ns | 0.11 | 22 | 1.1 | 29 |
+| Bytes replayed | 0.66 | 0.26 | 0.0001 | 0.0001 |
+
+The log has to be scanned for each replay; an index by receiver would cost more memory. Its one gain is a
+replay that combines over the whole range, and is 2.6 times smaller. Combined batches stay. A cursor lies inside a batch
 only after a source restart. Three things make that rare: subscriptions are kept while the source
 restores, the source ends a batch at every cursor that it knows, and a batch without a section for
 the receiver serves any cursor.

@@ -29,8 +29,9 @@ overlong UTF-8 sequence, a raw control character, `01` and `'x'`, so it would ha
 
 We expected the garbage collector's write barriers and the digit loops to be large costs. They gave about 3% and 4%, which
 is near the noise. A profile of the main job is flat apart from the search for the end of a string (about 25%) and the
-look-up of field names (about 15%). Not tried: predicting the next field's name from the previous record, which would
-replace both for names.
+look-up of field names (about 15%). Later, each member of an object got a prediction of the bytes before its value,
+such as `,"seller_id":`, which replaces both for names with two or three word comparisons. That took decoding and
+evaluation of the main event from 355 to 284 ns. With a random field order it misses, and learns from one miss in eight.
 
 `JsonScannerFuzzTest` compares the scanner with the Jackson version, which stays in the tests, for equal fields and equal
 rejections. It surrounds each record with other bytes, because the scanner reads whole words past the record's end. One run of

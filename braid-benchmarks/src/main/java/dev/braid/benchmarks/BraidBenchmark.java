@@ -1,5 +1,6 @@
 package dev.braid.benchmarks;
 
+import dev.braid.benchmarks.combining.CombiningCommand;
 import dev.braid.benchmarks.engine.EngineOptions.Goal;
 import dev.braid.benchmarks.freshness.FreshnessOptions;
 import dev.braid.benchmarks.plot.PlotCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       ReadsCommand.class,
       PlotCommand.class,
+      CombiningCommand.class,
       RecoveryCommand.class,
       RackLossCommand.class,
       PlannedMovesCommand.class,

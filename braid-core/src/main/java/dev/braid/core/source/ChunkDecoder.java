@@ -13,13 +13,13 @@ import java.util.stream.IntStream;
  * first hot set depends only on the sample of the block before (R8), so it decodes that sample too.
  * One thread at a time may use it.
  */
-final class ChunkDecoder {
+public final class ChunkDecoder {
   /**
    * The outcome for the offsets from the first batch's start to the last one's end.
    *
    * @param observer has the hot sets and the rejected records of those offsets
    */
-  record Chunk(List<DeltaBatch> batches, PartitionObserver observer, long recordCount) {}
+  public record Chunk(List<DeltaBatch> batches, PartitionObserver observer, long recordCount) {}
 
   private final JobTopology topology;
   private final int partition;
@@ -28,7 +28,7 @@ final class ChunkDecoder {
   private PartitionObserver observer;
   private long fromOffset;
 
-  ChunkDecoder(JobTopology topology, int partition, int maxBatchDeltas) {
+  public ChunkDecoder(JobTopology topology, int partition, int maxBatchDeltas) {
     this.topology = topology;
     this.partition = partition;
     this.maxBatchDeltas = maxBatchDeltas;
@@ -42,7 +42,7 @@ final class ChunkDecoder {
    * @param records cover the chunk and the block before it, which lies wholly within the job's
    *     input
    */
-  Chunk decodeChunk(List<RecordBatch> records, long chunkOffset, LongSortedSet cuts) {
+  public Chunk decodeChunk(List<RecordBatch> records, long chunkOffset, LongSortedSet cuts) {
     long sampleOffset = chunkOffset - topology.hotKeyPolicy().blockSize();
     fromOffset = chunkOffset;
     observer = new PartitionObserver(topology, partition, sampleOffset);

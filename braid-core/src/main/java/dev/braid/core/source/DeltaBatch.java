@@ -10,16 +10,16 @@ import java.util.Arrays;
  * @param receivers the receiver of each section, ascending
  * @param sectionStarts where each section starts in {@code bytes}, and where the last one ends
  */
-record DeltaBatch(
+public record DeltaBatch(
     long fromOffset, long toOffset, int[] receivers, int[] sectionStarts, byte[] bytes) {
   private static final int OVERHEAD_BYTES = 160;
 
   /** Returns the receiver's section, or a negative number if it has no deltas here. */
-  int findSection(int receiver) {
+  public int findSection(int receiver) {
     return Arrays.binarySearch(receivers, receiver);
   }
 
-  ByteReader openSection(int section) {
+  public ByteReader openSection(int section) {
     return new ByteReader(
         bytes, sectionStarts[section], sectionStarts[section + 1] - sectionStarts[section]);
   }
@@ -33,7 +33,7 @@ record DeltaBatch(
         || (cursor > fromOffset && cursor < toOffset && findSection(receiver) < 0);
   }
 
-  long getMemoryBytes() {
+  public long getMemoryBytes() {
     return OVERHEAD_BYTES + bytes.length + 2L * Integer.BYTES * receivers.length;
   }
 }

@@ -6,23 +6,23 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 
 /** Numbers a source's receivers: for each view, its aggregate tasks and then its partial tasks. */
-record ReceiverIndex(int viewCount, int aggregateCount, int partialCount) {
-  static ReceiverIndex of(JobTopology topology) {
+public record ReceiverIndex(int viewCount, int aggregateCount, int partialCount) {
+  public static ReceiverIndex of(JobTopology topology) {
     Parallelism parallelism = topology.parallelism();
     return new ReceiverIndex(
         topology.plan().views().size(), parallelism.aggregateCount(), parallelism.partialCount());
   }
 
-  int size() {
+  public int size() {
     return viewCount * countTasksPerView();
   }
 
-  int getReceiver(TaskId task) {
+  public int getReceiver(TaskId task) {
     int firstReceiver = task.stage() * countTasksPerView();
     return firstReceiver + task.index() + (task.kind() == TaskKind.PARTIAL ? aggregateCount : 0);
   }
 
-  TaskId getTask(int receiver) {
+  public TaskId getTask(int receiver) {
     int view = receiver / countTasksPerView();
     int index = receiver % countTasksPerView();
     return index < aggregateCount
