@@ -168,3 +168,15 @@ Run 4 has 54 s of stalls, and only its known violations after the loss of all no
 - Two workers that cannot reach each other took 7 to 9 s to resolve.
 - After a power loss of all Braid nodes with 5 s of downtime, the first events appeared after 17 to 20 s over HTTP. In run 2 the
   JVMs took 6 s to start and join on these machines, and the cold workers 8 s to recover.
+
+## Commit 94b6e23: a start-up and a soak, but no check
+
+The same twelve machines started with a cluster secret and TLS. All coordinators were admitted, and all workers joined.
+No job ran on them and no fault was injected, so run 4 is still the latest result for every promise.
+
+Another machine with 8 cores ran `braid cluster up` (4 workers, 3 coordinators, 1 broker) with the Pollenfeed job, under
+`braid load --rate 150000` for 23 minutes: 209 million events. No worker was revoked, all 40 tasks kept epoch 1, no Braid
+node logged a warning, and the lag was 0 at the end. The counts were not checked.
+
+The goal was 30 minutes at 70% CPU, to test the shorter timeout for a broken link. The rate was too low for that: by
+`/proc/stat` the mean was 27%, and only the first 20 s were above 70%. That test remains to be done.
