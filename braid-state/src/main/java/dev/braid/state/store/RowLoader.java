@@ -20,9 +20,9 @@ final class RowLoader {
 
   /**
    * Times {@link LookupPriority#lookupLimitFactor}, a store has one lookup for this many bytes of
-   * its share.
+   * its share. Lookups then take at most a sixth of it, and eviction leaves a quarter free.
    */
-  private static final int SHARE_BYTES_PER_LOOKUP = 4096;
+  private static final int SHARE_BYTES_PER_LOOKUP = 8192;
 
   private static final int MIN_LOOKUP_LIMIT = 128;
 
