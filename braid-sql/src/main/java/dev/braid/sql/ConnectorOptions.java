@@ -3,6 +3,9 @@ package dev.braid.sql;
 import static dev.braid.sql.JobFileException.quoteText;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_CHAR_LITERAL;
 
+import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.record.TimestampParser;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -70,6 +73,26 @@ final class ConnectorOptions {
     return value;
   }
 
+  /** Returns the option's value as {@link SourcePlan#startMillis}. */
+  long getStartMillis(String name) throws JobFileException {
+    if (!values.containsKey(name) || hasUnusedParameter(name)) {
+      return SourcePlan.EARLIEST;
+    }
+    String text = getText(name);
+    if (text.equalsIgnoreCase("earliest")) {
+      return SourcePlan.EARLIEST;
+    }
+    if (text.equalsIgnoreCase("latest")) {
+      return SourcePlan.LATEST;
+    }
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    long epochMillis = TimestampParser.parseEpochMillis(bytes, 0, bytes.length);
+    if (epochMillis < 0) {
+      throw createValueError(name, "'earliest', 'latest' or an ISO 8601 time from 1970 on");
+    }
+    return epochMillis;
+  }
+
   /** Returns the token of a required option's value. */
   Token getValueToken(String name) throws JobFileException {
     Token value = values.get(name);
@@ -98,15 +121,19 @@ final class ConnectorOptions {
 
   private String getKafkaOption(String name, Pattern pattern, String expected)
       throws JobFileException {
-    String literal = getValueToken(name).image;
-    if (!parameters.usesKafka() && literal.contains("${")) {
-      return literal;
+    if (hasUnusedParameter(name)) {
+      return getValueToken(name).image;
     }
     String value = getText(name);
     if (!pattern.matcher(value).matches()) {
       throw createValueError(name, expected);
     }
     return value;
+  }
+
+  /** A job that runs on a file needs no value for a parameter that only concerns Kafka. */
+  private boolean hasUnusedParameter(String name) throws JobFileException {
+    return !parameters.usesKafka() && getValueToken(name).image.contains("${");
   }
 
   private String getText(String name) throws JobFileException {

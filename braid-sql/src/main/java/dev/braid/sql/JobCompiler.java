@@ -112,12 +112,19 @@ public final class JobCompiler {
     }
     String name = declareName("source");
     List<SourceColumn> columns = SourceColumnReader.readColumns(tokens);
-    ConnectorOptions options = new ConnectorOptions(tokens, parameters, List.of("strict_types"));
+    ConnectorOptions options =
+        new ConnectorOptions(tokens, parameters, List.of("strict_types", "start_from"));
     boolean strictTypes =
         options.getChoice("strict_types", List.of("false", "true")).equals("true");
+    long startMillis = options.getStartMillis("start_from");
     source =
         new SourcePlan(
-            name, options.getBootstrapServers(), options.getTopic(), columns, strictTypes);
+            name,
+            options.getBootstrapServers(),
+            options.getTopic(),
+            columns,
+            strictTypes,
+            startMillis);
   }
 
   private void readFunction(Token start) throws JobFileException {

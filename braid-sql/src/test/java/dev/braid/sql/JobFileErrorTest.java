@@ -153,6 +153,7 @@ class JobFileErrorTest {
           CREATE SOURCE s (k VARCHAR) WITH (topic = 'x', ^topic = 'y') | set twice
           CREATE SOURCE s (k VARCHAR) WITH (format = ^'avro') | must be 'json', but is 'avro'
           CREATE SOURCE s (k VARCHAR) WITH (strict_types = ^'yes') | must be 'false' or 'true'
+          CREATE SOURCE s (k VARCHAR) WITH (start_from = ^'now') | must be 'earliest', 'latest' or an ISO 8601
           """)
   void wrongSourceIsRefused(String job, String reason) {
     assertError(job, reason);

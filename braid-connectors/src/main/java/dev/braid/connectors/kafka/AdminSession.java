@@ -17,12 +17,15 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.FinalizedVersionRange;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -31,6 +34,7 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
@@ -110,6 +114,11 @@ final class AdminSession implements AutoCloseable {
 
   /** Returns one offset for each partition of {@code topic}, in order. */
   List<Long> listOffsets(TopicDescription topic, OffsetSpec specification) throws TopicException {
+    return listOffsets(topic, specification, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  List<Long> listOffsets(TopicDescription topic, OffsetSpec specification, IsolationLevel isolation)
+      throws TopicException {
     List<TopicPartition> partitions =
         IntStream.range(0, topic.partitions().size())
             .mapToObj(index -> new TopicPartition(topicName, index))
@@ -117,8 +126,33 @@ final class AdminSession implements AutoCloseable {
     Map<TopicPartition, OffsetSpec> request =
         partitions.stream().collect(toMap(partition -> partition, partition -> specification));
     Map<TopicPartition, ListOffsetsResultInfo> offsets =
-        waitUntilTopicIsKnown(() -> admin.listOffsets(request).all());
+        waitUntilTopicIsKnown(
+            () -> admin.listOffsets(request, new ListOffsetsOptions(isolation)).all());
     return partitions.stream().map(key -> requireNonNull(offsets.get(key)).offset()).toList();
+  }
+
+  boolean hasTransactionalId(String transactionalId) throws TopicException {
+    // The first request creates Kafka's transaction log.
+    DescribeTransactionsOptions options =
+        new DescribeTransactionsOptions().timeoutMs(CREATION_TIMEOUT_MILLIS);
+    try {
+      waitForResult(
+          admin
+              .describeTransactions(List.of(transactionalId), options)
+              .description(transactionalId));
+      return true;
+    } catch (TopicException failure) {
+      if (failure.getCause() instanceof TransactionalIdNotFoundException) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
+  /** Returns true for at most one caller, until Kafka expires the id. */
+  boolean tryCreateTransactionalId(String transactionalId) throws TopicException {
+    return waitForResult(admin.fenceProducers(List.of(transactionalId)).epochId(transactionalId))
+        == 0;
   }
 
   void commitOffsets(String groupId, Map<Integer, Long> offsetsByPartition) throws TopicException {

@@ -21,7 +21,7 @@ public final class TopicAdministrator {
     this.clientSettings = List.copyOf(clientSettings);
   }
 
-  /** Returns the input topic, with each partition's earliest offset as its start. */
+  /** Returns the input topic, with the offsets that the source's {@code start_from} denotes now. */
   public InputTopic describeInputTopic(SourcePlan source) throws TopicException {
     try (AdminSession session =
         new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
@@ -30,15 +30,16 @@ public final class TopicAdministrator {
               .findTopic()
               .orElseThrow(
                   () ->
-                      createRefusal(
+                      TopicException.ofRefusal(
                           "Input topic '%s' does not exist in Kafka at %s"
                               .formatted(source.topic(), source.bootstrapServers())));
       TopicSettings settings = session.describeSettings();
       if (settings.isCompacted()) {
-        throw createRefusal(settings.describeCompaction(source.topic()));
+        throw TopicException.ofRefusal(settings.describeCompaction(source.topic()));
       }
       return new InputTopic(
-          topic.topicId().toString(), session.listOffsets(topic, OffsetSpec.earliest()));
+          topic.topicId().toString(),
+          StartOffsets.resolveOffsets(session, topic, source.startMillis()));
     }
   }
 
@@ -49,13 +50,13 @@ public final class TopicAdministrator {
    * @param defaultPartitionCount the number of partitions if the topic is created
    * @param maxTaskCount the number of sink tasks, unless the topic has fewer partitions
    */
-  public PreparedResultTopic prepareResultTopic(
-      SinkPlan sink, int defaultPartitionCount, int maxTaskCount) throws TopicException {
+  public ResultTopic prepareResultTopic(SinkPlan sink, int defaultPartitionCount, int maxTaskCount)
+      throws TopicException {
     try (AdminSession session =
         new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
       int transactionVersion = session.describeTransactionVersion();
       if (transactionVersion < REQUIRED_TRANSACTION_VERSION) {
-        throw createRefusal(
+        throw TopicException.ofRefusal(
             "Kafka at %s has transaction.version=%d, but sink '%s' needs %d (Kafka 4.0 or later)"
                 .formatted(
                     sink.bootstrapServers(),
@@ -69,12 +70,27 @@ public final class TopicAdministrator {
       }
       // The writer needs the settings, so a missing permission is reported here.
       session.describeSettings();
-      List<Long> startOffsets = session.listOffsets(topic, OffsetSpec.earliest());
+
       List<Long> endOffsets = session.listOffsets(topic, OffsetSpec.latest());
       int taskCount = Math.min(maxTaskCount, endOffsets.size());
-      return new PreparedResultTopic(
-          new ResultTopic(topic.topicId().toString(), endOffsets, taskCount),
-          !startOffsets.equals(endOffsets));
+      return new ResultTopic(topic.topicId().toString(), endOffsets, taskCount);
+    }
+  }
+
+  /**
+   * Reserves a result topic that has no records yet for one Braid cluster, and returns false if
+   * another has reserved it. The first registration of a transactional id is the compare-and-swap,
+   * and a second id records its winner. See journal/job-life-cycle.md.
+   */
+  public boolean tryReserveResultTopic(SinkPlan sink, ResultTopic topic, long clusterId)
+      throws TopicException {
+    String reservationId = "braid-reservation-" + topic.topicId();
+    String holderId = reservationId + "-" + Long.toHexString(clusterId);
+    try (AdminSession session =
+        new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
+      return session.hasTransactionalId(holderId)
+          || (session.tryCreateTransactionalId(reservationId)
+              && session.tryCreateTransactionalId(holderId));
     }
   }
 
@@ -91,9 +107,5 @@ public final class TopicAdministrator {
         new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
       session.commitOffsets(formatGroupId(job), offsets);
     }
-  }
-
-  private static TopicException createRefusal(String message) {
-    return new TopicException(message, /* isTransient= */ false, null);
   }
 }

@@ -11,6 +11,10 @@ public final class TopicException extends Exception {
     this.isTransient = isTransient;
   }
 
+  static TopicException ofRefusal(String message) {
+    return new TopicException(message, /* isTransient= */ false, null);
+  }
+
   /** Returns true if Kafka was unavailable, so that the same submission may succeed later. */
   public boolean isTransient() {
     return isTransient;

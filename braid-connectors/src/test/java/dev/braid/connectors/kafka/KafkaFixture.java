@@ -103,7 +103,7 @@ final class KafkaFixture implements AutoCloseable {
   JobTopology createResultJob(String topic, int partitionCount, int taskCount)
       throws TopicException {
     SinkPlan sink = createSinkPlan(topic);
-    ResultTopic result = administrator.prepareResultTopic(sink, partitionCount, taskCount).topic();
+    ResultTopic result = administrator.prepareResultTopic(sink, partitionCount, taskCount);
     return createJob(
         new JobPlan(createSourcePlan(topic), List.of(), List.of(sink)),
         new InputTopic(result.topicId(), result.startOffsets()),

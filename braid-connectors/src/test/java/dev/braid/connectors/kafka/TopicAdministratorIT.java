@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.localkafka.LocalKafka;
 import java.io.IOException;
@@ -18,7 +20,10 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -64,6 +69,54 @@ class TopicAdministratorIT {
   }
 
   @Test
+  void startsAtATimeOrBeforeOpenTransactions() throws Exception {
+    fixture.kafka.createTopic(topic, 2);
+    long baseMillis = System.currentTimeMillis() - 60_000;
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", fixture.kafka.getBootstrapServers(), "transactional.id", topic);
+    try (KafkaProducer<byte[], byte[]> producer =
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      for (int index = 0; index < 4; index++) {
+        producer
+            .send(new ProducerRecord<>(topic, 0, baseMillis + 10L * index, null, new byte[1]))
+            .get();
+      }
+      producer.commitTransaction();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, baseMillis + 50, null, new byte[1])).get();
+
+      waitUntil(() -> resolveStart(SourcePlan.LATEST).equals(List.of(5L, 0L)));
+      assertThat(resolveStart(baseMillis - 1)).containsExactly(0L, 0L);
+      assertThat(resolveStart(baseMillis + 20)).containsExactly(2L, 0L);
+      // Offset 4 is the commit marker, which has the current time.
+      assertThat(resolveStart(baseMillis + 40)).containsExactly(4L, 0L);
+    }
+    fixture
+        .admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
+    assertThat(resolveStart(baseMillis + 21)).containsExactly(3L, 0L);
+    assertThatThrownBy(() -> resolveStart(baseMillis + 5))
+        .hasMessageContaining("offsets before 2 were deleted");
+    assertThatThrownBy(() -> resolveStart(baseMillis + 86_400_000))
+        .hasMessageContaining("is in the future");
+  }
+
+  @Test
+  void reservesAResultTopicForOneCluster() throws Exception {
+    SinkPlan sink = fixture.createSinkPlan(topic);
+    ResultTopic result = fixture.administrator.prepareResultTopic(sink, 1, 1);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(fixture.administrator.tryReserveResultTopic(sink, result, 1)).isTrue();
+      assertThat(fixture.administrator.tryReserveResultTopic(sink, result, 2)).isFalse();
+    }
+  }
+
+  @Test
   void refusesAMissingInput() {
     assertRefusal(
         fixture.createSourcePlan(topic), "Input topic '" + topic + "' does not exist", false);
@@ -98,19 +151,17 @@ class TopicAdministratorIT {
 
   @Test
   void createsACompactedResultTopicAndKeepsAnExistingOne() throws Exception {
-    PreparedResultTopic created =
+    ResultTopic created =
         fixture.administrator.prepareResultTopic(fixture.createSinkPlan(topic), 3, 2);
     fixture.produceValues(topic, List.of("row"));
-    PreparedResultTopic existing =
+    ResultTopic existing =
         fixture.administrator.prepareResultTopic(fixture.createSinkPlan(topic), 8, 8);
 
-    assertThat(created.holdsRecords()).isFalse();
-    assertThat(created.topic().startOffsets()).containsExactly(0L, 0L, 0L);
-    assertThat(created.topic().taskCount()).isEqualTo(2);
-    assertThat(existing.holdsRecords()).isTrue();
-    assertThat(existing.topic().topicId()).isEqualTo(created.topic().topicId());
-    assertThat(existing.topic().startOffsets()).containsExactly(1L, 0L, 0L);
-    assertThat(existing.topic().taskCount()).isEqualTo(3);
+    assertThat(created.startOffsets()).containsExactly(0L, 0L, 0L);
+    assertThat(created.taskCount()).isEqualTo(2);
+    assertThat(existing.topicId()).isEqualTo(created.topicId());
+    assertThat(existing.startOffsets()).containsExactly(1L, 0L, 0L);
+    assertThat(existing.taskCount()).isEqualTo(3);
     assertRefusal(fixture.createSourcePlan(topic), "cleanup.policy=compact", false);
   }
 
@@ -125,6 +176,13 @@ class TopicAdministratorIT {
     } finally {
       setTransactionVersion(2, FeatureUpdate.UpgradeType.UPGRADE);
     }
+  }
+
+  private List<Long> resolveStart(long startMillis) throws TopicException {
+    SourcePlan source =
+        new SourcePlan(
+            "events", fixture.kafka.getBootstrapServers(), topic, List.of(), false, startMillis);
+    return fixture.administrator.describeInputTopic(source).startOffsets();
   }
 
   private static void setTransactionVersion(int version, FeatureUpdate.UpgradeType type)

@@ -1,7 +1,6 @@
 package dev.braid.server.api;
 
 import dev.braid.base.runtime.Callback;
-import dev.braid.connectors.kafka.PreparedResultTopic;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.coordinator.ClusterStatus;
@@ -117,10 +116,9 @@ final class JobSubmitter {
     int maxTaskCount = JobDefaults.chooseSinkTaskCount(workerCount, defaultPartitionCount);
     List<ResultTopic> results = new ArrayList<>();
     for (SinkPlan sink : request.plan().sinks()) {
-      PreparedResultTopic prepared =
-          topics.prepareResultTopic(sink, defaultPartitionCount, maxTaskCount);
-      checkUnused(sink, prepared, usersByTopicId);
-      results.add(prepared.topic());
+      ResultTopic topic = topics.prepareResultTopic(sink, defaultPartitionCount, maxTaskCount);
+      reserveTopic(sink, topic, usersByTopicId, cluster.status().clusterId());
+      results.add(topic);
     }
     Integer aggregateCount = request.aggregateCount();
     if (aggregateCount == null) {
@@ -148,18 +146,26 @@ final class JobSubmitter {
     return usersByTopicId;
   }
 
-  /** A new job starts at version 1, which would break P2 for the consumers of a used topic. */
-  private static void checkUnused(
-      SinkPlan sink, PreparedResultTopic prepared, Map<String, String> usersByTopicId) {
-    String user = usersByTopicId.put(prepared.topic().topicId(), "sink '" + sink.name() + "'");
-    if (user != null || prepared.holdsRecords()) {
-      throw HttpException.ofConflict(
-          ("result topic '%s' of sink '%s' %s, and a new job would lower its rows' versions;"
-                  + " use a new topic")
-              .formatted(
-                  sink.topic(),
-                  sink.name(),
-                  user != null ? "belongs to " + user : "already holds records"));
+  /**
+   * A new sink starts at version 1, which would break P2 for the consumers of a used topic. They
+   * remember versions whose records Kafka has deleted, too.
+   */
+  private void reserveTopic(
+      SinkPlan sink, ResultTopic topic, Map<String, String> usersByTopicId, long clusterId)
+      throws TopicException {
+    String user = usersByTopicId.put(topic.topicId(), "sink '" + sink.name() + "'");
+    String conflict;
+    if (user != null) {
+      conflict = "belongs to " + user;
+    } else if (topic.startOffsets().stream().anyMatch(offset -> offset > 0)) {
+      conflict = "already holds records or has held some";
+    } else if (!topics.tryReserveResultTopic(sink, topic, clusterId)) {
+      conflict = "is reserved by another Braid cluster";
+    } else {
+      return;
     }
+    throw HttpException.ofConflict(
+        "result topic '%s' of sink '%s' %s, and a new sink would lower its rows' versions; use a new topic"
+            .formatted(sink.topic(), sink.name(), conflict));
   }
 }
