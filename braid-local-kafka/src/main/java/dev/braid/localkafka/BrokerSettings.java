@@ -43,7 +43,7 @@ final class BrokerSettings {
 
     // The internal topics are created on first use, which takes longer with more partitions.
     settings.setProperty("offsets.topic.num.partitions", replicationFactor);
-    settings.setProperty("transaction.state.log.num.partitions", replicationFactor);
+    settings.setProperty("transaction.state.log.num.partitions", Integer.toString(cluster.size()));
     settings.setProperty("group.initial.rebalance.delay.ms", "0");
     // A transaction's first write waits this long if the previous markers are still being written.
     settings.setProperty("add.partitions.to.txn.retry.backoff.ms", "2");

@@ -7,12 +7,15 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,9 +23,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 
 /** Prints one line for each interval, with the rates and sizes in all nodes' {@code /metrics}. */
-final class ClusterSampler implements AutoCloseable {
+final class ClusterSampler {
   private static final int THREAD_COUNT = 64;
   private static final double MEGABYTE = 1e6;
+  private static final String LAG = "braid_task_lag_offsets";
   private static final String CPU = "process_cpu_seconds_total";
 
   /** One node's metrics, each summed over its labels. */
@@ -32,13 +36,20 @@ final class ClusterSampler implements AutoCloseable {
     }
   }
 
-  private record Interval(Sample first, Sample last) {
+  private record Interval(URI node, Sample first, Sample last) {
+    double getIncrease(String counter) {
+      return Math.max(0, last.getValue(counter) - first.getValue(counter));
+    }
+
     double getRate(String counter) {
-      double increase = Math.max(0, last.getValue(counter) - first.getValue(counter));
-      return increase * 1e9 / (last.nanos() - first.nanos());
+      return getIncrease(counter) * 1e9 / (last.nanos() - first.nanos());
     }
   }
 
+  private record Usage(
+      long startMillis, long endMillis, double maxBufferBytes, double restoredBytes) {}
+
+  private final Queue<Usage> usages = new ConcurrentLinkedQueue<>();
   private final BraidClient client;
   private final long startMillis;
   private final PrintWriter output;
@@ -71,21 +82,33 @@ final class ClusterSampler implements AutoCloseable {
   void startSampling(Duration interval) {
     output.println(
         "second workers  events/s       lag  cores mean/max  RSS MB  packets/s  buffer MB max"
-            + "  store requests/s  coordinator cores");
+            + "  store requests/s  coordinator cores  highest lag");
     long intervalMillis = interval.toMillis();
     var unusedRequests =
         scheduler.scheduleAtFixedRate(
             this::requestSamples, 0, intervalMillis, TimeUnit.MILLISECONDS);
     var unusedLines =
         scheduler.scheduleAtFixedRate(
-            () -> printInterval(intervalMillis / 2),
+            () -> printInterval(intervalMillis),
             intervalMillis * 3 / 2,
             intervalMillis,
             TimeUnit.MILLISECONDS);
   }
 
-  @Override
-  public void close() {
+  /** Describes the workers' memory and store traffic in the intervals that overlap the incident. */
+  String describeResources(Incident incident) {
+    List<Usage> overlapping =
+        usages.stream()
+            .filter(usage -> incident.overlapsInterval(usage.startMillis(), usage.endMillis()))
+            .toList();
+    return String.format(
+        Locale.ROOT,
+        "fullest worker's buffers %.1f MB, restored %.1f MB",
+        overlapping.stream().mapToDouble(Usage::maxBufferBytes).max().orElse(0) / MEGABYTE,
+        overlapping.stream().mapToDouble(Usage::restoredBytes).sum() / MEGABYTE);
+  }
+
+  void stopSampling() {
     scheduler.shutdownNow();
     requests.shutdownNow();
   }
@@ -104,7 +127,7 @@ final class ClusterSampler implements AutoCloseable {
       Sample sample = parseSample(client.getMetrics(node));
       Sample previous = lastSamples.put(node, sample);
       if (previous != null) {
-        intervals.put(node, new Interval(previous, sample));
+        intervals.put(node, new Interval(node, previous, sample));
       }
     } catch (ApiException unreachable) {
       lastSamples.remove(node);
@@ -127,23 +150,36 @@ final class ClusterSampler implements AutoCloseable {
     return new Sample(nanos, values);
   }
 
-  private void printInterval(long sampleAgeMillis) {
+  private void printInterval(long intervalMillis) {
     List<Interval> workerIntervals = takeIntervals(workers);
     DoubleSummaryStatistics cores = summarize(workerIntervals, node -> node.getRate(CPU));
+    double maxBufferBytes = summarizeGauge(workerIntervals, "braid_task_buffer_bytes").getMax();
+    long endMillis = System.currentTimeMillis() - intervalMillis / 2;
+    usages.add(
+        new Usage(
+            endMillis - intervalMillis,
+            endMillis,
+            maxBufferBytes,
+            summarize(workerIntervals, node -> node.getIncrease("braid_task_restored_bytes_total"))
+                .getSum()));
     output.printf(
         Locale.ROOT,
-        "%6d %7d %9.0f %9.0f %9.3f/%.3f %7.0f %10.0f %14.1f %17.0f %18.3f%n",
-        Math.round((System.currentTimeMillis() - sampleAgeMillis - startMillis) / 1e3),
+        "%6d %7d %9.0f %9.0f %9.3f/%.3f %7.0f %10.0f %14.1f %17.0f %18.3f  %s%n",
+        Math.round((endMillis - startMillis) / 1e3),
         workerIntervals.size(),
         summarizeRate(workerIntervals, "braid_task_records_read_total").getSum(),
-        summarizeGauge(workerIntervals, "braid_task_lag_offsets").getSum(),
+        summarizeGauge(workerIntervals, LAG).getSum(),
         cores.getAverage(),
         cores.getMax(),
         summarizeGauge(workerIntervals, "process_resident_memory_bytes").getAverage() / MEGABYTE,
         summarizeRate(workerIntervals, "braid_transport_sent_packets_total").getAverage(),
-        summarizeGauge(workerIntervals, "braid_task_buffer_bytes").getMax() / MEGABYTE,
+        maxBufferBytes / MEGABYTE,
         summarizeRate(workerIntervals, "braid_object_store_requests_total").getSum(),
-        summarizeRate(takeIntervals(coordinators), CPU).getMax());
+        summarizeRate(takeIntervals(coordinators), CPU).getMax(),
+        workerIntervals.stream()
+            .max(Comparator.comparingDouble(node -> node.last().getValue(LAG)))
+            .map(node -> (long) node.last().getValue(LAG) + " on " + node.node().getAuthority())
+            .orElse(""));
   }
 
   private List<Interval> takeIntervals(List<URI> nodes) {

@@ -47,8 +47,12 @@ final class Incident {
 
   /** Returns whether an event that was acknowledged at {@code millis} is measured for this. */
   boolean includesTime(long millis) {
-    return millis >= startMillis - LEAD_MILLIS
-        && millis < startMillis + runningAfterMillis + TRAIL_MILLIS;
+    return overlapsInterval(millis, millis);
+  }
+
+  boolean overlapsInterval(long fromMillis, long toMillis) {
+    return toMillis >= startMillis - LEAD_MILLIS
+        && fromMillis < startMillis + runningAfterMillis + TRAIL_MILLIS;
   }
 
   private void addRecovery(JsonNode recovery) {

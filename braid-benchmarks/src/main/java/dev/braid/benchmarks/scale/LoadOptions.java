@@ -4,14 +4,7 @@ import dev.braid.cli.load.EventGenerator;
 import dev.braid.cli.load.Workload;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.errors.TopicExistsException;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
@@ -23,22 +16,6 @@ final class LoadOptions {
       return LoadPeriod.parsePeriod(text);
     }
   }
-
-  @Option(
-      names = "--kafka",
-      required = true,
-      paramLabel = "HOST:PORT,...",
-      description = "The brokers.")
-  String kafka = "";
-
-  @Option(
-      names = "--topic",
-      required = true,
-      description = "The input topic, which is created if it is missing.")
-  String topic = "";
-
-  @Option(names = "--partitions", required = true, description = "Its number of partitions.")
-  int partitionCount;
 
   @Option(
       names = "--load",
@@ -93,18 +70,8 @@ final class LoadOptions {
     TimeUnit.MILLISECONDS.sleep(getStartMillis() + offset.toMillis() - System.currentTimeMillis());
   }
 
-  Admin createAdmin() {
-    return Admin.create(Map.of(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, kafka));
-  }
-
-  void createMissingTopic() throws InterruptedException, ExecutionException {
-    try (Admin admin = createAdmin()) {
-      NewTopic input = new NewTopic(topic, Optional.of(partitionCount), Optional.empty());
-      admin.createTopics(List.of(input)).all().get();
-    } catch (ExecutionException failure) {
-      if (!(failure.getCause() instanceof TopicExistsException)) {
-        throw failure;
-      }
-    }
+  UniqueProbes createProbes(int partitionCount) {
+    return new UniqueProbes(
+        sellerCount, getDurationSeconds() * UniqueProbes.PROBES_PER_SECOND, partitionCount);
   }
 }

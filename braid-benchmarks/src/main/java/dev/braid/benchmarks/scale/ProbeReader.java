@@ -1,10 +1,13 @@
 package dev.braid.benchmarks.scale;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.benchmarks.scale.UniqueProbes.Channel;
 import dev.braid.cli.client.ApiException;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.client.KeyResult;
+import dev.braid.cli.pollenfeed.Row;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -22,20 +25,27 @@ final class ProbeReader implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofMillis(100);
 
   private final UniqueProbes probes;
+  private final HotKeyProbes hotKeyProbes;
   private final String jobName;
   private final List<BraidClient> workers;
-  private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(THREAD_COUNT);
+  private final ScheduledExecutorService scheduler =
+      Executors.newScheduledThreadPool(THREAD_COUNT + 1);
   private final AtomicInteger firstPendingProbe = new AtomicInteger();
   private final AtomicInteger pollCount = new AtomicInteger();
   private final AtomicInteger failedRequestCount = new AtomicInteger();
 
-  ProbeReader(UniqueProbes probes, String jobName, List<BraidClient> workers) {
+  ProbeReader(
+      UniqueProbes probes, HotKeyProbes hotKeyProbes, String jobName, List<BraidClient> workers) {
     this.probes = probes;
+    this.hotKeyProbes = hotKeyProbes;
     this.jobName = jobName;
     this.workers = workers;
   }
 
   void startPolling() {
+    var unusedHotKeyPolls =
+        scheduler.scheduleWithFixedDelay(
+            this::readHotKey, 0, POLL_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     for (long thread = 0; thread < THREAD_COUNT; thread++) {
       var unused =
           scheduler.scheduleAtFixedRate(
@@ -47,7 +57,7 @@ final class ProbeReader implements AutoCloseable {
   }
 
   boolean hasSeenAllProbes() {
-    return firstPendingProbe.get() == probes.size();
+    return firstPendingProbe.get() == probes.size() && hotKeyProbes.haveAllArrived();
   }
 
   int getFailedRequestCount() {
@@ -63,18 +73,35 @@ final class ProbeReader implements AutoCloseable {
     List<Integer> pending = listPendingProbes();
     List<String> keys =
         pending.stream().map(probe -> probes.formatKey(probe, Channel.HTTP.view)).toList();
+    long requestMillis = System.currentTimeMillis();
+    List<KeyResult> results = readSellers(keys);
+    long nowMillis = System.currentTimeMillis();
+    for (int index = 0; index < results.size(); index++) {
+      JsonNode row = results.get(index).row();
+      if (row != null) {
+        String completeThrough = row.path("complete_through").textValue();
+        if (completeThrough != null) {
+          probes.recordCompletenessAge(
+              pending.get(index), requestMillis - Instant.parse(completeThrough).toEpochMilli());
+        }
+        probes.recordArrival(pending.get(index), Channel.HTTP, nowMillis);
+      }
+    }
+  }
+
+  private void readHotKey() {
+    for (KeyResult result : readSellers(List.of(hotKeyProbes.formatKey()))) {
+      hotKeyProbes.recordRevenue(Row.ofResult(result).revenueCents(), System.currentTimeMillis());
+    }
+  }
+
+  private List<KeyResult> readSellers(List<String> keys) {
     BraidClient worker = workers.get(pollCount.getAndIncrement() % workers.size());
     try {
-      List<KeyResult> results =
-          worker.getRows(jobName, Channel.HTTP.view.getViewName(), keys, READ_TIMEOUT);
-      long nowMillis = System.currentTimeMillis();
-      for (int index = 0; index < results.size(); index++) {
-        if (results.get(index).row() != null) {
-          probes.recordArrival(pending.get(index), Channel.HTTP, nowMillis);
-        }
-      }
+      return worker.getRows(jobName, Channel.HTTP.view.getViewName(), keys, READ_TIMEOUT);
     } catch (ApiException failure) {
       failedRequestCount.incrementAndGet();
+      return List.of();
     }
   }
 

@@ -26,6 +26,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 final class ProduceCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
+  @Mixin private InputOptions input;
   @Mixin private LoadOptions load;
 
   @Option(names = "--producer", description = "This producer's index, from 0.")
@@ -44,7 +45,7 @@ final class ProduceCommand implements Callable<Integer> {
           "--producer (%d) must be from 0 to below --producers (%d), and --threads (%d) positive"
               .formatted(producerIndex, producerCount, threadCount));
     }
-    load.createMissingTopic();
+    input.createMissingTopic();
     List<FutureTask<String>> outcomes = new ArrayList<>();
     long nextIndex = 0;
     for (LoadPeriod period : load.periods) {
@@ -65,7 +66,7 @@ final class ProduceCommand implements Callable<Integer> {
     EventGenerator generator = load.createGenerator();
     List<KafkaEventWriter> writers =
         KafkaEventWriter.openWriters(
-            load.kafka, load.topic, Partitioning.COMPRESSED_RANGES, threadCount);
+            input.kafka, input.topic, Partitioning.COMPRESSED_RANGES, threadCount);
     load.sleepUntil(Duration.ofSeconds(period.startSeconds()));
     long startNanos = System.nanoTime();
     LoadRunner runner =

@@ -8,7 +8,14 @@ import picocli.CommandLine.Command;
     name = "braid-scale",
     description =
         "Loads and measures a running cluster. scripts/scale-run calls it on each machine.",
-    subcommands = {ProduceCommand.class, MeasureCommand.class})
+    subcommands = {
+      SubmitCommand.class,
+      ProduceCommand.class,
+      MeasureCommand.class,
+      VerifyCommand.class,
+      DrainCommand.class,
+      DeleteCommand.class
+    })
 public final class ScaleBenchmark {
   private ScaleBenchmark() {}
 

@@ -4,12 +4,12 @@ import dev.braid.cli.load.Event;
 import dev.braid.cli.load.EventType;
 import dev.braid.cli.load.EventWriter;
 import dev.braid.cli.load.KafkaEventWriter;
-import dev.braid.cli.pollenfeed.Row;
-import dev.braid.cli.pollenfeed.RowListener;
 import dev.braid.cli.pollenfeed.View;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Events that each have a seller and an item of their own, so that the first row of a key times its
@@ -38,12 +38,14 @@ final class UniqueProbes {
   private final int partitionCount;
   private final AtomicLongArray acknowledgementMillis;
   private final AtomicLongArray arrivalMillis;
+  private final AtomicLongArray completenessAgeMillis;
 
   /** {@code firstSeller} is above every seller of the load. */
   UniqueProbes(int firstSeller, int probeCount, int partitionCount) {
     this.firstSeller = firstSeller;
     this.partitionCount = partitionCount;
     acknowledgementMillis = new AtomicLongArray(probeCount);
+    completenessAgeMillis = new AtomicLongArray(probeCount);
     arrivalMillis = new AtomicLongArray(probeCount * Channel.values().length);
   }
 
@@ -76,6 +78,15 @@ final class UniqueProbes {
     return arrivalMillis.get(getSlot(probe, channel));
   }
 
+  /** Returns the age of {@code complete_through} in the probe's row over HTTP, or zero. */
+  long getCompletenessAgeMillis(int probe) {
+    return completenessAgeMillis.get(probe);
+  }
+
+  void recordCompletenessAge(int probe, long ageMillis) {
+    completenessAgeMillis.set(probe, ageMillis);
+  }
+
   void recordAcknowledgement(int probe, long nowMillis) {
     acknowledgementMillis.set(probe, nowMillis);
   }
@@ -84,14 +95,15 @@ final class UniqueProbes {
     arrivalMillis.compareAndSet(getSlot(probe, channel), NEVER, nowMillis);
   }
 
-  RowListener createTopicListener() {
-    return (View view, int key, Row row, long arrivalNanos) -> {
-      int seller = view == View.SELLERS ? key : key / Event.ITEMS_PER_SELLER;
-      if (seller >= firstSeller) {
-        Channel channel = view == View.SELLERS ? Channel.SELLER_TOPIC : Channel.ITEM_TOPIC;
-        recordArrival(seller - firstSeller, channel, System.currentTimeMillis());
-      }
-    };
+  /** Returns the hash that selects the probe's owner and its result partition. */
+  int hashKey(int probe, View view) {
+    return Utils.toPositive(Utils.murmur2(formatKey(probe, view).getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** Returns the probe that has {@code key}, or a negative number for a key of the load. */
+  int findProbe(String key, View view) {
+    int number = Integer.parseInt(key, key.indexOf('-') + 1, key.length(), 10);
+    return (view == View.SELLERS ? number : number / Event.ITEMS_PER_SELLER) - firstSeller;
   }
 
   /** Returns a writer of the events of {@link #createEvent}, which owns {@code kafka}. */

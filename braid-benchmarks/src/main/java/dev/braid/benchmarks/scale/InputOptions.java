@@ -1,0 +1,51 @@
+package dev.braid.benchmarks.scale;
+
+import dev.braid.cli.load.KafkaEventWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.errors.TopicExistsException;
+import picocli.CommandLine.Option;
+
+/** The input topic. */
+final class InputOptions {
+  @Option(
+      names = "--kafka",
+      required = true,
+      paramLabel = "HOST:PORT,...",
+      description = "The brokers.")
+  String kafka = "";
+
+  @Option(
+      names = "--topic",
+      required = true,
+      description = "The input topic, which is created if it is missing.")
+  String topic = "";
+
+  @Option(names = "--partitions", required = true, description = "Its number of partitions.")
+  int partitionCount;
+
+  Admin createAdmin() {
+    return Admin.create(Map.of(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, kafka));
+  }
+
+  void createMissingTopic() throws InterruptedException, ExecutionException {
+    try (Admin admin = createAdmin()) {
+      NewTopic input = new NewTopic(topic, Optional.of(partitionCount), Optional.empty());
+      admin.createTopics(List.of(input)).all().get();
+    } catch (ExecutionException failure) {
+      if (!(failure.getCause() instanceof TopicExistsException)) {
+        throw failure;
+      }
+    }
+  }
+
+  KafkaEventWriter openProbeWriter() {
+    return KafkaEventWriter.openWriters(kafka, topic, KafkaEventWriter.Partitioning.ROUND_ROBIN, 1)
+        .get(0);
+  }
+}

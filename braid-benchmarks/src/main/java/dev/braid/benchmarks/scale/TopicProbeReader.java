@@ -1,0 +1,63 @@
+package dev.braid.benchmarks.scale;
+
+import dev.braid.benchmarks.scale.UniqueProbes.Channel;
+import dev.braid.cli.pollenfeed.JobInstance;
+import dev.braid.cli.pollenfeed.ResultConsumers;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Times the probes in a result topic. It parses only keys, and a run reads only a sample of the
+ * partitions, because a reader that lags would count as staleness.
+ */
+final class TopicProbeReader implements Runnable {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final int MAX_POLL_RECORDS = 5000;
+
+  private final UniqueProbes probes;
+  private final Channel channel;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final BitSet pendingProbes = new BitSet();
+
+  /** Prepares to read the first {@code partitionLimit} partitions. */
+  TopicProbeReader(
+      UniqueProbes probes, Channel channel, String kafka, String jobName, int partitionLimit) {
+    this.probes = probes;
+    this.channel = channel;
+    String topic = JobInstance.ofName(jobName).getTopic(channel.view);
+    consumer = ResultConsumers.createConsumer(kafka, "earliest", MAX_POLL_RECORDS);
+    int partitionCount = consumer.partitionsFor(topic).size();
+    consumer.assign(
+        IntStream.range(0, Math.min(partitionCount, partitionLimit))
+            .mapToObj(partition -> new TopicPartition(topic, partition))
+            .toList());
+    IntStream.range(0, probes.size())
+        .filter(probe -> probes.hashKey(probe, channel.view) % partitionCount < partitionLimit)
+        .forEach(pendingProbes::set);
+  }
+
+  /** Returns once all probes of its partitions have arrived. */
+  @Override
+  public void run() {
+    try (consumer) {
+      while (!pendingProbes.isEmpty()) {
+        ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+        long nowMillis = System.currentTimeMillis();
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+          int probe =
+              probes.findProbe(new String(record.key(), StandardCharsets.UTF_8), channel.view);
+          if (probe >= 0) {
+            probes.recordArrival(probe, channel, nowMillis);
+            pendingProbes.clear(probe);
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,143 @@
+"""The programs that load, measure and check a started cluster, and the injection of faults."""
+
+import json
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from scale_runs.faults import PROCESS_SIGNALS, TASK_HOLD_SECONDS, Fault
+from scale_runs.inventory import format_node_id
+from scale_runs.options import Options
+from scale_runs.services import BIN_DIRECTORY, BROKER_PORT, Services
+
+READER_COUNT = 4
+RECORDER_LEAD_SECONDS = 15
+
+
+class Clients:
+    """The clients of the machine `options.host`. Methods that run one return its exit code."""
+
+    def __init__(self, options: Options, services: Services) -> None:
+        self.options = options
+        self.inventory = options.inventory
+        self.services = services
+        self.kafka = services.format_addresses("broker", BROKER_PORT)
+        coordinators = self.inventory.list_hosts("coordinator")
+        self.coordinator_urls = ",".join(map(services.format_url, coordinators))
+
+    def run_action(self) -> int:
+        """Runs this machine's parts of the action at once, and returns the highest exit code."""
+        parts = self.list_parts()
+        with ThreadPoolExecutor(max_workers=max(1, len(parts))) as executor:
+            futures = [executor.submit(part) for part in parts]
+            return max((abs(future.result()) for future in futures), default=0)
+
+    def list_parts(self) -> list[Callable[[], int]]:
+        action, host = self.options.action, self.options.host
+        job, load = self.format_job_arguments(), self.format_load_arguments()
+        parts: list[Callable[[], int]] = []
+        for role in self.inventory.list_roles(host):
+            match role, action:
+                case "driver", "submit" | "delete":
+                    parts.append(partial(self.run_scale_command, action, job))
+                case "driver", "drain":
+                    parts.append(partial(self.run_scale_command, action, job + load))
+                case "driver", "run":
+                    parts.append(self.measure_job)
+                case "producer", "run" | "produce":
+                    parts.append(self.produce_load)
+                case "verifier", "run":
+                    arguments = ["--job", self.options.name, *load]
+                    parts.append(partial(self.run_scale_command, "verify", arguments))
+                case "recorder", "run":
+                    parts.append(self.record_history)
+        for fault in self.options.faults if action == "run" else []:
+            if fault.kind in PROCESS_SIGNALS and host in self.list_target_hosts([fault]):
+                parts.append(partial(self.inject_fault, fault))
+        return parts
+
+    def list_target_hosts(self, faults: list[Fault]) -> set[str]:
+        targets = [self.inventory.select_machines(fault.target) for fault in faults]
+        return {machine.host for machines in targets for machine in machines}
+
+    def list_reader_hosts(self) -> list[str]:
+        """Returns the workers that clients read through: the last ones that no fault hits."""
+        targets = self.list_target_hosts(self.options.faults)
+        workers = self.inventory.list_hosts("worker")
+        return [host for host in workers if host not in targets][-READER_COUNT:]
+
+    def format_job_arguments(self) -> list[str]:
+        arguments = ["--coordinators", self.coordinator_urls, "--job", self.options.name]
+        arguments += [f"--workers={self.inventory.count_workers()}"]
+        if self.options.parallelism is not None:
+            arguments += [f"--parallelism={self.options.parallelism}"]
+        return arguments
+
+    def format_load_arguments(self) -> list[str]:
+        return ["--load", self.options.load, f"--start-at={self.options.start_at}"]
+
+    def run_program(self, program: str, subcommand: str, arguments: list[str]) -> int:
+        variables = {}
+        if self.services.has_tls:
+            variables["BRAID_CA_FILE"] = str(self.services.certificate_file)
+            variables["BRAID_TOKEN"] = os.environ["BRAID_ADMIN_TOKEN"]
+        command = [str(BIN_DIRECTORY / program), subcommand, *arguments]
+        log_file = self.options.output_directory / f"{self.options.name}-{subcommand}.log"
+        with open(log_file, "ab") as log:
+            return subprocess.call(command, env=os.environ | variables, stdout=log, stderr=log)
+
+    def run_scale_command(self, subcommand: str, arguments: list[str]) -> int:
+        options = self.options
+        topic = ["--kafka", self.kafka, "--topic", options.topic or f"{options.name}-events"]
+        topic += [f"--partitions={options.partitions}"]
+        return self.run_program("braid-scale", subcommand, topic + arguments)
+
+    def sleep_until(self, second: int) -> None:
+        time.sleep(max(0, self.options.start_at + second - time.time()))
+
+    def produce_load(self) -> int:
+        hosts = self.inventory.list_hosts("producer")
+        share = [f"--producer={hosts.index(self.options.host)}", f"--producers={len(hosts)}"]
+        return self.run_scale_command("produce", self.format_load_arguments() + share)
+
+    def measure_job(self) -> int:
+        readers = ",".join(map(self.services.format_url, self.list_reader_hosts()))
+        arguments = self.format_job_arguments() + self.format_load_arguments()
+        arguments += ["--readers", readers, *self.options.measure_option]
+        arguments += [
+            f"--task-fault={fault.second}:{fault.target}:{TASK_HOLD_SECONDS[fault.kind]}"
+            for fault in self.options.faults
+            if fault.kind in TASK_HOLD_SECONDS
+        ]
+        return self.run_scale_command("measure", arguments)
+
+    def record_history(self) -> int:
+        """Records a second job on the same workers, and checks it against the promises."""
+        options = self.options
+        history_directory = str(self.services.data_directory / f"{options.name}-history")
+        faults_file = options.output_directory / f"{options.name}-faults.jsonl"
+        with open(faults_file, "w") as file:
+            for fault in options.faults:
+                window = fault.describe_window(self.inventory, options.start_at)
+                print(json.dumps(window), file=file)
+        readers = ",".join(
+            f"{format_node_id(host, 0)}={self.services.format_url(host)}"
+            for host in self.list_reader_hosts()
+        )
+        duration_seconds = options.get_load_seconds() + RECORDER_LEAD_SECONDS
+        arguments = ["--dir", history_directory, f"--duration={duration_seconds}s"]
+        arguments += ["--kafka", self.kafka, "--workers", readers]
+        arguments += ["--job", f"{options.name}-history", *options.record_option]
+        self.sleep_until(-RECORDER_LEAD_SECONDS)
+        exit_code = self.run_program("braid-blackbox", "record", arguments)
+        arguments = [history_directory, f"--faults={faults_file}"]
+        arguments += ["--clock-error", options.clock_error]
+        return exit_code or self.run_program("braid-blackbox", "check", arguments)
+
+    def inject_fault(self, fault: Fault) -> int:
+        self.sleep_until(fault.second)
+        self.services.signal_services(PROCESS_SIGNALS[fault.kind])
+        return 0

@@ -1,0 +1,74 @@
+"""The command line."""
+
+import argparse
+import re
+from pathlib import Path
+
+from scale_runs.faults import Fault, parse_fault
+from scale_runs.inventory import Inventory, read_inventory
+
+LOAD_ACTIONS = ("run", "produce", "drain")
+
+
+class Options(argparse.Namespace):
+    action: str
+    inventory: Inventory
+    host: str
+    data_directory: Path
+    output_directory: Path
+    minio: str
+    first_port: int
+    name: str
+    topic: str | None
+    partitions: int
+    parallelism: int | None
+    start_at: int
+    load: str
+    faults: list[Fault]
+    measure_option: list[str]
+    record_option: list[str]
+    clock_error: str
+
+    def get_load_seconds(self) -> int:
+        periods = [period.split(":") for period in self.load.split(",")]
+        return max(int(start) + int(seconds) for start, seconds, _ in periods)
+
+
+def create_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    add = parser.add_argument
+    add("action", choices=("start", "submit", *LOAD_ACTIONS, "delete", "stop"))
+    add("--inventory", required=True, type=Path, dest="inventory_path", metavar="FILE")
+    add("--host", required=True, help="this machine's name in the inventory")
+    add("--data-directory", required=True, type=Path)
+    add("--output-directory", required=True, type=Path, help="for logs and reports")
+    add("--minio", default="minio", help="the MinIO program")
+    add("--first-port", type=int, default=7400, help="each node takes two ports from here on")
+    add("--name", default="scale", help="the job's name")
+    add("--topic", help="the input topic (default: NAME-events)")
+    add("--partitions", type=int, default=8, help="of the input topic")
+    add("--parallelism", type=int, help="aggregate tasks for each view")
+    add("--start-at", type=int, default=0, metavar="EPOCH_SECONDS", help="when the load starts")
+    add("--load", default="", metavar="START:SECONDS:RATE,...")
+    add("--faults", default="", dest="fault_list", metavar="SECOND:KIND:TARGET,...")
+    add("--measure-option", action="append", default=[], help="for `braid-scale measure`")
+    add("--record-option", action="append", default=[], help="for `braid-blackbox record`")
+    add("--clock-error", default="50ms", help="for `braid-blackbox check`")
+    return parser
+
+
+def parse_options(description: str, arguments: list[str]) -> Options:
+    parser = create_parser(description)
+    options = parser.parse_args(arguments, Options())
+    try:
+        options.inventory = read_inventory(options.inventory_path)
+        entries = options.fault_list.replace(",", " ").split()
+        options.faults = sorted(parse_fault(entry, options.inventory) for entry in entries)
+    except (OSError, ValueError) as error:
+        parser.error(str(error))
+    has_load = re.fullmatch(r"\d+:\d+:\d+(,\d+:\d+:\d+)*", options.load)
+    if options.action in LOAD_ACTIONS and not (options.start_at and has_load):
+        parser.error(f"the action {options.action} needs --start-at and --load START:SECONDS:RATE")
+    if not options.inventory.list_roles(options.host):
+        parser.error(f"--host {options.host} is not in the inventory")
+    return options
