@@ -68,8 +68,45 @@ paths:
                       required: [key, status]
                       properties:
                         key: { $ref: "#/components/schemas/Key" }
-                        status: { enum: [ok, absent, unavailable] }
+                        status: { $ref: "#/components/schemas/ReadStatus" }
                         row: { $ref: "#/components/schemas/Row" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/views/{view}/windows/{key}:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - $ref: "#/components/parameters/view"
+      - { $ref: "#/components/parameters/key", description: One segment for each grouping column besides the window. }
+    get:
+      operationId: getWindows
+      summary: Read a key's last windows
+      parameters:
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/timeout_ms"
+      responses:
+        "200":
+          description: Consecutive windows, newest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Windows" } } }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/views/{view}/windows:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - $ref: "#/components/parameters/view"
+    get:
+      operationId: getKeylessWindows
+      summary: Read the last windows of a view that is grouped only by its window
+      parameters:
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/timeout_ms"
+      responses:
+        "200":
+          description: Consecutive windows, newest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Windows" } } }
         "503": { $ref: "#/components/responses/Unavailable" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -303,6 +340,12 @@ components:
       description: Percent-encoded UTF-8. A view with several grouping columns takes one path segment for each.
       schema: { type: string }
       example: s-42
+    last: { name: last, in: query, description: The number of windows., schema: { type: integer, minimum: 1, maximum: 10000, default: 10 } }
+    until:
+      name: until
+      in: query
+      description: The newest window is the last that starts at or before this time. ISO 8601 or epoch milliseconds, by default now.
+      schema: { type: string }
     timeout_ms: { name: timeout_ms, in: query, schema: { $ref: "#/components/schemas/Timeout" } }
 
   responses:
@@ -347,6 +390,24 @@ components:
           type: [string, "null"]
           format: date-time
           description: Every event acknowledged before this time is included.
+
+    ReadStatus:
+      enum: [ok, absent, unavailable, expired]
+
+    Windows:
+      type: object
+      required: [windows]
+      properties:
+        windows:
+          type: array
+          items:
+            type: object
+            required: [window_start, window_end, status]
+            properties:
+              window_start: { type: integer, format: int64 }
+              window_end: { type: integer, format: int64 }
+              status: { $ref: "#/components/schemas/ReadStatus" }
+              row: { $ref: "#/components/schemas/Row" }
 
     JobState:
       enum: [starting, running, recovering, failed, cancelling, cancelled, deleting]

@@ -2,9 +2,12 @@ package dev.braid.sql;
 
 import static dev.braid.sql.JobFileException.quoteText;
 
+import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.Operation;
 import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.WindowPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -17,8 +20,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The columns that a view's expressions can refer to, as {@code column} or {@code row.field}, with
  * or without the table's name before it.
+ *
+ * @param window adds the columns {@code window_start} and {@code window_end}
  */
-record ColumnScope(SourcePlan source, Name qualifier) {
+record ColumnScope(SourcePlan source, Name qualifier, @Nullable WindowPlan window) {
   private static final int MAX_LISTED_COLUMN_COUNT = 20;
 
   /** Returns the name if {@code syntax} is one unqualified name, and otherwise null. */
@@ -39,6 +44,25 @@ record ColumnScope(SourcePlan source, Name qualifier) {
     if (index < 0) {
       index = findColumn(path);
     }
+    Name lastName = path.get(path.size() - 1);
+    boolean isBound =
+        path.size() == (isQualified ? 2 : 1)
+            && (lastName.matchesText(WindowClause.START) || lastName.matchesText(WindowClause.END));
+    if (isBound && window != null) {
+      if (index >= 0) {
+        throw syntax.createError(
+            quoteText(lastName.text())
+                + " is ambiguous: both the source and the window have that column");
+      }
+      return new TypedExpression(
+          listWindowBounds().get(lastName.matchesText(WindowClause.START) ? 0 : 1),
+          ColumnType.TIMESTAMP,
+          syntax);
+    }
+    if (isBound && index < 0) {
+      throw syntax.createError(
+          quoteText(lastName.text()) + " needs a window; " + WindowClause.USAGE);
+    }
     if (index < 0) {
       String columnNames =
           source.columns().stream()
@@ -55,6 +79,17 @@ record ColumnScope(SourcePlan source, Name qualifier) {
     SourceColumn column = source.columns().get(index);
     return new TypedExpression(
         new Expression.ColumnReference(index), column.type(), column.scale(), syntax);
+  }
+
+  /** Returns the values of {@code window_start} and {@code window_end}, if there is a window. */
+  List<Expression> listWindowBounds() {
+    Expression start = new Expression.WindowStart();
+    return window == null
+        ? List.of()
+        : List.of(
+            start,
+            Expression.Call.of(
+                Operation.ADD, start, new Expression.NumberLiteral(window.sizeMillis())));
   }
 
   /** Returns the index of the column with {@code path}, or -1. */

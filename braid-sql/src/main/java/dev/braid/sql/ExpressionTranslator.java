@@ -132,7 +132,11 @@ final class ExpressionTranslator {
           call.name() + " is allowed only in an output column, and not in another aggregate");
     }
     if (declared == null && !BuiltInFunctions.NAMES.contains(call.name())) {
-      throw syntax.createError("function " + quoteText(call.name()) + " is not supported");
+      String advice =
+          WindowClause.GROUPING_FUNCTION.matcher(call.name()).matches()
+              ? " here; " + WindowClause.USAGE
+              : "";
+      throw syntax.createError("function " + quoteText(call.name()) + " is not supported" + advice);
     }
     if (call.filter() != null) {
       throw syntax.createError(call.name() + " is no aggregate, and takes no FILTER");

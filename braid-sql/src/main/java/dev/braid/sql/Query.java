@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param qualifier the name that may precede a column: the table's alias, or else its name
  */
 record Query(
-    List<Item> items, Name table, Name qualifier, @Nullable Syntax where, List<Syntax> groupBy) {
+    List<Item> items,
+    Name table,
+    Name qualifier,
+    @Nullable WindowClause window,
+    @Nullable Syntax where,
+    List<Syntax> groupBy) {
   private static final int MAX_ITEM_COUNT = 256;
   private static final int MAX_GROUPING_COLUMN_COUNT = 16;
 
@@ -31,7 +36,8 @@ record Query(
     if (tokens.peekKeyword().equals("(")) {
       throw tokens.createError("a subquery is not supported");
     }
-    Name table = tokens.readName("the source's name");
+    WindowClause window = WindowClause.readClause(tokens);
+    Name table = window != null ? window.table() : tokens.readName("the source's name");
     int nextKind = tokens.peekToken().kind;
     boolean hasAlias =
         tokens.acceptKeyword("AS") || nextKind == S_IDENTIFIER || nextKind == S_QUOTED_IDENTIFIER;
@@ -40,7 +46,7 @@ record Query(
     refuseUnsupportedClause(tokens);
     List<Syntax> groupBy = readGroupBy(tokens);
     refuseUnsupportedClause(tokens);
-    return new Query(items, table, qualifier, where, groupBy);
+    return new Query(items, table, qualifier, window, where, groupBy);
   }
 
   private static List<Item> readItems(TokenCursor tokens) throws JobFileException {
@@ -103,7 +109,8 @@ record Query(
           default -> null;
         };
     if (clause != null) {
-      throw tokens.createError(clause + " is not supported");
+      String advice = clause.equals("WINDOW") ? "; for time windows, " + WindowClause.USAGE : "";
+      throw tokens.createError(clause + " is not supported" + advice);
     }
   }
 }

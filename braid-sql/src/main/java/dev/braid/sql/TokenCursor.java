@@ -44,6 +44,11 @@ final class TokenCursor {
     return peekToken().image.toUpperCase(Locale.ROOT);
   }
 
+  /** Returns whether an opening parenthesis follows the next token. */
+  boolean isAtCall() {
+    return getToken(index + 1).image.equals("(");
+  }
+
   boolean isAtClauseKeyword() {
     return CLAUSE_KEYWORDS.contains(peekKeyword());
   }

@@ -2,12 +2,15 @@ package dev.braid.sql;
 
 import static dev.braid.sql.JobFileException.quoteText;
 
+import dev.braid.core.plan.Aggregate;
+import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.KeyColumn;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.plan.WindowPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -41,11 +44,17 @@ final class ViewPlanner {
       Query query,
       SourcePlan source,
       JobParameters parameters,
-      Map<String, DeclaredFunction> functions) {
+      Map<String, DeclaredFunction> functions)
+      throws JobFileException {
     this.query = query;
-    scope = new ColumnScope(source, query.qualifier());
-    row = new RowBuilder(scope);
     RepetitionBudget repetitions = new RepetitionBudget();
+    ColumnScope sourceScope = new ColumnScope(source, query.qualifier(), null);
+    ExpressionTranslator timeTranslator =
+        new ExpressionTranslator(sourceScope, parameters, functions, repetitions, null);
+    WindowPlan window =
+        query.window() == null ? null : query.window().buildPlan(timeTranslator, parameters);
+    scope = new ColumnScope(source, query.qualifier(), window);
+    row = new RowBuilder(scope);
     translator = new ExpressionTranslator(scope, parameters, functions, repetitions, null);
     outputTranslator =
         new ExpressionTranslator(
@@ -74,9 +83,7 @@ final class ViewPlanner {
 
   private ViewPlan buildPlan(String name) throws JobFileException {
     Expression filter = translator.translateCondition(query.where());
-    for (Syntax entry : query.groupBy()) {
-      addKeyColumn(entry);
-    }
+    addKeyColumns();
     List<TypedExpression> values =
         outputTranslator.translateValues(query.items().stream().map(Query.Item::value).toList());
     RowLayout layout = row.buildLayout();
@@ -91,11 +98,50 @@ final class ViewPlanner {
     for (int index = 0; index < values.size(); index++) {
       outputColumns.add(planOutputColumn(query.items().get(index), values.get(index)));
     }
-    return new ViewPlan(name, layout, filter, keyColumns, row.buildAggregates(), outputColumns);
+    ViewPlan plan =
+        new ViewPlan(
+            name, layout, filter, keyColumns, row.buildAggregates(), outputColumns, scope.window());
+    checkRecordExpressions(plan);
+    return plan;
   }
 
-  private void addKeyColumn(Syntax entry) throws JobFileException {
-    TypedExpression key = translator.translateValue(resolveGroupingEntry(entry));
+  /** The window's start is the last key column, wherever GROUP BY names it or the window's end. */
+  private void addKeyColumns() throws JobFileException {
+    boolean hasWindowBound = false;
+    for (Syntax entry : query.groupBy()) {
+      TypedExpression key = translator.translateValue(resolveGroupingEntry(entry));
+      if (scope.listWindowBounds().contains(key.expression())) {
+        hasWindowBound = true;
+      } else {
+        addKeyColumn(entry, key);
+      }
+    }
+    if (hasWindowBound) {
+      keyColumns.add(
+          new KeyColumn(WindowClause.START, ColumnType.TIMESTAMP, new Expression.WindowStart(), 0));
+    } else if (scope.window() != null) {
+      throw query.groupBy().get(0).createError("GROUP BY must include window_start or window_end");
+    }
+  }
+
+  /** A record is evaluated once for all its windows. */
+  private void checkRecordExpressions(ViewPlan plan) throws JobFileException {
+    List<Expression> expressions = new ArrayList<>(plan.listKeyInputs());
+    expressions.add(plan.filter());
+    for (Aggregate aggregate : plan.aggregates()) {
+      expressions.add(aggregate.filter());
+      expressions.addAll(aggregate.listArguments());
+    }
+    for (Expression expression : expressions) {
+      if (Expression.containsPart(expression, Expression.WindowStart.class::isInstance)) {
+        throw new JobFileException(
+            query.table().position(),
+            "window_start and window_end are allowed only as whole entries of GROUP BY, and in outputs outside aggregates");
+      }
+    }
+  }
+
+  private void addKeyColumn(Syntax entry, TypedExpression key) throws JobFileException {
     if (findKeyColumn(key) >= 0) {
       throw entry.createError(key.syntax().quoteText() + " is in GROUP BY twice");
     }
@@ -199,6 +245,9 @@ final class ViewPlanner {
   }
 
   private @Nullable String findColumnName(Expression value) {
+    if (scope.listWindowBounds().contains(value)) {
+      return value instanceof Expression.WindowStart ? WindowClause.START : WindowClause.END;
+    }
     if (!(value instanceof Expression.ColumnReference column)) {
       return null;
     }

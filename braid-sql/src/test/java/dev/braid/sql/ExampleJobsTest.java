@@ -31,7 +31,7 @@ class ExampleJobsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"pollenfeed", "rides", "pricing"})
+  @ValueSource(strings = {"pollenfeed", "rides", "pricing", "trends"})
   void planSurvivesJsonRoundTrip(String example) throws Exception {
     JobPlan plan = JobCompiler.compileJob(readExample(example), PARAMETERS);
     ObjectMapper mapper = new ObjectMapper();

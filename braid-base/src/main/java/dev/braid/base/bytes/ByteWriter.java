@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** A growable byte array. Fixed-width integers are little-endian, and varints are LEB128. */
 public final class ByteWriter {
@@ -37,6 +38,11 @@ public final class ByteWriter {
 
   public void clear() {
     size = 0;
+  }
+
+  /** Discards all but the first {@code length} bytes. */
+  public void truncate(int length) {
+    size = Objects.checkIndex(length, size + 1);
   }
 
   public byte[] toByteArray() {

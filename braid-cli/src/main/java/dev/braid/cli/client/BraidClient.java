@@ -167,6 +167,29 @@ public final class BraidClient {
     return results;
   }
 
+  /**
+   * Reads a key's last {@code windowCount} windows.
+   *
+   * @param keyColumns the grouping values besides the window
+   * @param until a time in the newest window, or null for the worker's current time
+   */
+  public JsonNode getWindows(
+      String job,
+      String view,
+      List<String> keyColumns,
+      int windowCount,
+      @Nullable String until,
+      Duration timeout) {
+    StringBuilder target = new StringBuilder(formatViewPath(job, view)).append("/windows");
+    keyColumns.forEach(column -> target.append('/').append(encodeSegment(column)));
+    target.append("?last=").append(windowCount).append("&timeout_ms=").append(timeout.toMillis());
+    if (until != null) {
+      target.append("&until=").append(encodeSegment(until));
+    }
+    return transport.sendRequest(
+        ApiRequest.ofGet(target.toString(), REQUEST_TIMEOUT.plus(timeout)));
+  }
+
   /** Returns the Prometheus text of one node. */
   public String getMetrics(URI node) {
     try {

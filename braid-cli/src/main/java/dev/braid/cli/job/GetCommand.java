@@ -2,23 +2,28 @@ package dev.braid.cli.job;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Json;
-import dev.braid.cli.client.KeyResult;
+import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClientOptions;
 import dev.braid.cli.output.OutputOptions;
 import dev.braid.cli.output.Table;
-import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code braid get}. */
 @Command(
@@ -32,8 +37,22 @@ public final class GetCommand implements Runnable {
   @Parameters(index = "1", paramLabel = "VIEW")
   private String view;
 
-  @Parameters(index = "2..*", arity = "1..*", paramLabel = "KEY")
-  private List<String> keys;
+  @Parameters(index = "2..*", paramLabel = "KEY")
+  private List<String> keys = new ArrayList<>();
+
+  @Option(
+      names = "--last",
+      paramLabel = "N",
+      description =
+          "Reads the last N windows of one key. Each KEY is then one of its grouping values, without the window.")
+  private @Nullable Integer windowCount;
+
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      description =
+          "With --last: a time in the newest window, as ISO 8601 or epoch milliseconds. Default: now.")
+  private @Nullable String until;
 
   @Option(
       names = "--json-keys",
@@ -47,18 +66,48 @@ public final class GetCommand implements Runnable {
       description = "How long to wait for a key that is recovering. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
+  @Spec private CommandSpec spec;
   @Mixin private ClientOptions clientOptions;
   @Mixin private OutputOptions outputOptions;
 
   @Override
   public void run() {
-    List<?> requestedKeys = hasJsonKeys ? keys.stream().map(GetCommand::parseKey).toList() : keys;
-    List<KeyResult> results = clientOptions.openClient().getRows(job, view, requestedKeys, timeout);
-    ObjectNode response =
-        Json.MAPPER.createObjectNode().set("results", Json.MAPPER.valueToTree(results));
-    outputOptions.printResult(response, output -> printRows(results, output));
-    long unavailableCount =
-        results.stream().filter(result -> result.status().equals("unavailable")).count();
+    if (windowCount == null && (keys.isEmpty() || until != null)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          until != null ? "--until needs --last" : "Missing required parameter: 'KEY'");
+    }
+    if (windowCount != null && hasJsonKeys) {
+      throw new ParameterException(
+          spec.commandLine(), "--last takes one KEY for each grouping value, and no --json-keys");
+    }
+    BraidClient client = clientOptions.openClient();
+    if (windowCount != null) {
+      JsonNode response = client.getWindows(job, view, keys, windowCount, until, timeout);
+      printResponse(
+          response,
+          response.path("windows"),
+          "WINDOW",
+          result -> Instant.ofEpochMilli(result.path("window_start").asLong()));
+    } else {
+      List<?> requestedKeys = hasJsonKeys ? keys.stream().map(GetCommand::parseKey).toList() : keys;
+      JsonNode results = Json.MAPPER.valueToTree(client.getRows(job, view, requestedKeys, timeout));
+      printResponse(
+          Json.MAPPER.createObjectNode().set("results", results),
+          results,
+          "KEY",
+          result -> result.path("key"));
+    }
+  }
+
+  private void printResponse(
+      JsonNode response, JsonNode results, String labelHeader, Function<JsonNode, Object> labeler) {
+    outputOptions.printResult(
+        response, output -> buildTable(results, labelHeader, labeler).print(output));
+    int unavailableCount = 0;
+    for (JsonNode result : results) {
+      unavailableCount += result.path("status").asText().equals("unavailable") ? 1 : 0;
+    }
     if (unavailableCount > 0) {
       throw new CommandException(
           "%d of %d keys are unavailable after %d ms"
@@ -74,22 +123,18 @@ public final class GetCommand implements Runnable {
     }
   }
 
-  private static void printRows(List<KeyResult> results, PrintWriter output) {
-    List<String> fields = new ArrayList<>();
-    results.stream()
-        .map(KeyResult::row)
-        .filter(Objects::nonNull)
-        .findAny()
-        .ifPresent(row -> row.fieldNames().forEachRemaining(fields::add));
-    List<String> headers = new ArrayList<>(List.of("KEY", "STATUS"));
+  private static Table buildTable(
+      JsonNode results, String labelHeader, Function<JsonNode, Object> labeler) {
+    Set<String> fields = new LinkedHashSet<>();
+    results.forEach(result -> result.path("row").fieldNames().forEachRemaining(fields::add));
+    List<String> headers = new ArrayList<>(List.of(labelHeader, "STATUS"));
     fields.forEach(field -> headers.add(field.toUpperCase(Locale.ROOT)));
     Table table = new Table(headers.toArray(String[]::new));
-    for (KeyResult result : results) {
-      JsonNode row = Objects.requireNonNullElse(result.row(), Json.MAPPER.missingNode());
-      List<Object> cells = new ArrayList<>(List.of(result.key(), result.status()));
-      fields.forEach(field -> cells.add(row.path(field)));
+    for (JsonNode result : results) {
+      List<Object> cells = new ArrayList<>(List.of(labeler.apply(result), result.path("status")));
+      fields.forEach(field -> cells.add(result.path("row").path(field)));
       table.addRow(cells.toArray());
     }
-    table.print(output);
+    return table;
   }
 }

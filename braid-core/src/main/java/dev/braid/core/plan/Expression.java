@@ -29,7 +29,8 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(value = Expression.Extremum.class, name = "extremum"),
   @JsonSubTypes.Type(value = Expression.Call.class, name = "call"),
   @JsonSubTypes.Type(value = Expression.UserCall.class, name = "user_call"),
-  @JsonSubTypes.Type(value = Expression.RowValue.class, name = "row_value")
+  @JsonSubTypes.Type(value = Expression.RowValue.class, name = "row_value"),
+  @JsonSubTypes.Type(value = Expression.WindowStart.class, name = "window_start")
 })
 public sealed interface Expression {
   Expression TRUE = new NumberLiteral(1);
@@ -61,6 +62,9 @@ public sealed interface Expression {
   record NumberLiteral(long value) implements Leaf {}
 
   record NullLiteral() implements Leaf {}
+
+  /** The last key column of a view that has a {@link WindowPlan}. */
+  record WindowStart() implements Leaf {}
 
   record Comparison(
       ComparisonOperator operator, ColumnType operandType, Expression left, Expression right)

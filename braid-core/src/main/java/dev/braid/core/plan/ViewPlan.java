@@ -1,16 +1,19 @@
 package dev.braid.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.core.accumulator.Accumulator;
 import dev.braid.core.accumulator.UserAccumulator;
 import dev.braid.core.function.FunctionReference;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A keyed aggregation of the source.
  *
  * @param filter the WHERE clause; a record belongs to the view if it is true
  * @param aggregates define the words of {@code layout} that follow the version
+ * @param window null if the view has no windows
  */
 public record ViewPlan(
     String name,
@@ -18,18 +21,28 @@ public record ViewPlan(
     Expression filter,
     List<KeyColumn> keyColumns,
     List<Aggregate> aggregates,
-    List<OutputColumn> outputColumns) {
+    List<OutputColumn> outputColumns,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WindowPlan window) {
   public ViewPlan {
     keyColumns = List.copyOf(keyColumns);
     aggregates = List.copyOf(aggregates);
     outputColumns = List.copyOf(outputColumns);
   }
 
+  /** Returns what a record's key depends on: the key columns, with the time for the window. */
+  public List<Expression> listKeyInputs() {
+    List<Expression> inputs = new ArrayList<>(keyColumns.stream().map(KeyColumn::value).toList());
+    if (window != null) {
+      inputs.set(inputs.size() - 1, window.time());
+    }
+    return inputs;
+  }
+
   /** Returns every reference to a user-defined function. */
   public List<FunctionReference> listFunctions() {
     List<FunctionReference> functions = new ArrayList<>();
     collectFunctions(filter, functions);
-    keyColumns.forEach(column -> collectFunctions(column.value(), functions));
+    listKeyInputs().forEach(input -> collectFunctions(input, functions));
     for (Aggregate aggregate : aggregates) {
       collectFunctions(aggregate.filter(), functions);
       aggregate.listArguments().forEach(argument -> collectFunctions(argument, functions));

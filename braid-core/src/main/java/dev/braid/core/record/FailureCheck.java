@@ -2,7 +2,6 @@ package dev.braid.core.record;
 
 import dev.braid.core.plan.Aggregate;
 import dev.braid.core.plan.Expression;
-import dev.braid.core.plan.KeyColumn;
 import dev.braid.core.plan.ViewPlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +27,7 @@ final class FailureCheck {
 
   FailureCheck(ViewPlan view, ExpressionProgram program) {
     viewName = view.name();
-    List<Expression> keys = view.keyColumns().stream().map(KeyColumn::value).toList();
-    keyGuard = createGuard(view.filter(), keys, program);
+    keyGuard = createGuard(view.filter(), view.listKeyInputs(), program);
     for (Aggregate aggregate : view.aggregates()) {
 
       aggregateGuards.add(createGuard(aggregate.filter(), aggregate.listArguments(), program));

@@ -70,7 +70,8 @@ final class OutputProgram {
     }
     // A literal needs no key, even if it is one, and must have its value from the start.
     if (expression instanceof Expression.Leaf
-        && !(expression instanceof Expression.ColumnReference)) {
+        && !(expression instanceof Expression.ColumnReference)
+        && !(expression instanceof Expression.WindowStart)) {
       return null;
     }
     int index = view.keyColumns().stream().map(KeyColumn::value).toList().indexOf(expression);

@@ -10,6 +10,7 @@ final class ViewEvaluator {
   private final KeyCodec keyCodec;
   private final Value filter;
   private final Value[] keyValues;
+  private final @Nullable WindowAssigner windows;
   private final long[] delta;
   private final byte[][] blobs;
   private final ByteWriter encodedKey = new ByteWriter();
@@ -24,9 +25,16 @@ final class ViewEvaluator {
     keyCodec = new KeyCodec(view);
     filter = program.addExpression(view.filter()).value;
     keyValues =
-        view.keyColumns().stream()
-            .map(column -> program.addStoredValue(column.value()).value)
+        view.listKeyInputs().stream()
+            .map(input -> program.addStoredValue(input).value)
             .toArray(Value[]::new);
+    windows =
+        view.window() == null
+            ? null
+            : new WindowAssigner(view.name(), view.window(), program, evaluator);
+    if (windows != null) {
+      keyValues[keyValues.length - 1] = windows.latestStart;
+    }
   }
 
   /** Encodes the current record's key. Returns null, or the reason to reject the record. */
@@ -35,8 +43,15 @@ final class ViewEvaluator {
     if (isKeyText || !filter.isTrue()) {
       return null;
     }
+    String reason = windows == null ? null : windows.assignWindows();
+    if (reason != null) {
+      return reason;
+    }
     encodedKey.clear();
-    return keyCodec.writeKey(keyValues, encodedKey) ? null : keyCodec.describeOversizedKey();
+    if (!keyCodec.writeKey(keyValues, encodedKey)) {
+      return keyCodec.describeOversizedKey();
+    }
+    return windows == null ? null : windows.checkSize(encodedKey.size());
   }
 
   /** Emits the current record's delta, unless the view's filter excludes the record. */
@@ -50,6 +65,9 @@ final class ViewEvaluator {
           isKeyText ? text.length : encodedKey.size(),
           delta,
           blobs);
+      if (windows != null) {
+        windows.emitEarlierWindows(viewIndex, encodedKey, deltas);
+      }
     }
   }
 }

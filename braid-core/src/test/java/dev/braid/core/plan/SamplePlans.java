@@ -49,7 +49,8 @@ public final class SamplePlans {
             new OutputColumn.Count("clicks", 1),
             new OutputColumn.Count("carts", 2),
             new OutputColumn.Count("payments", 3),
-            new OutputColumn.Sum("revenue_cents", 4, RowLayout.VERSION, 0L)));
+            new OutputColumn.Sum("revenue_cents", 4, RowLayout.VERSION, 0L)),
+        null);
   }
 
   private static Expression createTypeFilter(String type) {

@@ -71,6 +71,7 @@ class KeyCodecTest {
     List<KeyColumn> columns =
         Arrays.stream(types).map(type -> new KeyColumn("c", type, Expression.TRUE, 0)).toList();
     return new KeyCodec(
-        new ViewPlan("v", new RowLayout(1, 0), Expression.TRUE, columns, List.of(), List.of()));
+        new ViewPlan(
+            "v", new RowLayout(1, 0), Expression.TRUE, columns, List.of(), List.of(), null));
   }
 }

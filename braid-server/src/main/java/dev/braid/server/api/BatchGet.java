@@ -33,9 +33,6 @@ record BatchGet(
   private static final int EXPECTED_RESULT_BYTES = 200;
   private static final byte[] RESULTS_START = "{\"results\":[".getBytes(US_ASCII);
   private static final byte[] KEY_FIELD = "{\"key\":".getBytes(US_ASCII);
-  private static final byte[] OK = ",\"status\":\"ok\",\"row\":".getBytes(US_ASCII);
-  private static final byte[] ABSENT = ",\"status\":\"absent\"".getBytes(US_ASCII);
-  private static final byte[] UNAVAILABLE = ",\"status\":\"unavailable\"".getBytes(US_ASCII);
 
   static BatchGet parseBody(byte[] body, ViewCodec codec) {
     JsonNode root = Json.parseObject(body);
@@ -101,14 +98,7 @@ record BatchGet(
   private void writeResult(int index, ReadResult result, ViewCodec codec, ByteWriter json) {
     ViewCodec.writeRaw(KEY_FIELD, json);
     writeKey(distinctKeys.get(index), json);
-    switch (result.status()) {
-      case OK -> {
-        ViewCodec.writeRaw(OK, json);
-        codec.writeRow(encodedKeys.get(index), result, json);
-      }
-      case ABSENT -> ViewCodec.writeRaw(ABSENT, json);
-      case UNAVAILABLE -> ViewCodec.writeRaw(UNAVAILABLE, json);
-    }
+    codec.writeStatusAndRow(encodedKeys.get(index), result, json);
     json.writeByte('}');
   }
 

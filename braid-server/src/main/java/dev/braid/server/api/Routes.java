@@ -16,6 +16,9 @@ final class Routes {
 
   static final Route GET_ROW = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/rows/{key}");
   static final Route BATCH_GET = Route.ofQuery(POST, "/v1/jobs/{job}/views/{view}/batch-get");
+  static final Route GET_WINDOWS = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/windows/{key}");
+  static final Route GET_KEYLESS_WINDOWS =
+      Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/windows");
   static final Route GET_PATH = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/paths/{key}");
 
   static final Route SUBMIT_JOB = Route.ofCommand(POST, "/v1/jobs");
@@ -44,7 +47,8 @@ final class Routes {
       Route.ofQuery(GET, "/internal/v1/jobs/{job}/rejections");
 
   /** What a worker answers itself, and a coordinator forwards. */
-  static final List<Route> WORKER_ROUTES = List.of(GET_ROW, BATCH_GET, GET_PATH);
+  static final List<Route> WORKER_ROUTES =
+      List.of(GET_ROW, BATCH_GET, GET_WINDOWS, GET_KEYLESS_WINDOWS, GET_PATH);
 
   /** What a coordinator answers itself, and a worker forwards. */
   static final List<Route> COORDINATOR_ROUTES =

@@ -86,6 +86,8 @@ final class RowRoutes {
   void addRoutes(Router router) {
     router.addRoute(Routes.GET_ROW, request -> resolveView(request, this::getRow));
     router.addRoute(Routes.BATCH_GET, request -> resolveView(request, this::getBatch));
+    router.addRoute(Routes.GET_WINDOWS, request -> resolveView(request, this::getWindows));
+    router.addRoute(Routes.GET_KEYLESS_WINDOWS, request -> resolveView(request, this::getWindows));
     router.addRoute(Routes.GET_PATH, request -> resolveView(request, this::getPath));
   }
 
@@ -172,6 +174,22 @@ final class RowRoutes {
         batch.keyIndexes().size(),
         body.length,
         () -> tasks.readRows(request.http().loopIndex(), read).thenApply(formatter));
+  }
+
+  private CompletableFuture<Response> getWindows(ViewRequest request) {
+    ViewPlan view = request.job().plan().views().get(request.view());
+    LastWindows windows =
+        LastWindows.parseRequest(
+            request.http(), view, request.codec(), SystemClock.INSTANCE.getWallMillis());
+    ReadRequest read =
+        request.createRead(windows.encodedKeys(), 0, getTimeoutMillis(request.http()));
+    return limiter.runRead(
+        read.keys().size(),
+        read.keys().size() * read.keys().get(0).length,
+        () ->
+            tasks
+                .readRows(request.http().loopIndex(), read)
+                .thenApply(results -> windows.formatReply(results, request.codec())));
   }
 
   private CompletableFuture<Response> getPath(ViewRequest request) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class ViewCodec {
   private static final byte[] TIME_FIELD = ",\"complete_through\":".getBytes(US_ASCII);
   private static final byte[] NULL = "null".getBytes(US_ASCII);
+  private static final byte[] OK = ",\"status\":\"ok\",\"row\":".getBytes(US_ASCII);
+  private static final byte[] ABSENT = ",\"status\":\"absent\"".getBytes(US_ASCII);
+  private static final byte[] UNAVAILABLE = ",\"status\":\"unavailable\"".getBytes(US_ASCII);
 
   /** The length of {@code 123Z} at the end of a time. */
   private static final int MILLIS_SUFFIX_LENGTH = 4;
@@ -50,6 +53,18 @@ final class ViewCodec {
       writeTime(result.completeThroughMillis(), json);
     }
     json.writeByte('}');
+  }
+
+  /** Appends the fields {@code status} and, if there is one, {@code row} to an open object. */
+  void writeStatusAndRow(byte[] key, ReadResult result, ByteWriter json) {
+    switch (result.status()) {
+      case OK -> {
+        writeRaw(OK, json);
+        writeRow(key, result, json);
+      }
+      case ABSENT -> writeRaw(ABSENT, json);
+      case UNAVAILABLE -> writeRaw(UNAVAILABLE, json);
+    }
   }
 
   static void writeRaw(byte[] text, ByteWriter json) {

@@ -62,7 +62,7 @@ public record Request(Route route, RequestTarget target, byte[] body, int loopIn
             + "'");
   }
 
-  private @Nullable String findParameter(String name) {
+  public @Nullable String findParameter(String name) {
     List<String> values = target.query().get(name);
     return values == null ? null : values.get(values.size() - 1);
   }

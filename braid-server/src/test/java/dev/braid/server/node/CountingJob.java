@@ -19,9 +19,15 @@ final class CountingJob {
 
   private final TestCluster cluster;
   private final String name;
+  private final String sql;
   private int eventCount;
 
   CountingJob(TestCluster cluster, String name) throws IOException {
+    this(cluster, name, "");
+  }
+
+  CountingJob(TestCluster cluster, String name, String extraStatements) throws IOException {
+    this.sql = SQL + extraStatements;
     this.cluster = cluster;
     this.name = name;
     cluster.kafka.createTopic(name, 2, Map.of());
@@ -30,7 +36,7 @@ final class CountingJob {
   TestClient.Reply submitJob(TestClient client, String inputServers, String outputServers) {
     Map<String, String> parameters =
         Map.of("input", inputServers, "output", outputServers, "name", name);
-    return client.post("/v1/jobs", Map.of("name", name, "sql", SQL, "parameters", parameters));
+    return client.post("/v1/jobs", Map.of("name", name, "sql", sql, "parameters", parameters));
   }
 
   String getRowPath() {

@@ -16,6 +16,14 @@ class OpenApiIT {
   private static final String ROW = "/v1/jobs/{job}/views/{view}/rows/{key}";
   private static final String JOB = "/v1/jobs/{job}";
 
+  private static final String WINDOWED_VIEWS =
+      """
+      CREATE MATERIALIZED VIEW shop_days AS SELECT COUNT(*) AS n
+      FROM TUMBLE(events, TIMESTAMP '2020-01-01', INTERVAL '1' DAY) GROUP BY shop, window_start;
+      CREATE MATERIALIZED VIEW days AS SELECT COUNT(*) AS n
+      FROM TUMBLE(events, TIMESTAMP '2020-01-01', INTERVAL '1' DAY) GROUP BY window_start;
+      """;
+
   private final OpenApiDocument document = new OpenApiDocument();
 
   @Test
@@ -24,7 +32,7 @@ class OpenApiIT {
       cluster.startNodes();
       TestClient worker = new TestClient(cluster.workers.get(0));
       String kafka = cluster.kafka.getBootstrapServers();
-      CountingJob job = new CountingJob(cluster, "orders");
+      CountingJob job = new CountingJob(cluster, "orders", WINDOWED_VIEWS);
       checkReply("POST /v1/jobs", 201, job.submitJob(worker, kafka, kafka));
       checkReply("POST /v1/jobs", 409, job.submitJob(worker, kafka, kafka));
       checkReply("POST /v1/jobs", 400, worker.post("/v1/jobs", Map.of("name", "a", "sql", "oops")));
@@ -67,6 +75,8 @@ class OpenApiIT {
 
   private static String fillPath(String path) {
     return path.replace("{job}", "orders")
+        .replace("{view}/windows/{key}", "shop_days/windows/a?until=2020-01-02")
+        .replace("{view}/windows", "days/windows?until=2020-01-02")
         .replace("{view}", "shops")
         .replace("{key}", "a")
         .replace("{task}", "source-1")

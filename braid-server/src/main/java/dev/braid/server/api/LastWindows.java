@@ -1,0 +1,113 @@
+package dev.braid.server.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.plan.KeyColumn;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.plan.WindowPlan;
+import dev.braid.core.read.ReadResult;
+import dev.braid.core.record.TimestampParser;
+import dev.braid.core.record.WindowKey;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Request;
+import dev.braid.server.http.Response;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request for consecutive windows of one key, and the writer of its reply.
+ *
+ * @param encodedKeys the key of each window, newest first
+ */
+record LastWindows(WindowPlan plan, long latestStartMillis, List<byte[]> encodedKeys) {
+  private static final int DEFAULT_WINDOW_COUNT = 10;
+  private static final int MAX_TOTAL_KEY_BYTES = 4 << 20;
+
+  static LastWindows parseRequest(Request request, ViewPlan view, ViewCodec codec, long nowMillis) {
+    WindowPlan plan = view.window();
+    if (plan == null) {
+      throw HttpException.ofBadRequest("view " + view.name() + " has no windows");
+    }
+    List<@Nullable String> columns = new ArrayList<>(listKeySegments(request, view));
+    String last = request.findParameter("last");
+    long windowCount =
+        last == null
+            ? DEFAULT_WINDOW_COUNT
+            : Request.parseLong("last", last, 1, BatchGet.MAX_KEY_COUNT);
+    String until = request.findParameter("until");
+    LastWindows windows =
+        new LastWindows(
+            plan,
+            plan.findLatestStart(until == null ? nowMillis : parseTime(until)),
+            new ArrayList<>());
+    columns.add(null);
+    for (int index = 0; index < windowCount; index++) {
+      columns.set(columns.size() - 1, Long.toString(windows.getStartMillis(index)));
+      byte[] key = codec.encodeKey(columns);
+      if (key.length * windowCount > MAX_TOTAL_KEY_BYTES) {
+        throw HttpException.ofBadRequest(
+            "last is %d, but the limit for a key of %d bytes is %d"
+                .formatted(windowCount, key.length, MAX_TOTAL_KEY_BYTES / key.length));
+      }
+      windows.encodedKeys.add(key);
+    }
+    return windows;
+  }
+
+  /** {@code results} are those of {@link #encodedKeys}. */
+  Response formatReply(List<ReadResult> results, ViewCodec codec) {
+    ByteWriter json = new ByteWriter();
+    writeText("{\"windows\":[", json);
+    for (int index = 0; index < results.size(); index++) {
+      long startMillis = getStartMillis(index);
+      writeText((index == 0 ? "{" : ",{") + "\"window_start\":" + startMillis, json);
+      writeText(",\"window_end\":" + (startMillis + plan.sizeMillis()), json);
+      codec.writeStatusAndRow(encodedKeys.get(index), results.get(index), json);
+      json.writeByte('}');
+    }
+    writeText("]}", json);
+    return Response.ofEncodedJson(HttpResponseStatus.OK, json.toByteArray());
+  }
+
+  private long getStartMillis(int index) {
+    return latestStartMillis - index * plan.slideMillis();
+  }
+
+  private static List<String> listKeySegments(Request request, ViewPlan view) {
+    List<String> segments =
+        request.route().equals(Routes.GET_WINDOWS) ? request.getKeySegments() : List.of();
+    List<String> names =
+        view.keyColumns().stream()
+            .limit(view.keyColumns().size() - 1L)
+            .map(KeyColumn::name)
+            .toList();
+    if (segments.size() != names.size()) {
+      throw HttpException.ofBadRequest(
+          "besides its window, view %s is grouped by (%s), but the key's column count is %d"
+              .formatted(view.name(), String.join(", ", names), segments.size()));
+    }
+    return segments;
+  }
+
+  private static long parseTime(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    long millis =
+        text.matches("-?[0-9]{1,18}")
+            ? Long.parseLong(text)
+            : TimestampParser.parseEpochMillis(bytes, 0, bytes.length);
+    if (millis == TimestampParser.INVALID || !WindowKey.isValidTime(millis)) {
+      throw HttpException.ofBadRequest(
+          "until must be epoch milliseconds or ISO 8601 in the years 1 to 9999, but is '%.64s'"
+              .formatted(text));
+    }
+    return millis;
+  }
+
+  private static void writeText(String text, ByteWriter json) {
+    ViewCodec.writeRaw(text.getBytes(US_ASCII), json);
+  }
+}
