@@ -6,6 +6,7 @@ import dev.braid.benchmarks.fault.Fault;
 import dev.braid.benchmarks.freshness.FreshnessOptions;
 import dev.braid.benchmarks.storage.BenchmarkStore;
 import dev.braid.benchmarks.storage.StoreProxy;
+import dev.braid.benchmarks.throughput.JobVariant;
 import dev.braid.benchmarks.throughput.ThroughputOptions;
 import dev.braid.benchmarks.workload.WorkloadKind;
 import dev.braid.cli.CommandException;
@@ -16,7 +17,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -106,6 +109,13 @@ final class BenchmarkOptions {
       paramLabel = "N",
       description = "Throughput: the jobs that follow the first on the same JVMs. Default: 1.")
   private int warmRunCount = 1;
+
+  @Option(
+      names = "--variant",
+      paramLabel = "NAME=VALUE,...",
+      description =
+          "Throughput: one more job after the warm ones, with another commit-interval or other peer settings.")
+  private List<String> variants = new ArrayList<>();
 
   @Option(
       names = "--celebrity-period",
@@ -253,11 +263,11 @@ final class BenchmarkOptions {
     if (warmRunCount < 0) {
       throw new CommandException("--warm-runs is " + warmRunCount + ", but must be at least 0");
     }
-    return new ThroughputOptions(
-        workloadKind,
-        count,
-        Objects.requireNonNullElse(commitInterval, Duration.ofSeconds(1)),
-        warmRunCount);
+    Duration interval = Objects.requireNonNullElse(commitInterval, Duration.ofSeconds(1));
+    List<JobVariant> jobs = new ArrayList<>(List.of(new JobVariant("cold", interval, Map.of())));
+    jobs.addAll(Collections.nCopies(warmRunCount, new JobVariant("warm", interval, Map.of())));
+    variants.forEach(text -> jobs.add(JobVariant.parseVariant(text, interval)));
+    return new ThroughputOptions(workloadKind, count, jobs);
   }
 
   private Workload createWorkload(long celebrityPeriodEvents) {

@@ -11,6 +11,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,10 @@ final class FlinkEngine extends PeerEngine {
     for (int index = 0; index < getWorkerCount(); index++) {
       startWorker("task-manager-" + index, listArguments(TASK_MANAGER_CLASS, "-c", directory));
     }
-    startEngineProcess("job-manager", listArguments("-Xmx1g", JOB_MANAGER_CLASS, "-c", directory));
+    List<String> arguments =
+        new ArrayList<>(getSettings().listWords("job.job-manager-jvm-options"));
+    arguments.addAll(listArguments(JOB_MANAGER_CLASS, "-c", directory));
+    startEngineProcess("job-manager", arguments);
     waitUntil("all TaskManagers have registered", this::hasAllTaskManagers);
   }
 

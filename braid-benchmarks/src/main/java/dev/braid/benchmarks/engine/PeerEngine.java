@@ -169,7 +169,7 @@ abstract class PeerEngine implements Engine {
                 "-Xms" + heapMebibytes + "m",
                 "-Xmx" + heapMebibytes + "m",
                 "-Xmn" + heapMebibytes * 2 / 5 + "m"));
-    allArguments.addAll(List.of(settings.getValue("job.jvm-options").split(" +")));
+    allArguments.addAll(settings.listWords("job.jvm-options"));
     allArguments.addAll(options.settings().jvmOptions());
     allArguments.addAll(arguments);
     return startEngineProcess(id, allArguments);
@@ -205,6 +205,7 @@ abstract class PeerEngine implements Engine {
     if (commitInterval != null) {
       values.putAll(listIntervalSettings(commitInterval));
     }
+    values.putAll(job.peerSettings());
     Path file = getDirectory().resolve(job.instance().name() + ".properties");
     settings.writeProperties(file, values);
     return file;

@@ -31,6 +31,10 @@ final class PeerSettings {
     return Objects.requireNonNull(values.get(name), name);
   }
 
+  List<String> listWords(String name) {
+    return List.of(getValue(name).split(" +"));
+  }
+
   /** Sets a value for which neither a resource nor the user has one. */
   void addDefault(String name, Object value) {
     values.putIfAbsent(name, value.toString());

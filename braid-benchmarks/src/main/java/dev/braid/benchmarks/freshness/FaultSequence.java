@@ -16,27 +16,44 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
-/** Runs the steady window and then each fault, while the load is running. */
+/**
+ * Runs the steady window and then each fault, while the load is running.
+ *
+ * @param hasIncludedProbesBefore tests whether all probes before a {@link System#nanoTime} have
+ *     rows
+ */
 record FaultSequence(
     Engine engine,
     FreshnessOptions options,
     KeyPath hotPath,
     LongSupplier eventCounter,
+    LongPredicate hasIncludedProbesBefore,
     PrintWriter output) {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(1);
 
-  /** Keeps events that a fault delays out of the window before it. */
-  private static final Duration WINDOW_GAP = Duration.ofSeconds(1);
+  private static final Duration MIN_WINDOW_GAP = Duration.ofSeconds(1);
 
   List<Window> runWindows() throws IOException, InterruptedException {
     List<Window> windows = new ArrayList<>(List.of(runSteadyWindow()));
     for (Fault fault : options.faults()) {
-      Thread.sleep(WINDOW_GAP.toMillis());
+      waitUntilProbesAreIncluded(windows.get(windows.size() - 1));
       windows.add(runFault(fault));
     }
     return windows;
+  }
+
+  /** Keeps the delay that a fault causes out of the window before it. */
+  private void waitUntilProbesAreIncluded(Window window) throws InterruptedException {
+    Thread.sleep(MIN_WINDOW_GAP.toMillis());
+    if (!new Deadline(RECOVERY_TIMEOUT)
+        .waitUntil(() -> hasIncludedProbesBefore.test(window.endNanos()))) {
+      throw new CommandException(
+          "probes of the window %s have no row %d s after its end"
+              .formatted(window.name(), RECOVERY_TIMEOUT.toSeconds()));
+    }
   }
 
   private Window runSteadyWindow() throws InterruptedException {

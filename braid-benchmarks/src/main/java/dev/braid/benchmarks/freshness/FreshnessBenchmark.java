@@ -1,6 +1,7 @@
 package dev.braid.benchmarks.freshness;
 
 import dev.braid.benchmarks.cluster.BenchmarkResult;
+import dev.braid.benchmarks.engine.BraidEngine;
 import dev.braid.benchmarks.engine.Engine;
 import dev.braid.benchmarks.engine.JobSpec;
 import dev.braid.benchmarks.probe.HttpPoller;
@@ -21,6 +22,7 @@ import dev.braid.cli.load.Workload;
 import dev.braid.cli.pollenfeed.JobInstance;
 import dev.braid.cli.pollenfeed.PollenfeedJob;
 import dev.braid.cli.pollenfeed.ResultVerifier;
+import dev.braid.cli.pollenfeed.RowListener;
 import dev.braid.cli.pollenfeed.Verification;
 import dev.braid.cli.pollenfeed.View;
 import dev.braid.cli.pollenfeed.Violations;
@@ -78,10 +80,11 @@ public final class FreshnessBenchmark {
 
   public BenchmarkResult runBenchmark() throws IOException, InterruptedException {
     engine.startJob(
-        new JobSpec(JobInstance.DEFAULT, IdentifierFormat.PREFIXED, options.commitInterval()),
+        new JobSpec(
+            JobInstance.DEFAULT, IdentifierFormat.PREFIXED, options.commitInterval(), Map.of()),
         () -> {});
     try (ResultVerifier verifier =
-            new ResultVerifier(kafka, keys.getSellerLimit(), violations, topicTracker);
+            new ResultVerifier(kafka, keys.getSellerLimit(), violations, createTopicListener());
         HttpPoller poller =
             new HttpPoller(keys, httpTracker, violations, engine::listHttpEndpoints)) {
       if (hasHttp) {
@@ -107,6 +110,13 @@ public final class FreshnessBenchmark {
       return new BenchmarkResult(
           "freshness", lines, report.formatSeriesRows(timeline.windows()), verification);
     }
+  }
+
+  /** A peer commits 100,000 rows or more at once. The time to read them is not held against it. */
+  private RowListener createTopicListener() {
+    return engine instanceof BraidEngine
+        ? topicTracker
+        : (RowListener.AtCommit) topicTracker::acceptRow;
   }
 
   /** One writer keeps the events of each partition in order. */
@@ -155,6 +165,9 @@ public final class FreshnessBenchmark {
                   options,
                   paths.getKeyPath(View.SELLERS, keys.getCelebrity(0)),
                   () -> load.getEventCount() + probeLoad.getEventCount(),
+                  nanos ->
+                      httpTracker.hasIncludedProbesBefore(nanos)
+                          && topicTracker.hasIncludedProbesBefore(nanos),
                   output)
               .runWindows();
     } finally {

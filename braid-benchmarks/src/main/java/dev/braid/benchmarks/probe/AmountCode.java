@@ -29,6 +29,8 @@ final class AmountCode {
   /** Bounds the time of a search by lane, and its chance of a false match. */
   private static final int MAX_SEARCH_STEPS = 60_000;
 
+  private static final int MAX_GROUP_COST = 24;
+
   private final List<Probe> probes;
   private final int[] prefixLengths = new int[LANE_COUNT];
   private int remainingSteps = MAX_SEARCH_STEPS;
@@ -95,13 +97,55 @@ final class AmountCode {
     long[][] prefixSums = lanes.stream().map(AmountCode::sumPrefixes).toArray(long[][]::new);
     for (int laggingLimit = 0; laggingLimit <= LANE_COUNT; laggingLimit++) {
       if (matchLanes(prefixSums, 0, sum, laggingLimit)) {
-        return IntStream.range(0, LANE_COUNT)
-            .boxed()
-            .flatMap(lane -> lanes.get(lane).stream().limit(prefixLengths[lane]))
-            .toList();
+        return listPrefixes(lanes);
+      }
+    }
+    remainingSteps = MAX_SEARCH_STEPS;
+    for (int costLimit = 0; costLimit <= MAX_GROUP_COST; costLimit++) {
+      if (matchLaneGroups(prefixSums, 0, sum, costLimit)) {
+        return listPrefixes(lanes);
       }
     }
     return List.of();
+  }
+
+  private List<Probe> listPrefixes(List<List<Probe>> lanes) {
+    return IntStream.range(0, LANE_COUNT)
+        .boxed()
+        .flatMap(lane -> lanes.get(lane).stream().limit(prefixLengths[lane]))
+        .toList();
+  }
+
+  /**
+   * Like {@link #matchLanes}, for an engine whose sources all lag: each has made little progress
+   * since the last row, or about as much as another one. A prefix costs the logarithm of its
+   * distance from the nearest such length.
+   */
+  private boolean matchLaneGroups(long[][] prefixSums, int lane, long sum, int costLimit) {
+    if (lane == LANE_COUNT || remainingSteps-- <= 0) {
+      return lane == LANE_COUNT && sum == 0;
+    }
+    for (int length = 0; length < prefixSums[lane].length; length++) {
+      long remainder = sum - prefixSums[lane][length];
+      if (hasClearTags(remainder, lane)) {
+        int distance = length;
+        for (int earlierLane = 0; earlierLane < lane; earlierLane++) {
+          distance = Math.min(distance, Math.abs(length - prefixLengths[earlierLane]));
+        }
+        int cost = Integer.SIZE - Integer.numberOfLeadingZeros(distance / 2);
+        prefixLengths[lane] = length;
+        if (cost <= costLimit
+            && matchLaneGroups(prefixSums, lane + 1, remainder, costLimit - cost)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Later lanes cannot change the tag bits of {@code lane}, so the right prefix clears them. */
+  private static boolean hasClearTags(long remainder, int lane) {
+    return Long.numberOfTrailingZeros(remainder) >= (lane + 1) * TAGS_PER_LANE;
   }
 
   /**
@@ -115,8 +159,7 @@ final class AmountCode {
     int remainingLimit = laggingLimit;
     for (int length = prefixSums[lane].length - 1; length >= 0 && remainingLimit >= 0; length--) {
       long remainder = sum - prefixSums[lane][length];
-      // Later lanes cannot change this lane's tag bits, so the right prefix clears them.
-      if (Long.numberOfTrailingZeros(remainder) >= (lane + 1) * TAGS_PER_LANE) {
+      if (hasClearTags(remainder, lane)) {
         prefixLengths[lane] = length;
         if (matchLanes(prefixSums, lane + 1, remainder, remainingLimit)) {
           return true;

@@ -2,6 +2,7 @@ package dev.braid.benchmarks.probe;
 
 import dev.braid.cli.pollenfeed.Row;
 import java.util.List;
+import java.util.Optional;
 
 /** Derives from one key's rows which of its probes they include. Not thread-safe. */
 interface InclusionDecoder {
@@ -12,6 +13,8 @@ interface InclusionDecoder {
   List<Probe> decodeRow(Row row);
 
   int getPendingCount();
+
+  Optional<Probe> findOldestPendingProbe();
 
   /** Returns false if the last row may include probes that {@link #decodeRow} did not return. */
   default boolean isLastRowDecoded() {

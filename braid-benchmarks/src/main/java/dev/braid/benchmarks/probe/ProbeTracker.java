@@ -49,6 +49,14 @@ public final class ProbeTracker implements RowListener {
         .sum();
   }
 
+  /** Returns whether rows have included every probe that was due before {@code timeNanos}. */
+  public synchronized boolean hasIncludedProbesBefore(long timeNanos) {
+    return keyStates.values().stream()
+        .flatMap(states -> states.values().stream())
+        .flatMap(state -> state.decoder.findOldestPendingProbe().stream())
+        .allMatch(probe -> probe.getDueNanos() - timeNanos >= 0);
+  }
+
   /**
    * Returns the longest run of undecodable rows since the previous call, which bounds the
    * overstatement of any probe.

@@ -4,6 +4,7 @@ import dev.braid.cli.pollenfeed.Row;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Decodes the hottest key, whose events are included out of order because they pass through all
@@ -33,6 +34,11 @@ final class RevenueDecoder implements InclusionDecoder {
       includedSum = lastRevenue;
     }
     return included;
+  }
+
+  @Override
+  public Optional<Probe> findOldestPendingProbe() {
+    return pendingProbes.stream().findFirst();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.braid.cli.pollenfeed.Row;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 
 /**
@@ -27,6 +28,11 @@ final class VersionDecoder implements InclusionDecoder {
       includedCount++;
     }
     return included;
+  }
+
+  @Override
+  public Optional<Probe> findOldestPendingProbe() {
+    return pendingProbes.stream().findFirst();
   }
 
   @Override

@@ -50,13 +50,15 @@ public final class ThroughputBenchmark {
     Violations violations = new Violations();
     List<String> lines = new ArrayList<>();
     for (int runIndex = 0; ; runIndex++) {
-      String label = runIndex == 0 ? "cold" : "warm";
-      boolean isLastRun = runIndex == options.warmRunCount();
+      JobVariant variant = options.jobs().get(runIndex);
+      String label = variant.label();
+      boolean isLastRun = runIndex == options.jobs().size() - 1;
       JobSpec job =
           new JobSpec(
               JobInstance.ofName("run-" + jobCount++),
               options.kind().getIdentifiers(),
-              options.commitInterval());
+              variant.commitInterval(),
+              variant.peerSettings());
       output.println("draining " + label);
       DrainResult result = drainTopic(engine, job, violations, isLastRun);
       lines.add(result.formatLine("throughput " + label));

@@ -1,13 +1,7 @@
 package dev.braid.benchmarks.throughput;
 
 import dev.braid.benchmarks.workload.WorkloadKind;
-import java.time.Duration;
+import java.util.List;
 
-/**
- * The input and the sinks of a throughput run.
- *
- * @param commitInterval the sinks' option {@code commit_interval_ms}
- * @param warmRunCount the jobs that follow the first one on the same JVMs
- */
-public record ThroughputOptions(
-    WorkloadKind kind, long eventCount, Duration commitInterval, int warmRunCount) {}
+/** The input of a throughput run, and the jobs that drain it in turn on the same JVMs. */
+public record ThroughputOptions(WorkloadKind kind, long eventCount, List<JobVariant> jobs) {}

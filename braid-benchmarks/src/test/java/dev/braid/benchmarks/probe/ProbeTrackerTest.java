@@ -54,6 +54,19 @@ class ProbeTrackerTest {
     assertThat(tracker.listInclusions()).containsExactly(new Inclusion(probe, View.SELLERS, 20));
   }
 
+  @Test
+  void aProbeIsPendingUntilBothViewsIncludeIt() {
+    addColdProbe();
+    tracker.acceptRow(View.SELLERS, 100, createRow(1), 10);
+
+    assertThat(tracker.hasIncludedProbesBefore(0)).isTrue();
+    assertThat(tracker.hasIncludedProbesBefore(1)).isFalse();
+
+    tracker.acceptRow(View.ITEMS, 2_000, createRow(1), 20);
+
+    assertThat(tracker.hasIncludedProbesBefore(1)).isTrue();
+  }
+
   private Probe addColdProbe() {
     Probe probe = new Probe(KEYS.createColdEvent(0, 0), 0, 0);
     tracker.addProbe(probe);

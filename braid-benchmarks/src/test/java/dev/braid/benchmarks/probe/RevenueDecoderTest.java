@@ -74,6 +74,20 @@ class RevenueDecoderTest {
   }
 
   @Test
+  void rowsAreDecodedWhileAllSourcesLagBySecondsAndTwoAreStalled() {
+    addProbes(800);
+    for (int round = 0; round < 20; round++) {
+      addProbes(50);
+      int[] limits = random.ints(8, 300 + 50 * round, 350 + 50 * round).toArray();
+
+      List<Probe> expected =
+          includeProbes(sequence -> sequence % 4 != 1 && sequence < limits[sequence % 8]);
+
+      assertThat(decodeRevenue()).containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+
+  @Test
   void aRowThatFitsNoCandidateIncludesNothingUntilALaterOneDoes() {
     addProbes(200);
     includeProbes(sequence -> sequence % 5 == 0);

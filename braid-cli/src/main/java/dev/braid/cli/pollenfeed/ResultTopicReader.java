@@ -30,6 +30,7 @@ final class ResultTopicReader {
   private final int readerIndex;
   private final int readerCount;
   private final Map<TopicPartition, Long> lastRowOffsets = new HashMap<>();
+  private final Map<TopicPartition, CommitTimes> commitTimes = new HashMap<>();
   private final FutureTask<Map<TopicPartition, Long>> task = new FutureTask<>(this::readTopic);
   private final LongAccumulator maxLagRows = new LongAccumulator(Math::max, 0);
   private volatile boolean isFinishing;
@@ -88,7 +89,7 @@ final class ResultTopicReader {
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);
       while (!isFinishing) {
-        acceptRecords(consumer.poll(POLL_TIMEOUT));
+        pollRecords(consumer);
         maxLagRows.accumulate(
             partitions.stream()
                 .mapToLong(partition -> consumer.currentLag(partition).orElse(0))
@@ -96,22 +97,34 @@ final class ResultTopicReader {
       }
       for (Map.Entry<TopicPartition, Long> end : consumer.endOffsets(partitions).entrySet()) {
         while (!task.isCancelled() && consumer.position(end.getKey()) < end.getValue()) {
-          acceptRecords(consumer.poll(POLL_TIMEOUT));
+          pollRecords(consumer);
         }
       }
     }
     return lastRowOffsets;
   }
 
-  private void acceptRecords(ConsumerRecords<byte[], byte[]> records) throws IOException {
+  private void pollRecords(KafkaConsumer<byte[], byte[]> consumer) throws IOException {
+    ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+    boolean usesCommitTime = listener instanceof RowListener.AtCommit;
     long arrivalNanos = System.nanoTime();
     for (TopicPartition partition : records.partitions()) {
       List<ConsumerRecord<byte[], byte[]>> partitionRecords = records.records(partition);
+      CommitTimes commits = commitTimes.computeIfAbsent(partition, unused -> new CommitTimes());
+      if (usesCommitTime) {
+        commits.recordStableOffset(
+            consumer.position(partition) + Math.max(0, consumer.currentLag(partition).orElse(0)),
+            arrivalNanos);
+      }
       for (ConsumerRecord<byte[], byte[]> record : partitionRecords) {
         int key = verifier.parseKey(new String(record.key(), StandardCharsets.UTF_8));
         Row row = Row.parseRow(record.value());
         if (verifier.acceptTopicRow(key, row)) {
-          listener.acceptRow(view, key, row, arrivalNanos);
+          listener.acceptRow(
+              view,
+              key,
+              row,
+              usesCommitTime ? commits.getCommitNanos(record.offset()) : arrivalNanos);
         }
       }
       lastRowOffsets.put(partition, partitionRecords.get(partitionRecords.size() - 1).offset());

@@ -6,4 +6,9 @@ public interface RowListener {
   RowListener NONE = (view, key, row, arrivalNanos) -> {};
 
   void acceptRow(View view, int key, Row row, long arrivalNanos);
+
+  /**
+   * Gets as {@code arrivalNanos} the time at which the reader learned that the row was committed.
+   */
+  interface AtCommit extends RowListener {}
 }
