@@ -110,6 +110,31 @@ paths:
         "503": { $ref: "#/components/responses/Unavailable" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/jobs/{job}/views/{view}/export:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - $ref: "#/components/parameters/view"
+    get:
+      operationId: exportRows
+      summary: Read one page of all rows
+      parameters:
+        - { name: cursor, in: query, description: The previous page's `next_cursor`., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
+        - $ref: "#/components/parameters/timeout_ms"
+      responses:
+        "200":
+          description: A page, which may be short or empty. The export has ended when `next_cursor` is null.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, next_cursor]
+                properties:
+                  rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
+                  next_cursor: { type: [string, "null"] }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/jobs/{job}/views/{view}/paths/{key}:
     parameters:
       - $ref: "#/components/parameters/job"
@@ -191,6 +216,26 @@ paths:
         "200":
           description: The status, for which the coordinator asks all the job's workers.
           content: { application/json: { schema: { $ref: "#/components/schemas/Job" } } }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: updateJob
+      summary: Add views and sinks to a running job
+      security: [{}, { adminToken: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sql]
+              properties:
+                sql: { type: string, description: The whole job file. }
+                parameters: { type: object, additionalProperties: { type: string } }
+      responses:
+        "200":
+          description: The additions, if any, are stored. Poll until the job's state is `running`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Job" } } }
+        "409": { $ref: "#/components/responses/Error", description: "The change is no addition, a result topic is in use, or the job is cancelled." }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: cancelJob
@@ -438,11 +483,17 @@ components:
         records_read: { $ref: "#/components/schemas/OptionalCount" }
         rejected_count: { type: integer, format: int64 }
         rejected_count_is_current: { type: boolean }
-        rejected_records:
+        rejected_records: { $ref: "#/components/schemas/RejectedRecords" }
+        added_views:
           type: array
+          description: One entry for each update that has added views.
           items:
             type: object
-            properties: { partition: { type: integer }, offset: { type: integer, format: int64 }, reason: { type: string } }
+            properties:
+              views: { type: array, items: { type: string } }
+              lag_offsets: { $ref: "#/components/schemas/OptionalCount" }
+              rejected_count: { type: integer, format: int64 }
+              rejected_records: { $ref: "#/components/schemas/RejectedRecords" }
         hot_keys:
           type: array
           items:
@@ -454,6 +505,12 @@ components:
           items:
             type: object
             properties: { task: { type: string }, cause: { type: [string, "null"] } }
+
+    RejectedRecords:
+      type: array
+      items:
+        type: object
+        properties: { partition: { type: integer }, offset: { type: integer, format: int64 }, reason: { type: string } }
 
     Recovery:
       description: Each phase's time counts from `started_at`, and is null until all the tasks have completed it.
@@ -475,6 +532,7 @@ components:
         id: { type: string }
         kind: { $ref: "#/components/schemas/TaskKind" }
         partition: { type: integer, description: Of a source. }
+        start_offset: { type: integer, format: int64, description: The first offset that a source covers. }
         view: { type: string, description: Of any other task. }
         worker: { type: [string, "null"] }
         epoch: { type: integer, description: "Rises with each restart or move of this task, and only then." }

@@ -4,6 +4,7 @@ import dev.braid.cli.cluster.ClusterCommand;
 import dev.braid.cli.cluster.DrainCommand;
 import dev.braid.cli.demo.DemoCommand;
 import dev.braid.cli.job.CancelCommand;
+import dev.braid.cli.job.ExportCommand;
 import dev.braid.cli.job.GetCommand;
 import dev.braid.cli.job.RestartCommand;
 import dev.braid.cli.job.StatusCommand;
@@ -49,6 +50,7 @@ public final class Braid {
           SubmitCommand.class,
           StatusCommand.class,
           GetCommand.class,
+          ExportCommand.class,
           TasksCommand.class,
           RestartCommand.class,
           CancelCommand.class,

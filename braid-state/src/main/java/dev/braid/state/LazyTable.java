@@ -64,4 +64,11 @@ public interface LazyTable {
    * stored by now. A restored checkpoint counts as written when the store was opened.
    */
   KeyScan scanKeys(int word, long sinceNanos);
+
+  /**
+   * Starts to read the page that begins at {@code fromHash}. It also lists the keys of the {@link
+   * ResidentTable}. It has at most {@code maxRowCount} rows and about 1 MiB, except that keys with
+   * one hash stay together.
+   */
+  PageRead readPage(long fromHash, int maxRowCount);
 }

@@ -52,26 +52,43 @@ public final class BraidClient {
   /** Stores a job and returns its status, without waiting for its tasks. */
   public JsonNode submitJob(
       String name, String sql, Map<String, String> parameters, @Nullable Integer parallelism) {
+    String body = formatJob(name, sql, parameters, parallelism);
+    return transport.sendRequest(new ApiRequest("POST", "/v1/jobs", body, false, CHANGE_TIMEOUT));
+  }
+
+  /** Adds the new views and sinks of {@code sql} to a job, without waiting for their tasks. */
+  public JsonNode updateJob(
+      String name, String sql, Map<String, String> parameters, @Nullable Integer parallelism) {
+    String body = formatJob(name, sql, parameters, parallelism);
+    return transport.sendRequest(
+        new ApiRequest("PUT", formatJobPath(name), body, true, CHANGE_TIMEOUT));
+  }
+
+  private static String formatJob(
+      String name, String sql, Map<String, String> parameters, @Nullable Integer parallelism) {
     ObjectNode body = Json.MAPPER.createObjectNode().put("name", name).put("sql", sql);
     body.put("parallelism", parallelism).set("parameters", Json.MAPPER.valueToTree(parameters));
-    return transport.sendRequest(
-        new ApiRequest("POST", "/v1/jobs", body.toString(), false, CHANGE_TIMEOUT));
+    return body.toString();
   }
 
   /** Returns the job's status once every task runs. Throws as soon as the job cannot run. */
   public JsonNode waitUntilRunning(String job, Duration timeout) {
-    return waitUntilRunning(job, timeout, progress -> {});
+    return waitUntilRunning(job, 0, timeout, progress -> {});
   }
 
-  /** Passes {@code onProgress} a clause, such as "its state is starting", after each poll. */
-  public JsonNode waitUntilRunning(String job, Duration timeout, Consumer<String> onProgress) {
+  /**
+   * Passes {@code onProgress} a clause, such as "its state is starting", after each poll. A status
+   * with fewer than {@code minTaskCount} tasks is from before an update, and does not count.
+   */
+  public JsonNode waitUntilRunning(
+      String job, int minTaskCount, Duration timeout, Consumer<String> onProgress) {
     Deadline deadline = new Deadline(timeout);
     String progress;
     do {
       try {
         JsonNode status = getJob(job);
         String state = status.path("state").asText();
-        if (state.equals("running")) {
+        if (state.equals("running") && status.path("task_count").asInt() >= minTaskCount) {
           return status;
         }
         if (state.equals("failed")) {
@@ -188,6 +205,18 @@ public final class BraidClient {
     }
     return transport.sendRequest(
         ApiRequest.ofGet(target.toString(), REQUEST_TIMEOUT.plus(timeout)));
+  }
+
+  /**
+   * Returns {@code rows} and {@code next_cursor} of the export's page at {@code cursor}, or of its
+   * first.
+   */
+  public JsonNode exportRows(String job, String view, @Nullable String cursor) {
+    return getJson(
+        formatViewPath(job, view)
+            + "/export?limit="
+            + MAX_BATCH_KEY_COUNT
+            + (cursor == null ? "" : "&cursor=" + encodeSegment(cursor)));
   }
 
   /** Returns the Prometheus text of one node. */

@@ -61,6 +61,13 @@ public final class StatusCommand implements Runnable {
 
   private static void printJob(JsonNode status, PrintWriter output) {
     Table.ofObjects(List.of(status), JOB_FIELDS).print(output);
+    printSection(
+        "Added views",
+        status.path("added_views"),
+        output,
+        "views",
+        "lag_offsets",
+        "rejected_count");
     printSection("Failures", status.path("failures"), output, "task", "cause");
     printSection("Hot keys", status.path("hot_keys"), output, "view", "key");
     printSection(

@@ -38,6 +38,11 @@ public final class SubmitCommand implements Runnable {
       description = "How long to wait until the job runs. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
+  @Option(
+      names = "--update",
+      description = "Add the file's new views and sinks to the running job of this name.")
+  private boolean isUpdate;
+
   @Override
   public void run() {
     Map<String, String> defaultParameters =
@@ -48,12 +53,16 @@ public final class SubmitCommand implements Runnable {
     jobFile.checkJob(defaultParameters);
     String jobName = name != null ? name : getBaseName();
     BraidClient client = clientOptions.openClient();
-    client.submitJob(
-        jobName, jobFile.getText(), jobFile.mergeParameters(defaultParameters), parallelism);
+    Map<String, String> parameters = jobFile.mergeParameters(defaultParameters);
+    JsonNode stored =
+        isUpdate
+            ? client.updateJob(jobName, jobFile.getText(), parameters, parallelism)
+            : client.submitJob(jobName, jobFile.getText(), parameters, parallelism);
     Progress progress = new Progress(spec.commandLine().getErr());
     JsonNode status =
         client.waitUntilRunning(
             jobName,
+            stored.path("task_count").asInt(),
             timeout,
             clause -> progress.maybePrint(() -> "Waiting for " + jobName + ": " + clause));
     outputOptions.printResult(

@@ -1,6 +1,9 @@
 package dev.braid.cli.output;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.Json;
+import java.io.UncheckedIOException;
 import java.util.HexFormat;
 
 /** Keeps users' text from moving the cursor, recolouring the terminal or reordering a line. */
@@ -26,7 +29,11 @@ public final class TerminalText {
 
   /** Returns {@code value} as one line of JSON. */
   public static String formatJson(JsonNode value) {
-    return escapeControls(value.toString());
+    try {
+      return escapeControls(Json.MAPPER.writeValueAsString(value));
+    } catch (JsonProcessingException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private static boolean isControl(char character) {

@@ -71,13 +71,15 @@ public final class KafkaConnectors implements AutoCloseable {
 
   /**
    * Connects to the job's brokers and loads the classes that its tasks need, in the background, so
-   * that a task that moves to this worker does not wait for that. Later calls have no effect.
+   * that a task that moves to this worker does not wait for that. Later calls have no effect,
+   * unless the job has gained a sink.
    */
   public synchronized void warmUp(JobTopology job) {
-    if (warmedJobNames.get(job.uniqueName()) != null) {
+    String key = job.uniqueName() + "/" + job.results().size();
+    if (warmedJobNames.get(key) != null) {
       return;
     }
-    warmedJobNames.put(job.uniqueName(), true);
+    warmedJobNames.put(key, true);
     TopicClient input = getInputClient(job);
     ClientThread thread = input.thread();
     Futures.ignoreOutcome(

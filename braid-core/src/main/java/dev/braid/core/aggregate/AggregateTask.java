@@ -6,6 +6,7 @@ import dev.braid.base.bytes.FormatException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.edge.DeltaReceiver;
@@ -15,6 +16,7 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadServer;
 import dev.braid.core.task.Checkpointer;
@@ -42,6 +44,7 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   private final RowReceiver partials;
   private final SinkOutput[] outputs;
   private final Checkpointer checkpointer;
+  private final PageServer pages;
   private final BitSet edgesAwaitingSnapshot = new BitSet();
   private final long[] partialCompleteThroughMillis;
   private long completeThroughMillis;
@@ -67,6 +70,11 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
     Arrays.setAll(
         outputs, mark -> new SinkOutput(context, store, ownedRows, sinks[mark], mark, metadata));
     this.checkpointer = new Checkpointer(context, store, this);
+    this.pages =
+        new PageServer(
+            context.getServices().outbox(),
+            context.createHeader(MessageType.PAGE_REPLY),
+            ownedRows);
     this.partialCompleteThroughMillis = new long[candidates.size()];
     edgesAwaitingSnapshot.set(0, candidates.size());
   }
@@ -84,6 +92,7 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
       case REPLAY_REFUSAL -> deltas.handleRefusal(message);
       case ROW_FRAME -> partials.handleFrame(message);
       case ROW_STATUS -> handleSinkStatus(message);
+      case PAGE_QUERY -> pages.handleQuery(message, context.getNanos());
       case READ_QUERY ->
           ReadServer.answerQuery(context.getServices().outbox(), message, this::readKey);
       default ->
@@ -135,6 +144,9 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
       }
       deadline = Math.min(deadline, output.step(nowNanos, isPublishing(), isCurrent()));
     }
+    if (pages.hasQueries() && isPublishing()) {
+      deadline = Math.min(deadline, pages.step(nowNanos, getCompleteThroughMillis()));
+    }
     return deltas.isStarted() ? Math.min(deadline, checkpointer.step(nowNanos)) : deadline;
   }
 
@@ -168,6 +180,11 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   @Override
   public Checkpointer.Urgency getUrgency() {
     for (SinkOutput output : outputs) {
+      if (output.needsFillLimit()) {
+        return Checkpointer.Urgency.IMMEDIATE;
+      }
+    }
+    for (SinkOutput output : outputs) {
       if (output.needsCheckpoint()) {
         return Checkpointer.Urgency.BY_VOLUME;
       }
@@ -178,6 +195,7 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   @Override
   public void captureMetadata(ByteWriter metadata) {
     deltas.captureMetadata(metadata);
+    // These stay last, because a sink that is added later appends its section.
     for (SinkOutput output : outputs) {
       output.captureMetadata(metadata);
     }

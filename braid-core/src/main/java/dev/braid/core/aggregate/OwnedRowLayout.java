@@ -2,17 +2,35 @@ package dev.braid.core.aggregate;
 
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.plan.SinkPlan;
 import dev.braid.state.table.RowMerger;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
  * A row of an owner's table: the view's words, then a mark for each of the view's sinks. A mark
  * counts the changes that were spilled since the row was last sent to that sink (see {@link
  * SpilledRows}).
+ *
+ * @param addedMarkCount how many of the marks belong to sinks that are {@link SinkPlan#addedLater}
  */
-public record OwnedRowLayout(RowLayout view, int markCount) implements RowMerger {
+public record OwnedRowLayout(RowLayout view, int markCount, int addedMarkCount)
+    implements RowMerger {
   public static OwnedRowLayout of(JobPlan plan, int view) {
-    return new OwnedRowLayout(plan.views().get(view).layout(), listSinks(plan, view).length);
+    int[] sinks = listSinks(plan, view);
+    long addedCount =
+        Arrays.stream(sinks).mapToObj(plan.sinks()::get).filter(SinkPlan::addedLater).count();
+    return new OwnedRowLayout(plan.views().get(view).layout(), sinks.length, (int) addedCount);
+  }
+
+  /** Returns the layout with which the view was created. */
+  public OwnedRowLayout omitAddedMarks() {
+    return new OwnedRowLayout(view, markCount - addedMarkCount, 0);
+  }
+
+  @Override
+  public int getOriginalWidth() {
+    return getWidth() - addedMarkCount;
   }
 
   /** Returns the indexes of the view's sinks, in the order of their marks. */

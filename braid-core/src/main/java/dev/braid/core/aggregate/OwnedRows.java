@@ -5,16 +5,21 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.EntryGroup;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.read.PageResult;
+import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
 import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
+import dev.braid.state.PageRead;
+import dev.braid.state.RowPage;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
+import java.util.ArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The values of an owner's keys: its own aggregate of each key, merged with the key's slots. */
-final class OwnedRows {
+final class OwnedRows implements PageServer.Rows {
   /** Learns of each row that a delta has changed. The key is valid during the call only. */
   interface ChangeListener {
     void handleChange(int row, byte[] key, int offset, int length);
@@ -80,15 +85,39 @@ final class OwnedRows {
     if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)) {
       return ReadResult.UNAVAILABLE;
     }
-    int candidateMask = slots.mergeSlots(key, 0, key.length, rowBuffer, blobBuffer);
-    viewLayout.computeResults(blobBuffer);
-    return rowBuffer[RowLayout.VERSION] == 0
+    return completeRow(key, rowBuffer, blobBuffer, completeThroughMillis);
+  }
+
+  @Override
+  public PageRead readPage(long fromHash, int maxRowCount) {
+    return table.readPage(fromHash, maxRowCount);
+  }
+
+  @Override
+  public PageResult completePage(RowPage page, long completeThroughMillis) {
+    PageResult result = new PageResult(new ArrayList<>(), new ArrayList<>(), page.endHash());
+    for (RowPage.Row row : page.rows()) {
+      ReadResult value = completeRow(row.key(), row.words(), row.blobs(), completeThroughMillis);
+      if (value.status() == ReadResult.Status.OK) {
+        result.keys().add(row.key());
+        result.rows().add(value);
+      }
+    }
+    return result;
+  }
+
+  /** Merges the key's slots into its own aggregate. */
+  private ReadResult completeRow(
+      byte[] key, long[] words, byte[][] blobs, long completeThroughMillis) {
+    int candidateMask = slots.mergeSlots(key, 0, key.length, words, blobs);
+    viewLayout.computeResults(blobs);
+    return words[RowLayout.VERSION] == 0
         ? new ReadResult(
             ReadResult.Status.ABSENT, new long[0], Blobs.NONE, completeThroughMillis, 0)
         : new ReadResult(
             ReadResult.Status.OK,
-            Arrays.copyOf(rowBuffer, viewWidth),
-            blobBuffer.length == 0 ? Blobs.NONE : blobBuffer.clone(),
+            Arrays.copyOf(words, viewWidth),
+            blobs.length == 0 ? Blobs.NONE : blobs.clone(),
             completeThroughMillis,
             candidateMask);
   }
@@ -112,6 +141,11 @@ final class OwnedRows {
       addToMark(mark, -rowBuffer[viewWidth + mark], keyBuffer.getArray(), 0, keyBuffer.size());
     }
     return true;
+  }
+
+  /** Returns whether the row's value is known, and otherwise starts to load it. */
+  boolean isLoaded(int row) {
+    return table.readRow(row, rowBuffer);
   }
 
   void addToMark(int mark, long amount, byte[] key, int offset, int length) {

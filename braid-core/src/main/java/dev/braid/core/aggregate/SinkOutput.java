@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** An owner's edges to the tasks of one sink, and their part of its checkpoint (R10). */
 final class SinkOutput implements UnconfirmedRows.Table {
@@ -37,6 +38,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private final RowSender sender;
   private final UnconfirmedRows rows;
   private final SpilledRows spilledRows;
+  private final @Nullable SinkFill fill;
   private final long stallTimeoutNanos;
 
   /** The edges whose changed rows are spilled, and the ones that can take spilled rows back. */
@@ -48,7 +50,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private int recentKeyBytes;
 
   /**
-   * Restores the unconfirmed keys from {@code metadata}, or starts at the result topic's start
+   * Restores the unconfirmed keys from {@code checkpoint}, or starts at the result topic's start
    * offsets.
    */
   SinkOutput(
@@ -57,7 +59,11 @@ final class SinkOutput implements UnconfirmedRows.Table {
       OwnedRows ownedRows,
       int sink,
       int mark,
-      Optional<ByteReader> metadata) {
+      Optional<ByteReader> checkpoint) {
+    boolean isAddedLater = context.getTopology().plan().sinks().get(sink).addedLater();
+    // A checkpoint from before the sink was added ends here.
+    Optional<ByteReader> metadata =
+        checkpoint.filter(reader -> !isAddedLater || reader.hasRemaining());
     this.context = context;
     this.store = store;
     this.table = store.getLazyTable();
@@ -91,6 +97,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
             edge, Arrays.stream(partitions).mapToLong(topic.startOffsets()::get).toArray());
       }
     }
+    this.fill = isAddedLater ? new SinkFill(store, ownedRows, this::addChangedRow, metadata) : null;
+    if (fill != null && fill.isRepeating()) {
+      spilledRows.holdSpills();
+    }
   }
 
   void handleStatus(Message message, boolean isPublishing) {
@@ -100,7 +110,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   void addChangedRow(int row, byte[] key, int offset, int length) {
-    if (rows.isQueued(row)) {
+    if (rows.isQueued(row) || (fill != null && !fill.hasReached(key, offset, length))) {
       return;
     }
     recentKeyBytes += length - recentKeyBytes / KEY_SAMPLE_COUNT;
@@ -126,6 +136,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
     boolean isScanning =
         isPublishing && spilledRows.refillQueues(nowNanos, readyEdges, 1 + spillRowCount / 4);
     long deadline = isPublishing ? sender.sendRows(nowNanos, 0) : Clock.NEVER;
+    if (isPublishing && fill != null) {
+      deadline = Math.min(deadline, advanceFill(fill, nowNanos, 1 + spillRowCount / 4));
+    }
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
       boolean isStalled = nowNanos - sender.getReadyNanos(edge) > stallTimeoutNanos;
       boolean isReady = isPublishing && !isStalled;
@@ -148,7 +161,14 @@ final class SinkOutput implements UnconfirmedRows.Table {
     return spilledRows.needsCheckpoint(readyEdges);
   }
 
+  boolean needsFillLimit() {
+    return fill != null && fill.needsCheckpoint();
+  }
+
   void collectStatistics(TaskStatistics statistics) {
+    statistics
+        .values()
+        .merge(TaskMetric.FILLING_SINKS, fill == null || fill.isFinished() ? 0L : 1L, Long::sum);
     long rowCount = IntStream.range(0, sender.getEdgeCount()).mapToLong(rows::countRows).sum();
     statistics.values().merge(TaskMetric.UNCONFIRMED_ROWS, rowCount, Long::sum);
     statistics
@@ -175,10 +195,16 @@ final class SinkOutput implements UnconfirmedRows.Table {
           });
     }
     spilledRows.handleCapture();
+    if (fill != null) {
+      fill.captureMetadata(metadata);
+    }
   }
 
   void handleConfirmation() {
     spilledRows.handleConfirmation();
+    if (fill != null) {
+      fill.handleConfirmation();
+    }
   }
 
   @Override
@@ -199,6 +225,25 @@ final class SinkOutput implements UnconfirmedRows.Table {
   @Override
   public void prefetchRows(int[] rowNumbers, int from, int to) {
     table.prefetchRows(rowNumbers, from, to);
+  }
+
+  /** Returns the time of the next call. */
+  private long advanceFill(SinkFill running, long nowNanos, int maxRoundRows) {
+    long readyNanos = nowNanos;
+    for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
+      readyNanos = Math.min(readyNanos, sender.getReadyNanos(edge));
+    }
+    boolean hasQueuedPage = running.queuePage(readyNanos, maxRoundRows);
+    sender.setFilling(!running.isFinished());
+    if (!running.isRepeating()) {
+      spilledRows.releaseSpills();
+    }
+    if (hasQueuedPage) {
+      return nowNanos;
+    }
+    return running.isFinished()
+        ? Clock.NEVER
+        : nowNanos + context.getSettings().retryIntervalNanos();
   }
 
   private int findEdge(byte[] key, int offset, int length) {

@@ -38,6 +38,7 @@ final class SpilledRows {
   private @Nullable KeyScan scan;
   private long roundNanos;
   private int roundRowCount;
+  private boolean isHeld;
 
   /** No checkpoint before this time has a mark that is still set. */
   private long firstMarkNanos;
@@ -65,6 +66,24 @@ final class SpilledRows {
     rows.beginSpill(edge);
     storedEdges.set(edge);
     firstMarkNanos = 0;
+  }
+
+  /**
+   * Treats all edges as spilled until {@link #releaseSpills}, since further unconfirmed rows will
+   * be queued.
+   */
+  void holdSpills() {
+    isHeld = true;
+    for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
+      rows.beginSpill(edge);
+    }
+  }
+
+  void releaseSpills() {
+    if (isHeld) {
+      isHeld = false;
+      endSpills();
+    }
   }
 
   void spillRow(int edge, byte[] key, int offset, int length) {
@@ -114,13 +133,21 @@ final class SpilledRows {
     if (candidates.isEmpty() && (scannedEdges.isEmpty() || scan.isFinished())) {
       scan.close();
       scan = null;
-      scannedEdges.stream()
-          .filter(
-              edge -> !markedEdges.get(edge) && !capturedEdges.get(edge) && !storedEdges.get(edge))
-          .forEach(rows::endSpill);
       scannedEdges.clear();
+      endSpills();
     }
     return true;
+  }
+
+  private void endSpills() {
+    for (int edge = 0; edge < sender.getEdgeCount() && !isHeld; edge++) {
+      if (!markedEdges.get(edge)
+          && !capturedEdges.get(edge)
+          && !storedEdges.get(edge)
+          && !scannedEdges.get(edge)) {
+        rows.endSpill(edge);
+      }
+    }
   }
 
   private void addCandidates(KeyScan running, int maxRoundRows) {

@@ -19,7 +19,11 @@ public enum MessageType {
   /** An owner to the event loop that asked. */
   READ_REPLY(7),
   /** Source to event loop: a {@link NoticeBatch}, under a header with {@link SourceProgress}. */
-  DELTA_NOTICES(8);
+  DELTA_NOTICES(8),
+  /** Any event loop to an owner: a range of its rows to export. */
+  PAGE_QUERY(12),
+  /** An owner to the event loop that asked. */
+  PAGE_REPLY(13);
 
   private static final MessageType[] TYPES = values();
 

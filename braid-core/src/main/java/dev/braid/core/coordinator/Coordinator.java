@@ -197,6 +197,10 @@ public final class Coordinator {
     addOperation(new ResumeOperation(job), callback);
   }
 
+  public void updateJob(JobUpdate update, Callback<JobTopology> callback) {
+    addOperation(new UpdateOperation(update), callback);
+  }
+
   /** Stops a job. Completes once its tasks are fenced and, if asked for, its objects deleted. */
   public void cancelJob(String jobName, boolean deletesState, Callback<JobTopology> callback) {
     addOperation(new CancelOperation(jobName, deletesState), callback);

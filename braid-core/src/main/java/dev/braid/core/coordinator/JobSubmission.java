@@ -2,9 +2,9 @@ package dev.braid.core.coordinator;
 
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
-import dev.braid.core.placement.JobState;
 import dev.braid.core.plan.JobPlan;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -23,7 +23,14 @@ public record JobSubmission(
 
   public JobSubmission {
     checkName(name);
-    long taskCount = JobState.countTasks(plan, parallelism, input, results);
+    checkTaskCount(
+        name,
+        input.startOffsets().size()
+            + JobTopology.countViewAndSinkTasks(plan, parallelism, results));
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code taskCount} exceeds the limit. */
+  static void checkTaskCount(String name, long taskCount) {
     if (taskCount > MAX_TASK_COUNT) {
       throw new IllegalArgumentException(
           "job "

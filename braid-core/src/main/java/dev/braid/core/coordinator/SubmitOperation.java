@@ -45,13 +45,8 @@ final class SubmitOperation implements Operation<JobTopology> {
       createJob(state, draft);
       return null;
     }
-    if (!job.isRunning() && !job.getDefinition().hasPlan(submission.plan())) {
-      throw new OperationException(
-          Reason.CONFLICT,
-          "the cancelled job "
-              + submission.name()
-              + " has the state of a different plan; use another name, or cancel it with"
-              + " delete_state first");
+    if (!job.isRunning()) {
+      PlanChange.checkResumption(job.getTopology(), submission.plan());
     }
     resumption = new ResumeOperation(job.getTopology());
     return resumption.evaluateState(state, draft);
@@ -63,7 +58,7 @@ final class SubmitOperation implements Operation<JobTopology> {
           Reason.CONFLICT,
           "the cluster has its limit of " + MAX_JOB_COUNT + " jobs; cancel one with delete_state");
     }
-    checkResultTopics(state);
+
     JobTopology topology =
         new JobTopology(
             draft.allocateJobId(),
@@ -74,22 +69,22 @@ final class SubmitOperation implements Operation<JobTopology> {
             submission.hotKeyPolicy(),
             submission.input(),
             submission.results());
+    checkResultTopics(state, topology);
     draft.putJob(JobDefinition.of(topology, Phase.RUNNING));
   }
 
   /** Two jobs would give one key two sequences of versions in the topic (P2). */
-  private void checkResultTopics(ClusterState state) {
-    List<String> topicIds = submission.results().stream().map(ResultTopic::topicId).toList();
+  static void checkResultTopics(ClusterState state, JobTopology job) {
+    List<String> topicIds = job.results().stream().map(ResultTopic::topicId).toList();
     for (JobState other : state.getJobs()) {
       boolean hasEnded = other.getDefinition().phase() == Phase.DELETING && other.isFullyStopped();
       for (ResultTopic result : other.getTopology().results()) {
         int sink = topicIds.indexOf(result.topicId());
-        if (sink >= 0 && !hasEnded) {
+        if (sink >= 0 && !hasEnded && other.getId() != job.id()) {
           throw new OperationException(
               Reason.CONFLICT,
               "result topic %s belongs to job %s"
-                  .formatted(
-                      submission.plan().sinks().get(sink).topic(), other.getTopology().name()));
+                  .formatted(job.plan().sinks().get(sink).topic(), other.getTopology().name()));
         }
       }
     }

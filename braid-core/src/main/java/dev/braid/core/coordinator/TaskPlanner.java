@@ -5,7 +5,6 @@ import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
-import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
@@ -15,9 +14,7 @@ import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.TaskPlacer;
 import dev.braid.core.placement.WorkerSession;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -96,24 +93,10 @@ final class TaskPlanner {
         (jobId, partitionCount) -> {
           JobState job = state.findJob(jobId);
           if (job != null && isGrowth(state, jobId, partitionCount)) {
-            JobTopology grown = growInput(job.getTopology(), partitionCount);
+            JobTopology grown = job.getTopology().withPartitionCount(partitionCount);
             draft.putJob(JobDefinition.of(grown, JobDefinition.Phase.RUNNING));
           }
         });
-  }
-
-  private static JobTopology growInput(JobTopology topology, int partitionCount) {
-    List<Long> startOffsets = new ArrayList<>(topology.input().startOffsets());
-    startOffsets.addAll(Collections.nCopies(partitionCount - startOffsets.size(), 0L));
-    return new JobTopology(
-        topology.id(),
-        topology.name(),
-        topology.uniqueName(),
-        topology.plan(),
-        topology.parallelism(),
-        topology.hotKeyPolicy(),
-        new InputTopic(topology.input().topicId(), List.copyOf(startOffsets)),
-        topology.results());
   }
 
   /** Gives stopped tasks their next epoch, and takes those of cancelled jobs off their worker. */

@@ -35,6 +35,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   private final TaskContext context;
   private final TaskStore store;
+  private final int group;
   private final ToIntFunction<ByteReader> deltaApplier;
   private final Subscriptions subscriptions;
   private final Cursors cursors;
@@ -68,6 +69,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       ToIntFunction<ByteReader> deltaApplier) {
     this.context = context;
     this.store = store;
+    this.group = context.getTopology().findGroup(context.getId().stage());
     this.deltaApplier = deltaApplier;
     this.cursors = new Cursors(metadata, Checkpointer.getMetadataVersion(store));
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
@@ -97,7 +99,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   }
 
   public void handlePlacement() {
-    List<Long> startOffsets = context.getTopology().input().startOffsets();
+    List<Long> startOffsets = context.getTopology().getGroup(group).startOffsets();
     if (startOffsets.size() > consumedBytes.length) {
       cursors.addPartitions(startOffsets);
       consumedBytes = Arrays.copyOf(consumedBytes, cursors.size());
@@ -182,7 +184,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   @Override
   public TaskId getSender(int partition) {
-    return TaskId.ofSource(partition);
+    return TaskId.ofSource(group, partition);
   }
 
   @Override

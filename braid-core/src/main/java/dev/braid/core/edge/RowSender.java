@@ -51,6 +51,7 @@ public final class RowSender {
   private final BitSet edgesWithLaggingReceiver = new BitSet();
   private final BitSet unannouncedEdges = new BitSet();
   private boolean isCurrent;
+  private boolean isFilling;
   private long nextNoticeNanos;
   private long nextLoadPollNanos;
 
@@ -129,6 +130,14 @@ public final class RowSender {
       send(edge, true, false, false, 0, rows.computeScanOffsets(edge), new ByteWriter(0));
     }
     unannouncedEdges.clear();
+  }
+
+  /**
+   * While the task queues its existing rows, receivers confirm each frame without waiting for their
+   * interval.
+   */
+  public void setFilling(boolean isFilling) {
+    this.isFilling = isFilling;
   }
 
   /** Declares that the task is current, which the edges pass on to receivers that are lagging. */
@@ -212,7 +221,7 @@ public final class RowSender {
         taken.isTruncated()
             ? roundRowCounts[edge] - queuedRowCount + rows.countQueuedRows(edge)
             : 0;
-    boolean hasMoreRows = roundRowCounts[edge] > 0 || rows.getSpilledEdges().get(edge);
+    boolean hasMoreRows = isFilling || roundRowCounts[edge] > 0 || rows.getSpilledEdges().get(edge);
     send(
         edge,
         false,

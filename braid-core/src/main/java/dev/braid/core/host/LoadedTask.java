@@ -28,6 +28,7 @@ final class LoadedTask {
 
   private final HostEnvironment environment;
   private final TaskContext context;
+  private final JobTopology loadedTopology;
   private final @Nullable TaskStore store;
   private final Map<TaskId, Message> earlyMessages = new LinkedHashMap<>();
   private @Nullable Task task;
@@ -35,6 +36,7 @@ final class LoadedTask {
   LoadedTask(HostEnvironment environment, TaskContext context) {
     this.environment = environment;
     this.context = context;
+    this.loadedTopology = context.getTopology();
     this.store =
         context.getId().kind() == TaskKind.SINK
             ? null
@@ -48,6 +50,11 @@ final class LoadedTask {
   /** Returns the task, or null until its checkpoint is restored. */
   @Nullable Task getTask() {
     return task;
+  }
+
+  /** Returns whether the task has to restart to feed a sink that was added to its view. */
+  boolean isOutdated() {
+    return hasGainedSink(context.getId(), loadedTopology, context.getTopology());
   }
 
   long getRestoredBytes() {
@@ -121,13 +128,21 @@ final class LoadedTask {
     };
   }
 
+  static boolean hasGainedSink(TaskId task, JobTopology earlier, JobTopology current) {
+    return task.kind() == TaskKind.AGGREGATE
+        && current.results().size() > earlier.results().size()
+        && current.plan().sinks().stream()
+            .skip(earlier.results().size())
+            .anyMatch(sink -> sink.view() == task.stage());
+  }
+
   static StoreSpecification specifyStore(JobTopology topology, TaskId id, int epoch) {
     OwnedRowLayout layout = OwnedRowLayout.of(topology.plan(), id.stage());
     int residentRowCount = id.kind() == TaskKind.AGGREGATE ? topology.parallelism().fanOut() : 1;
     return new StoreSpecification(
         topology.getStoragePrefix(id),
         epoch,
-        layout,
+        id.kind() == TaskKind.AGGREGATE ? layout : layout.omitAddedMarks(),
         residentRowCount * layout.view().getWidth(),
         residentRowCount * layout.getBlobCount());
   }

@@ -12,6 +12,9 @@ import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.lease.Lease;
+import dev.braid.core.read.PageRequest;
+import dev.braid.core.read.PageResult;
+import dev.braid.core.read.PageRouter;
 import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadRouter;
@@ -22,6 +25,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,7 @@ public final class TaskHost {
   private final Outbox outbox;
   private final LoopServices services;
   private final ReadRouter reads;
+  private final PageRouter pages;
   private final Int2ObjectOpenHashMap<JobPlacement> jobs = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<TaskRunner> runners =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -73,6 +78,7 @@ public final class TaskHost {
             environment.connectors(),
             environment.settings());
     this.reads = new ReadRouter(environment.clock(), environment.random(), outbox, jobs::get);
+    this.pages = new PageRouter(environment.clock(), environment.random(), outbox, jobs::get);
   }
 
   /** Stops the epochs that {@code assignment} does not list, then starts its new ones. */
@@ -144,6 +150,7 @@ public final class TaskHost {
       deadline = Math.min(deadline, preloader.step(nowNanos));
     }
     deadline = Math.min(deadline, reads.step(nowNanos));
+    deadline = Math.min(deadline, pages.step(nowNanos));
     if (!outbox.isEmpty()) {
       if (hasLease()) {
         outbox.flush(environment.network());
@@ -160,6 +167,14 @@ public final class TaskHost {
    */
   public void read(ReadRequest request, Consumer<List<ReadResult>> onResults) {
     reads.startRead(request, onResults);
+  }
+
+  /**
+   * Reads a page of any job's aggregate task. {@code onResult} always runs, and is empty after a
+   * timeout.
+   */
+  public void readPage(PageRequest request, Consumer<Optional<PageResult>> onResult) {
+    pages.startRead(request, onResult);
   }
 
   /**
@@ -181,6 +196,7 @@ public final class TaskHost {
   public void close() {
     stopAllTasks();
     reads.close();
+    pages.close();
   }
 
   private long stepRecoveringTasks(boolean hasLease) {
@@ -207,6 +223,10 @@ public final class TaskHost {
     for (PreloadAssignment preload : preloads) {
       long key = packKey(preload.jobId(), preload.task());
       assignedKeys.add(key);
+      if (preloaders.containsKey(key)
+          && preloaders.get(key).isOutdated(jobs.get(preload.jobId()).getTopology())) {
+        preloaders.remove(key).close();
+      }
       if (preloaders.containsKey(key)) {
         preloaders.get(key).handleAssignment(preload);
       } else {
@@ -228,6 +248,8 @@ public final class TaskHost {
       handleNotices(message);
     } else if (type == MessageType.READ_REPLY) {
       reads.handleReply(message);
+    } else if (type == MessageType.PAGE_REPLY) {
+      pages.handleReply(message);
     } else if (type == MessageType.READ_QUERY && (runner == null || !runner.isRestored())) {
       ReadServer.answerQuery(outbox, message, key -> ReadResult.UNAVAILABLE);
     } else if (runner != null) {

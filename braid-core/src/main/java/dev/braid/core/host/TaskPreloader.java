@@ -66,6 +66,13 @@ final class TaskPreloader {
     writer = isSink ? connectors.openResultWriter(topology, task) : null;
   }
 
+  /**
+   * Returns whether the task's next checkpoints will have wider rows than this preloader expects.
+   */
+  boolean isOutdated(JobTopology current) {
+    return LoadedTask.hasGainedSink(assignment.task(), topology, current);
+  }
+
   void handleAssignment(PreloadAssignment newAssignment) {
     if (!newAssignment.equals(assignment)) {
       assignment = newAssignment;
@@ -126,7 +133,7 @@ final class TaskPreloader {
     if (!isClosed) {
       warmUp =
           new SourceWarmUp(
-              topology,
+              topology.selectGroup(assignment.task().stage()),
               assignment.task().index(),
               partition,
               offsets,

@@ -44,6 +44,9 @@ final class TaskRunner {
   private long holdEndNanos;
   private long handoverRequestNanos;
 
+  /** Whether the epoch ends as soon as that is cheap: for a planned move, or for an added sink. */
+  private boolean isHandingOver;
+
   TaskRunner(
       HostEnvironment environment,
       LoopServices services,
@@ -55,6 +58,7 @@ final class TaskRunner {
     this.lease = lease;
     this.assignment = assignment;
     this.placement = placement;
+    this.isHandingOver = assignment.isHandingOver();
     sendReport();
   }
 
@@ -72,12 +76,14 @@ final class TaskRunner {
   }
 
   void handleAssignment(TaskAssignment newAssignment, JobPlacement newPlacement) {
-    if (newAssignment.isHandingOver() && !assignment.isHandingOver()) {
-      handoverRequestNanos = services.clock().getNanos();
-    }
+
     assignment = newAssignment;
     placement = newPlacement;
     handleLoadedEvent(current -> current.handlePlacement(newPlacement));
+    if (!isHandingOver) {
+      handoverRequestNanos = services.clock().getNanos();
+    }
+    isHandingOver = assignment.isHandingOver() || (loaded != null && loaded.isOutdated());
     deadlineNanos = 0;
   }
 
@@ -104,7 +110,7 @@ final class TaskRunner {
       }
       setState(TaskState.STOPPED);
     }
-    if (assignment.isHandingOver() && !state.isPublishing() && state != TaskState.STOPPED) {
+    if (isHandingOver && !state.isPublishing() && state != TaskState.STOPPED) {
       stop();
     }
     if (hasEnded() || !hasLease) {
@@ -169,7 +175,7 @@ final class TaskRunner {
     if (state == TaskState.RESTORING && assignment.isFenced()) {
       maybeStartTask(current, task);
     }
-    if (assignment.isHandingOver() && task.prepareHandover(handoverRequestNanos)) {
+    if (isHandingOver && task.prepareHandover(handoverRequestNanos)) {
       stop();
       return;
     }

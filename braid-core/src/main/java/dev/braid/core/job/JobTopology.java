@@ -1,20 +1,28 @@
 package dev.braid.core.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.state.table.KeyHash;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 
 /**
- * Everything that determines a job's tasks and routing. Only {@code input} changes during the job's
- * life, by gaining partitions.
+ * Everything that determines a job's tasks and routing. During the job's life it only gains
+ * partitions, views and sinks.
  *
  * @param id unique within the cluster, and never reused
  * @param uniqueName {@code name} with a random suffix, unique among all clusters; it names the
  *     job's objects and Kafka transactions
  * @param results one entry for each of the plan's sinks
+ * @param addedGroups the views that were added after the submission. Group 0 has the others, with
+ *     the source of {@code plan} and the offsets of {@code input}.
  */
 public record JobTopology(
     int id,
@@ -24,16 +32,128 @@ public record JobTopology(
     Parallelism parallelism,
     HotKeyPolicy hotKeyPolicy,
     InputTopic input,
-    List<ResultTopic> results) {
+    List<ResultTopic> results,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<ViewGroup> addedGroups) {
+  /** Creates a job whose views all start together. */
+  public JobTopology(
+      int id,
+      String name,
+      String uniqueName,
+      JobPlan plan,
+      Parallelism parallelism,
+      HotKeyPolicy hotKeyPolicy,
+      InputTopic input,
+      List<ResultTopic> results) {
+    this(id, name, uniqueName, plan, parallelism, hotKeyPolicy, input, results, List.of());
+  }
 
+  /** Returns the number of source tasks in each group, which is that of the input partitions. */
   public int countSources() {
     return input.startOffsets().size();
+  }
+
+  public int countGroups() {
+    return 1 + addedGroups.size();
+  }
+
+  public long countTasks() {
+    return (long) countGroups() * countSources()
+        + countViewAndSinkTasks(plan, parallelism, results);
+  }
+
+  public static long countViewAndSinkTasks(
+      JobPlan plan, Parallelism parallelism, List<ResultTopic> results) {
+    long viewTaskCount = (long) parallelism.aggregateCount() + parallelism.partialCount();
+    return plan.views().size() * viewTaskCount
+        + results.stream().mapToLong(ResultTopic::taskCount).sum();
+  }
+
+  public ViewGroup getGroup(int group) {
+    return group == 0
+        ? new ViewGroup(0, plan.source(), input.startOffsets())
+        : addedGroups.get(group - 1);
+  }
+
+  /** Returns the view's group, which is the stage of its source tasks. */
+  public int findGroup(int view) {
+    int group = 0;
+    while (group < addedGroups.size() && addedGroups.get(group).firstView() <= view) {
+      group++;
+    }
+    return group;
+  }
+
+  public List<ViewPlan> listViews(int group) {
+    int endView =
+        group < addedGroups.size() ? addedGroups.get(group).firstView() : plan.views().size();
+    return plan.views().subList(getGroup(group).firstView(), endView);
+  }
+
+  /**
+   * Returns the job as it would be with only this group's views, numbered from 0, and their sinks.
+   */
+  public JobTopology selectGroup(int group) {
+    if (addedGroups.isEmpty()) {
+      return this;
+    }
+    ViewGroup selected = getGroup(group);
+    List<SinkPlan> sinks = new ArrayList<>();
+    List<ResultTopic> topics = new ArrayList<>();
+    for (int index = 0; index < results.size(); index++) {
+      SinkPlan sink = plan.sinks().get(index);
+      if (findGroup(sink.view()) == group) {
+        sinks.add(sink.withView(sink.view() - selected.firstView(), sink.addedLater()));
+        topics.add(results.get(index));
+      }
+    }
+    return withStages(
+        new JobPlan(selected.source(), listViews(group), sinks),
+        selected.startOffsets(),
+        topics,
+        List.of());
+  }
+
+  /**
+   * Returns the job with at least {@code partitionCount} partitions. New ones start at offset 0.
+   */
+  public JobTopology withPartitionCount(int partitionCount) {
+    List<Long> startOffsets = padOffsets(input.startOffsets(), partitionCount);
+    List<ViewGroup> groups =
+        addedGroups.stream()
+            .map(
+                group ->
+                    new ViewGroup(
+                        group.firstView(),
+                        group.source(),
+                        padOffsets(group.startOffsets(), startOffsets.size())))
+            .toList();
+    return withStages(plan, startOffsets, results, groups);
+  }
+
+  public JobTopology withStages(
+      JobPlan newPlan,
+      List<Long> startOffsets,
+      List<ResultTopic> newResults,
+      List<ViewGroup> newGroups) {
+    return new JobTopology(
+        id,
+        name,
+        uniqueName,
+        newPlan,
+        parallelism,
+        hotKeyPolicy,
+        new InputTopic(input.topicId(), startOffsets),
+        newResults,
+        newGroups);
   }
 
   /** Returns all tasks: sources, then each view's partial and aggregate tasks, then sinks. */
   public List<TaskId> listTasks() {
     List<TaskId> tasks = new ArrayList<>();
-    addStage(tasks, TaskKind.SOURCE, 0, countSources());
+    for (int group = 0; group < countGroups(); group++) {
+      addStage(tasks, TaskKind.SOURCE, group, countSources());
+    }
     for (int view = 0; view < plan.views().size(); view++) {
       addStage(tasks, TaskKind.PARTIAL, view, parallelism.partialCount());
       addStage(tasks, TaskKind.AGGREGATE, view, parallelism.aggregateCount());
@@ -50,7 +170,7 @@ public record JobTopology(
   public String getTaskName(TaskId task) {
     String stageName =
         switch (task.kind()) {
-          case SOURCE -> "";
+          case SOURCE -> task.stage() == 0 ? "" : listViews(task.stage()).get(0).name() + "-";
           case PARTIAL, AGGREGATE -> plan.views().get(task.stage()).name() + "-";
           case SINK -> plan.sinks().get(task.stage()).name() + "-";
         };
@@ -66,6 +186,12 @@ public record JobTopology(
     byte[] nameBytes = taskName.getBytes(StandardCharsets.UTF_8);
     long hash = KeyHash.hashKey(nameBytes, 0, nameBytes.length);
     return String.format(Locale.ROOT, "jobs/%s/%04x-%s/", uniqueName, hash & 0xFFFF, taskName);
+  }
+
+  private static List<Long> padOffsets(List<Long> offsets, int partitionCount) {
+    List<Long> padded = new ArrayList<>(offsets);
+    padded.addAll(Collections.nCopies(Math.max(0, partitionCount - offsets.size()), 0L));
+    return List.copyOf(padded);
   }
 
   private static void addStage(List<TaskId> tasks, TaskKind kind, int stage, int taskCount) {

@@ -4,7 +4,7 @@ package dev.braid.core.job;
  * Identifies a task within its job.
  *
  * @param stage the view's index for a partial or aggregate task, the sink's index for a sink task,
- *     and zero for a source task
+ *     and the index of its {@link ViewGroup} for a source task
  * @param index the task's number within its stage; for a source task, its partition
  */
 public record TaskId(TaskKind kind, int stage, int index) {
@@ -14,7 +14,11 @@ public record TaskId(TaskKind kind, int stage, int index) {
   private static final TaskKind[] KINDS = TaskKind.values();
 
   public static TaskId ofSource(int partition) {
-    return new TaskId(TaskKind.SOURCE, 0, partition);
+    return ofSource(0, partition);
+  }
+
+  public static TaskId ofSource(int group, int partition) {
+    return new TaskId(TaskKind.SOURCE, group, partition);
   }
 
   /** Returns the inverse of {@link #pack}. */

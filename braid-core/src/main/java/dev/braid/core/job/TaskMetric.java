@@ -21,6 +21,7 @@ public enum TaskMetric {
   DELTAS_APPLIED(true, "Combined deltas applied to the task's state."),
   UNCONFIRMED_ROWS(false, "Changed rows in memory that a sink has not confirmed."),
   SPILLED_EDGES(false, "Sink tasks for which further unconfirmed rows are kept in the store."),
+  FILLING_SINKS(false, "Added sinks for which the task has yet to queue some existing rows."),
   COMPLETE_THROUGH_MILLIS(false, "Time before which every acknowledged event is included."),
   ROWS_WRITTEN(true, "Rows committed to the result topic."),
   TRANSACTIONS(true, "Transactions committed to the result topic."),

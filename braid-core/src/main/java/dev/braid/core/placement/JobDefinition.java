@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.job.JobTopology;
-import dev.braid.core.plan.JobPlan;
 
 /**
  * A job without its placement.
@@ -51,10 +50,5 @@ public record JobDefinition(JobTopology topology, String topologyJson, Phase pha
 
   public JobDefinition withPhase(Phase newPhase) {
     return new JobDefinition(topology, topologyJson, newPhase);
-  }
-
-  /** Returns whether {@code plan} has the same stored form as this job's plan. */
-  public boolean hasPlan(JobPlan plan) {
-    return MAPPER.valueToTree(plan).equals(MAPPER.valueToTree(topology.plan()));
   }
 }

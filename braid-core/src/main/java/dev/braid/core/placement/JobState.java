@@ -1,13 +1,9 @@
 package dev.braid.core.placement;
 
 import dev.braid.core.job.Endpoint;
-import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
-import dev.braid.core.job.Parallelism;
-import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.plan.JobPlan;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +18,6 @@ public final class JobState implements JobPlacement {
     this.definition = definition;
     this.tasks = tasks;
     this.sessions = sessions;
-  }
-
-  /** Returns the size of {@link JobTopology#listTasks} for a topology with these parts. */
-  public static long countTasks(
-      JobPlan plan, Parallelism parallelism, InputTopic input, List<ResultTopic> results) {
-    long viewTaskCount = (long) parallelism.aggregateCount() + parallelism.partialCount();
-    return input.startOffsets().size()
-        + plan.views().size() * viewTaskCount
-        + results.stream().mapToLong(ResultTopic::taskCount).sum();
   }
 
   @Override
@@ -79,11 +66,8 @@ public final class JobState implements JobPlacement {
 
   /** Returns whether the job should run and has a task without a worker. */
   public boolean needsPlacement() {
-    JobTopology topology = getTopology();
-    return isRunning()
-        && tasks.getAssignedCount()
-            < countTasks(
-                topology.plan(), topology.parallelism(), topology.input(), topology.results());
+
+    return isRunning() && tasks.getAssignedCount() < getTopology().countTasks();
   }
 
   /** Returns whether the job has a planned move that has not ended. */

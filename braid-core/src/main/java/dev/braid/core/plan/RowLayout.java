@@ -111,4 +111,10 @@ public record RowLayout(
       word += wordCount;
     }
   }
+
+  @JsonIgnore
+  @Override
+  public int getOriginalWidth() {
+    return getWidth();
+  }
 }

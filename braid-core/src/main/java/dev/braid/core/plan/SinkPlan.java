@@ -1,10 +1,28 @@
 package dev.braid.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 /**
  * A Kafka topic that receives a view's rows.
  *
  * @param view the index in {@link JobPlan#views}
  * @param commitIntervalMillis the shortest time between two rows of one key
+ * @param addedLater whether the view existed before the sink, and so may have older rows
  */
 public record SinkPlan(
-    String name, int view, String bootstrapServers, String topic, int commitIntervalMillis) {}
+    String name,
+    int view,
+    String bootstrapServers,
+    String topic,
+    int commitIntervalMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean addedLater) {
+  /** Creates a sink that starts together with its view. */
+  public SinkPlan(
+      String name, int view, String bootstrapServers, String topic, int commitIntervalMillis) {
+    this(name, view, bootstrapServers, topic, commitIntervalMillis, false);
+  }
+
+  public SinkPlan withView(int newView, boolean isAddedLater) {
+    return new SinkPlan(name, newView, bootstrapServers, topic, commitIntervalMillis, isAddedLater);
+  }
+}

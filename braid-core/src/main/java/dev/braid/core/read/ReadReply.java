@@ -30,16 +30,20 @@ record ReadReply(long readId, IntList indexes, List<ReadResult> results) impleme
       writer.writeVarLong(indexes.getInt(position));
       writer.writeBoolean(isAvailable);
       if (isAvailable) {
-        writer.writeSizedWords(result.row());
-        writer.writeVarLong(result.blobs().length);
-        Blobs.writeBlobs(result.blobs(), writer);
-        writer.writeVarLong(result.completeThroughMillis());
-        writer.writeVarLong(result.candidateMask());
+        writeAvailableResult(result, writer);
       }
     }
   }
 
-  private static ReadResult readAvailableResult(ByteReader reader) {
+  static void writeAvailableResult(ReadResult result, ByteWriter writer) {
+    writer.writeSizedWords(result.row());
+    writer.writeVarLong(result.blobs().length);
+    Blobs.writeBlobs(result.blobs(), writer);
+    writer.writeVarLong(result.completeThroughMillis());
+    writer.writeVarLong(result.candidateMask());
+  }
+
+  static ReadResult readAvailableResult(ByteReader reader) {
     long[] row = reader.readSizedWords();
     byte[][] blobs = Blobs.createBlobs(reader.readCount());
     Blobs.readBlobs(reader, blobs);

@@ -86,12 +86,14 @@ final class PartitionObserver {
     return detector.getHistory();
   }
 
-  void collectStatistics(TaskStatistics statistics) {
+  void collectStatistics(TaskStatistics statistics, int firstView) {
     statistics.values().put(TaskMetric.REJECTED_RECORDS, rejectedCount);
     statistics.recentRejections().addAll(recentRejections);
     Long2ObjectLinkedOpenHashMap<HotKey> hotKeys = previousHotKeys.clone();
     hotKeys.putAll(blockHotKeys);
-    statistics.hotKeys().addAll(hotKeys.values());
+    hotKeys
+        .values()
+        .forEach(hot -> statistics.hotKeys().add(new HotKey(firstView + hot.view(), hot.key())));
   }
 
   boolean isSampled(long offset) {

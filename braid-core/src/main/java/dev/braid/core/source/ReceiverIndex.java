@@ -6,11 +6,19 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 
 /** Numbers a source's receivers: for each view, its aggregate tasks and then its partial tasks. */
-public record ReceiverIndex(int viewCount, int aggregateCount, int partialCount) {
+public record ReceiverIndex(int firstView, int viewCount, int aggregateCount, int partialCount) {
   public static ReceiverIndex of(JobTopology topology) {
+    return of(topology, 0);
+  }
+
+  /** Numbers the receivers of a group whose views have the stages from {@code firstView} on. */
+  static ReceiverIndex of(JobTopology topology, int firstView) {
     Parallelism parallelism = topology.parallelism();
     return new ReceiverIndex(
-        topology.plan().views().size(), parallelism.aggregateCount(), parallelism.partialCount());
+        firstView,
+        topology.plan().views().size(),
+        parallelism.aggregateCount(),
+        parallelism.partialCount());
   }
 
   public int size() {
@@ -18,12 +26,12 @@ public record ReceiverIndex(int viewCount, int aggregateCount, int partialCount)
   }
 
   public int getReceiver(TaskId task) {
-    int firstReceiver = task.stage() * countTasksPerView();
+    int firstReceiver = (task.stage() - firstView) * countTasksPerView();
     return firstReceiver + task.index() + (task.kind() == TaskKind.PARTIAL ? aggregateCount : 0);
   }
 
   public TaskId getTask(int receiver) {
-    int view = receiver / countTasksPerView();
+    int view = firstView + receiver / countTasksPerView();
     int index = receiver % countTasksPerView();
     return index < aggregateCount
         ? new TaskId(TaskKind.AGGREGATE, view, index)

@@ -48,7 +48,7 @@ final class Receivers {
 
   Receivers(TaskContext context, LeaderEpochHistory leaderEpochs) {
     this.context = context;
-    this.index = ReceiverIndex.of(context.getTopology());
+    this.index = ReceiverIndex.of(context.getTopology(), context.getFirstView());
     this.subscribers = new Subscribers(context, index.size());
     this.leaderEpochs = leaderEpochs;
     this.cursors = new long[index.size()];

@@ -201,7 +201,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
       values.put(TaskMetric.RETENTION_MARGIN_OFFSETS, checkpointedOffset - offsets.startOffset());
     }
     if (isPublishing()) {
-      observer.collectStatistics(statistics);
+      observer.collectStatistics(statistics, context.getFirstView());
     }
     checkpointer.collectStatistics(statistics);
   }

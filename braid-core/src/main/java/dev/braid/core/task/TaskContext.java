@@ -9,6 +9,7 @@ import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.routing.KeyRouter;
 import java.util.concurrent.Callable;
@@ -24,6 +25,7 @@ public final class TaskContext {
   private final KeyRouter router;
   private final Cadence cadence;
   private JobPlacement placement;
+  private JobTopology topology;
   private final long baseSubscriptionId;
   private boolean isClosed;
 
@@ -45,6 +47,7 @@ public final class TaskContext {
     this.lease = lease;
     this.placement = placement;
     this.id = id;
+    this.topology = selectTopology(placement, id);
     this.epoch = epoch;
     this.eventHandler = eventHandler;
     this.router = new KeyRouter(placement.getTopology());
@@ -67,7 +70,7 @@ public final class TaskContext {
   }
 
   public String getName() {
-    return getTopology().name() + "/" + getTopology().getTaskName(id);
+    return getTopology().name() + "/" + placement.getTopology().getTaskName(id);
   }
 
   public LoopServices getServices() {
@@ -94,8 +97,14 @@ public final class TaskContext {
     return router;
   }
 
+  /** Returns the job. A source task sees only {@linkplain JobTopology#selectGroup its group}. */
   public JobTopology getTopology() {
-    return placement.getTopology();
+    return topology;
+  }
+
+  /** Returns the job's index of the view that a source task knows as view 0. */
+  public int getFirstView() {
+    return placement.getTopology().getGroup(id.stage()).firstView();
   }
 
   public JobPlacement getPlacement() {
@@ -104,6 +113,7 @@ public final class TaskContext {
 
   public void setPlacement(JobPlacement placement) {
     this.placement = placement;
+    this.topology = selectTopology(placement, id);
   }
 
   /**
@@ -161,5 +171,10 @@ public final class TaskContext {
   /** Makes all later events of this task no-ops. */
   public void close() {
     isClosed = true;
+  }
+
+  private static JobTopology selectTopology(JobPlacement placement, TaskId id) {
+    JobTopology job = placement.getTopology();
+    return id.kind() == TaskKind.SOURCE ? job.selectGroup(id.stage()) : job;
   }
 }

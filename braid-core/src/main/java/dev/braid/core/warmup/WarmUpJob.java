@@ -103,7 +103,7 @@ public final class WarmUpJob {
         Math.max(
             offsets.startOffset(), offsets.stableOffset() - ROUND_COUNT * MAX_OFFSETS_PER_ROUND);
     this.offsetCount = offsets.stableOffset() - startOffset;
-    this.topology = copyTopology(job, startOffset);
+    this.topology = copyTopology(job.selectGroup(0), startOffset);
     this.connectors = new WarmUpConnectors(input, environment.loop(), startOffset);
     this.store = new MemoryObjectStore(environment.loop());
     StoreResources resources =

@@ -16,4 +16,11 @@ class ReadCodecFuzzTest {
   void mutatedReplyIsDecodedOrRefused() {
     DecoderFuzzer.fuzzDecoder(SAMPLE, bytes -> ReadReply.readFrom(new ByteReader(bytes)));
   }
+
+  @Test
+  void mutatedPageMessagesAreDecodedOrRefused() {
+    byte[] sample = DecoderFuzzer.createOnes(2 * Long.BYTES + 40);
+    DecoderFuzzer.fuzzDecoder(sample, bytes -> PageQuery.readFrom(new ByteReader(bytes)));
+    DecoderFuzzer.fuzzDecoder(sample, bytes -> PageReply.readFrom(new ByteReader(bytes)));
+  }
 }

@@ -58,6 +58,7 @@ public final class CoordinatorRoutes {
     overviews.scheduleSampling();
     router.addRoute(Routes.GET_OVERVIEW, overviews);
     router.addRoute(Routes.SUBMIT_JOB, this::submitJob);
+    router.addRoute(Routes.UPDATE_JOB, this::updateJob);
     router.addRoute(Routes.LIST_JOBS, request -> listJobs());
     router.addRoute(Routes.GET_JOB, this::getJob);
     router.addRoute(Routes.CANCEL_JOB, this::cancelJob);
@@ -69,12 +70,23 @@ public final class CoordinatorRoutes {
   }
 
   private CompletableFuture<Response> submitJob(Request request) {
-    return submitter
-        .submitJob(request.body())
+    return reportOutcome(submitter.submitJob(request.body()), HttpResponseStatus.CREATED);
+  }
+
+  private CompletableFuture<Response> updateJob(Request request) {
+    return reportOutcome(
+        captureJob(request.getSegment(Routes.JOB))
+            .thenCompose(job -> submitter.updateJob(job.getTopology(), request.body())),
+        HttpResponseStatus.OK);
+  }
+
+  private CompletableFuture<Response> reportOutcome(
+      CompletableFuture<JobTopology> operation, HttpResponseStatus status) {
+    return operation
         .thenCompose(job -> captureJob(job.name()))
         .thenApply(
             job -> JobReport.describeJob(job, new JobStatistics(job.tasks(), List.of()), List.of()))
-        .thenApply(report -> Response.ofJson(HttpResponseStatus.CREATED, report));
+        .thenApply(report -> Response.ofJson(status, report));
   }
 
   private CompletableFuture<Response> listJobs() {
@@ -173,7 +185,7 @@ public final class CoordinatorRoutes {
     rejections.mergeEntries(job.id(), current);
     return client
         .pollNodes(
-            current.size() == job.countSources()
+            current.size() == job.countSources() * job.countGroups()
                 ? List.of()
                 : clusterState.get().listCoordinatorNodes(),
             Routes.GET_KNOWN_REJECTIONS.createTarget(job.id()),

@@ -73,7 +73,8 @@ final class JobHistory {
     long recordCount = 0;
     for (TaskStatistics source : statistics.listSources()) {
       Long position = source.values().get(TaskMetric.POSITION);
-      if (position != null) {
+      // The sources of added views read the same records again.
+      if (position != null && source.task().stage() == 0) {
         recordCount += Math.max(0, position - positions.getOrDefault(source.task(), position));
         positions.merge(source.task(), position, Math::max);
       }

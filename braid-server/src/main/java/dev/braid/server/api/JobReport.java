@@ -12,6 +12,7 @@ import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.KeyCodec;
 import dev.braid.server.api.RejectionLedger.PartitionRejections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The reply of {@code GET /v1/jobs/{job}}. docs/http.md defines the fields. */
@@ -28,6 +29,7 @@ record JobReport(
     long rejectedCount,
     boolean rejectedCountIsCurrent,
     List<RejectedRecord> rejectedRecords,
+    List<AddedViews> addedViews,
     List<HotKey> hotKeys,
     List<RecoveryReport> recoveries,
     List<Failure> failures) {
@@ -35,6 +37,13 @@ record JobReport(
 
   /** {@code key} is the text of the one grouping column, or a list of the texts of several. */
   record HotKey(String view, @Nullable Object key) {}
+
+  /** Views that one update has added, and the counts of their own source tasks. */
+  record AddedViews(
+      List<String> views,
+      @Nullable Long lagOffsets,
+      long rejectedCount,
+      List<RejectedRecord> rejectedRecords) {}
 
   record Failure(String task, @Nullable String cause) {}
 
@@ -64,12 +73,18 @@ record JobReport(
             .filter(times -> times.getMin() > 0)
             .map(times -> Labels.formatTime(times.getMin()))
             .orElse(null),
-        statistics.sumOverSources(TaskMetric.RECORDS_READ),
-        rejections.stream().mapToLong(PartitionRejections::count).sum(),
+        statistics.sumOverSources(0, TaskMetric.RECORDS_READ),
+        countRejections(rejections, 0),
         statistics.sumOverSources(TaskMetric.REJECTED_RECORDS) != null,
-        rejections.stream()
-            .flatMap(partition -> partition.recentRecords().stream())
-            .limit(MAX_LIST_LENGTH)
+        listRejections(rejections, 0),
+        IntStream.range(1, job.countGroups())
+            .mapToObj(
+                group ->
+                    new AddedViews(
+                        Labels.listViewNames(job.selectGroup(group)),
+                        statistics.sumOverSources(group, TaskMetric.LAG_OFFSETS),
+                        countRejections(rejections, group),
+                        listRejections(rejections, group)))
             .toList(),
         statistics.listSources().stream()
             .flatMap(source -> source.hotKeys().stream())
@@ -83,6 +98,22 @@ record JobReport(
             .map(task -> new Failure(job.getTaskName(task.task()), task.cause()))
             .limit(MAX_LIST_LENGTH)
             .toList());
+  }
+
+  private static long countRejections(List<PartitionRejections> rejections, int group) {
+    return rejections.stream()
+        .filter(entry -> entry.group() == group)
+        .mapToLong(PartitionRejections::count)
+        .sum();
+  }
+
+  private static List<RejectedRecord> listRejections(
+      List<PartitionRejections> rejections, int group) {
+    return rejections.stream()
+        .filter(entry -> entry.group() == group)
+        .flatMap(entry -> entry.recentRecords().stream())
+        .limit(MAX_LIST_LENGTH)
+        .toList();
   }
 
   private static HotKey describeHotKey(JobTopology job, TaskStatistics.HotKey hotKey) {

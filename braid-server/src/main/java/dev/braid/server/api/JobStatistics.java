@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,11 +72,26 @@ final class JobStatistics {
     return summarizeMetric(TaskKind.SOURCE, metric).map(LongSummaryStatistics::getSum).orElse(null);
   }
 
+  /**
+   * Returns the sum of {@code metric} over the sources of one group of views, or null if one lacks
+   * it.
+   */
+  @Nullable Long sumOverSources(int group, TaskMetric metric) {
+    return summarizeMetric(task -> task.kind() == TaskKind.SOURCE && task.stage() == group, metric)
+        .map(LongSummaryStatistics::getSum)
+        .orElse(null);
+  }
+
   /** Summarizes {@code metric} over all tasks of {@code kind}, or is empty if one lacks it. */
   Optional<LongSummaryStatistics> summarizeMetric(TaskKind kind, TaskMetric metric) {
+    return summarizeMetric(task -> task.kind() == kind, metric);
+  }
+
+  private Optional<LongSummaryStatistics> summarizeMetric(
+      Predicate<TaskId> filter, TaskMetric metric) {
     LongSummaryStatistics summary = new LongSummaryStatistics();
     for (TaskStatus task : tasks) {
-      if (task.task().kind() == kind) {
+      if (filter.test(task.task())) {
         Long value = getValues(task.task()).get(metric);
         if (value == null) {
           return Optional.empty();

@@ -8,6 +8,9 @@ import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobDefaults;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.JobSubmission;
+import dev.braid.core.coordinator.JobUpdate;
+import dev.braid.core.coordinator.OperationException;
+import dev.braid.core.coordinator.PlanChange;
 import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.InputTopic;
@@ -16,8 +19,8 @@ import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.server.http.HttpException;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,11 +28,17 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 
-/** Compiles a submitted job, prepares its topics and hands it to the coordinator. */
+/** Compiles a submitted or updated job, prepares its topics and hands it to the coordinator. */
 final class JobSubmitter {
   private static final int MAX_PENDING_SUBMISSIONS = 16;
 
   private record ClusterSnapshot(ClusterStatus status, List<JobStatus> jobs) {}
+
+  /** The blocking part of a request, which yields the call of the coordinator. */
+  private interface Preparation {
+    BiConsumer<Coordinator, Callback<JobTopology>> prepareOperation(ClusterSnapshot cluster)
+        throws TopicException;
+  }
 
   private final CoordinatorAccess access;
   private final TopicAdministrator topics;
@@ -49,6 +58,20 @@ final class JobSubmitter {
   }
 
   CompletableFuture<JobTopology> submitJob(byte[] body) {
+    return runOperation(
+        cluster -> prepareSubmission(SubmitRequest.parseBody(body, null, functions), cluster));
+  }
+
+  CompletableFuture<JobTopology> updateJob(JobTopology job, byte[] body) {
+    return runOperation(
+        cluster -> {
+          JobUpdate update =
+              prepareUpdate(job, SubmitRequest.parseBody(body, job.name(), functions), cluster);
+          return (coordinator, callback) -> coordinator.updateJob(update, callback);
+        });
+  }
+
+  private CompletableFuture<JobTopology> runOperation(Preparation preparation) {
     if (!permits.tryAcquire()) {
       throw HttpException.ofUnavailable(MAX_PENDING_SUBMISSIONS + " submissions are pending");
     }
@@ -56,51 +79,55 @@ final class JobSubmitter {
         .submitQuery(
             coordinator ->
                 new ClusterSnapshot(coordinator.getClusterStatus(), coordinator.listJobs()))
-        .thenApplyAsync(cluster -> prepareJob(body, cluster), executor)
+        .thenApplyAsync(cluster -> prepareOperation(preparation, cluster), executor)
         .thenCompose(access::runOperation)
         .whenComplete((job, failure) -> permits.release());
   }
 
-  private BiConsumer<Coordinator, Callback<JobTopology>> prepareJob(
-      byte[] body, ClusterSnapshot cluster) {
+  private static BiConsumer<Coordinator, Callback<JobTopology>> prepareOperation(
+      Preparation preparation, ClusterSnapshot cluster) {
     try {
-      SubmitRequest request = SubmitRequest.parseBody(body, functions);
-      for (JobStatus job : cluster.jobs()) {
-        if (job.topology().name().equals(request.name())
-            && job.state() != JobStatus.State.DELETING) {
-          JobTopology resumed = checkResumption(request, job);
-          return (coordinator, callback) -> coordinator.resumeJob(resumed, callback);
-        }
-      }
-      JobSubmission submission = prepareNewJob(request, cluster);
-      return (coordinator, callback) -> coordinator.submitJob(submission, callback);
+      return preparation.prepareOperation(cluster);
     } catch (TopicException failure) {
       String message = String.valueOf(failure.getMessage());
       throw failure.isTransient()
           ? HttpException.ofUnavailable(message)
           : HttpException.ofBadRequest(message);
+    } catch (OperationException conflict) {
+      throw HttpException.ofConflict(String.valueOf(conflict.getMessage()));
     } catch (IllegalArgumentException invalid) {
       throw HttpException.ofBadRequest(String.valueOf(invalid.getMessage()));
     }
   }
 
-  private static JobTopology checkResumption(SubmitRequest request, JobStatus existing) {
-    JobTopology job = existing.topology();
-    if (existing.state() != JobStatus.State.CANCELLED) {
-      throw HttpException.ofConflict(
-          "job '%s' already exists in state %s"
-              .formatted(job.name(), Labels.formatEnum(existing.state())));
+  private BiConsumer<Coordinator, Callback<JobTopology>> prepareSubmission(
+      SubmitRequest request, ClusterSnapshot cluster) throws TopicException {
+    for (JobStatus existing : cluster.jobs()) {
+      JobTopology job = existing.topology();
+      if (!job.name().equals(request.name()) || existing.state() == JobStatus.State.DELETING) {
+        continue;
+      }
+      if (existing.state() != JobStatus.State.CANCELLED) {
+        throw HttpException.ofConflict(
+            "job '%s' already exists in state %s; 'braid submit --update' adds views and sinks to it"
+                .formatted(job.name(), Labels.formatEnum(existing.state())));
+      }
+      checkParallelism(request, job);
+      PlanChange.checkResumption(job, request.plan());
+      return (coordinator, callback) -> coordinator.resumeJob(job, callback);
     }
+    JobSubmission submission = prepareNewJob(request, cluster);
+    return (coordinator, callback) -> coordinator.submitJob(submission, callback);
+  }
+
+  private static void checkParallelism(SubmitRequest request, JobTopology job) {
     int storedCount = job.parallelism().aggregateCount();
     Integer requestedCount = request.aggregateCount();
-    if (!request.plan().equals(job.plan())
-        || (requestedCount != null && requestedCount != storedCount)) {
+    if (requestedCount != null && requestedCount != storedCount) {
       throw HttpException.ofConflict(
-          ("the cancelled job '%s' resumes only with its original SQL and parallelism %d;"
-                  + " delete its state or choose another name")
+          "job '%s' has parallelism %d, which cannot change because it divides the job's state"
               .formatted(job.name(), storedCount));
     }
-    return job;
   }
 
   private JobSubmission prepareNewJob(SubmitRequest request, ClusterSnapshot cluster)
@@ -110,20 +137,14 @@ final class JobSubmitter {
       throw HttpException.ofUnavailable("no worker has joined the cluster");
     }
     InputTopic input = topics.describeInputTopic(request.plan().source());
-    Map<String, String> usersByTopicId = describeResultTopicUsers(cluster.jobs());
-    usersByTopicId.put(input.topicId(), "this job's source");
-    int defaultPartitionCount = JobDefaults.chooseResultPartitionCount(workerCount);
-    int maxTaskCount = JobDefaults.chooseSinkTaskCount(workerCount, defaultPartitionCount);
-    List<ResultTopic> results = new ArrayList<>();
-    for (SinkPlan sink : request.plan().sinks()) {
-      ResultTopic topic = topics.prepareResultTopic(sink, defaultPartitionCount, maxTaskCount);
-      reserveTopic(sink, topic, usersByTopicId, cluster.status().clusterId());
-      results.add(topic);
-    }
+    List<ResultTopic> results =
+        List.copyOf(prepareResultTopics(request.plan().sinks(), input, cluster).values());
     Integer aggregateCount = request.aggregateCount();
     if (aggregateCount == null) {
       int partitionCount =
-          results.isEmpty() ? defaultPartitionCount : results.get(0).startOffsets().size();
+          results.isEmpty()
+              ? JobDefaults.chooseResultPartitionCount(workerCount)
+              : results.get(0).startOffsets().size();
       aggregateCount =
           JobDefaults.chooseAggregateCount(cluster.status().countActiveLoops(), partitionCount);
     }
@@ -134,6 +155,44 @@ final class JobSubmitter {
         HotKeyPolicy.DEFAULT,
         input,
         results);
+  }
+
+  private JobUpdate prepareUpdate(JobTopology job, SubmitRequest request, ClusterSnapshot cluster)
+      throws TopicException {
+    checkParallelism(request, job);
+    PlanChange change = PlanChange.comparePlans(job, request.plan());
+    List<Long> startOffsets = List.of();
+    if (!change.addedViews().isEmpty()) {
+      InputTopic input = topics.describeInputTopic(change.source());
+      if (!input.topicId().equals(job.input().topicId())) {
+        throw HttpException.ofConflict(
+            "input topic '%s' was recreated after job '%s' had started"
+                .formatted(change.source().topic(), job.name()));
+      }
+      startOffsets = input.startOffsets();
+    }
+    return new JobUpdate(
+        job,
+        request.plan(),
+        startOffsets,
+        prepareResultTopics(change.addedSinks(), job.input(), cluster));
+  }
+
+  /** Returns the topics by the names of {@code sinks}, in their order. */
+  private Map<String, ResultTopic> prepareResultTopics(
+      List<SinkPlan> sinks, InputTopic input, ClusterSnapshot cluster) throws TopicException {
+    int workerCount = cluster.status().countActiveWorkers();
+    Map<String, String> usersByTopicId = describeResultTopicUsers(cluster.jobs());
+    usersByTopicId.put(input.topicId(), "this job's source");
+    int defaultPartitionCount = JobDefaults.chooseResultPartitionCount(workerCount);
+    int maxTaskCount = JobDefaults.chooseSinkTaskCount(workerCount, defaultPartitionCount);
+    Map<String, ResultTopic> results = new LinkedHashMap<>();
+    for (SinkPlan sink : sinks) {
+      ResultTopic topic = topics.prepareResultTopic(sink, defaultPartitionCount, maxTaskCount);
+      reserveTopic(sink, topic, usersByTopicId, cluster.status().clusterId());
+      results.put(sink.name(), topic);
+    }
+    return results;
   }
 
   private static Map<String, String> describeResultTopicUsers(List<JobStatus> jobs) {

@@ -1,5 +1,6 @@
 package dev.braid.server.api;
 
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.job.TaskStatistics.RejectedRecord;
@@ -14,7 +15,8 @@ import java.util.TreeMap;
  * recovering source reports no count, and the job's total must not fall meanwhile.
  */
 final class RejectionLedger {
-  record PartitionRejections(int partition, long count, List<RejectedRecord> recentRecords) {}
+  record PartitionRejections(
+      int group, int partition, long count, List<RejectedRecord> recentRecords) {}
 
   private final Map<Integer, Map<Integer, PartitionRejections>> partitionsByJob = new HashMap<>();
 
@@ -25,6 +27,7 @@ final class RejectionLedger {
         .map(
             source ->
                 new PartitionRejections(
+                    source.task().stage(),
                     source.task().index(),
                     source.values().getOrDefault(TaskMetric.REJECTED_RECORDS, 0L),
                     source.recentRejections()))
@@ -36,7 +39,7 @@ final class RejectionLedger {
       partitionsByJob
           .computeIfAbsent(jobId, id -> new TreeMap<>())
           .merge(
-              entry.partition(),
+              TaskId.ofSource(entry.group(), entry.partition()).pack(),
               entry,
               (known, reported) -> reported.count() >= known.count() ? reported : known);
     }

@@ -3,6 +3,7 @@ package dev.braid.server.api;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.braid.server.http.Route;
 import java.util.List;
@@ -19,9 +20,11 @@ final class Routes {
   static final Route GET_WINDOWS = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/windows/{key}");
   static final Route GET_KEYLESS_WINDOWS =
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/windows");
+  static final Route EXPORT_ROWS = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/export");
   static final Route GET_PATH = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/paths/{key}");
 
   static final Route SUBMIT_JOB = Route.ofCommand(POST, "/v1/jobs");
+  static final Route UPDATE_JOB = Route.ofCommand(PUT, "/v1/jobs/{job}");
   static final Route LIST_JOBS = Route.ofQuery(GET, "/v1/jobs");
   static final Route GET_JOB = Route.ofQuery(GET, "/v1/jobs/{job}");
   static final Route GET_OVERVIEW = Route.ofQuery(GET, "/v1/jobs/{job}/overview");
@@ -48,12 +51,13 @@ final class Routes {
 
   /** What a worker answers itself, and a coordinator forwards. */
   static final List<Route> WORKER_ROUTES =
-      List.of(GET_ROW, BATCH_GET, GET_WINDOWS, GET_KEYLESS_WINDOWS, GET_PATH);
+      List.of(GET_ROW, BATCH_GET, GET_WINDOWS, GET_KEYLESS_WINDOWS, EXPORT_ROWS, GET_PATH);
 
   /** What a coordinator answers itself, and a worker forwards. */
   static final List<Route> COORDINATOR_ROUTES =
       List.of(
           SUBMIT_JOB,
+          UPDATE_JOB,
           LIST_JOBS,
           GET_JOB,
           GET_OVERVIEW,

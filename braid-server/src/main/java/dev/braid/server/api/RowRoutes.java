@@ -88,6 +88,7 @@ final class RowRoutes {
     router.addRoute(Routes.BATCH_GET, request -> resolveView(request, this::getBatch));
     router.addRoute(Routes.GET_WINDOWS, request -> resolveView(request, this::getWindows));
     router.addRoute(Routes.GET_KEYLESS_WINDOWS, request -> resolveView(request, this::getWindows));
+    router.addRoute(Routes.EXPORT_ROWS, request -> resolveView(request, this::exportRows));
     router.addRoute(Routes.GET_PATH, request -> resolveView(request, this::getPath));
   }
 
@@ -190,6 +191,12 @@ final class RowRoutes {
             tasks
                 .readRows(request.http().loopIndex(), read)
                 .thenApply(results -> windows.formatReply(results, request.codec())));
+  }
+
+  private CompletableFuture<Response> exportRows(ViewRequest request) {
+    long timeoutMillis = getTimeoutMillis(request.http()) - request.waitedMillis();
+    return new ExportPage(tasks, request.http(), request.job(), request.view(), request.codec())
+        .readRows(limiter, Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis));
   }
 
   private CompletableFuture<Response> getPath(ViewRequest request) {

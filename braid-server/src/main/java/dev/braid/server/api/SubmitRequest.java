@@ -16,7 +16,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The validated body of {@code POST /v1/jobs}.
+ * The validated body of {@code POST /v1/jobs} or {@code PUT /v1/jobs/{job}}.
  *
  * @param aggregateCount the requested number of aggregate tasks for each view, or null
  */
@@ -29,9 +29,10 @@ record SubmitRequest(String name, JobPlan plan, @Nullable Integer aggregateCount
    * Throws {@link IllegalArgumentException} for an invalid name, and otherwise {@link
    * HttpException}.
    */
-  static SubmitRequest parseBody(byte[] body, FunctionLibrary functions) {
+  static SubmitRequest parseBody(
+      byte[] body, @Nullable String pathName, FunctionLibrary functions) {
     JsonNode root = Json.parseObject(body);
-    String name = getText("name", root.path("name"));
+    String name = pathName != null ? pathName : getText("name", root.path("name"));
     JobSubmission.checkName(name);
     Integer aggregateCount = null;
     if (root.hasNonNull("parallelism")) {

@@ -19,6 +19,7 @@ record TaskListing(List<Entry> tasks) {
       String id,
       String kind,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer partition,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long startOffset,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String view,
       @Nullable String worker,
       int epoch,
@@ -51,6 +52,9 @@ record TaskListing(List<Entry> tasks) {
         job.getTaskName(task),
         Labels.formatEnum(task.kind()),
         task.kind() == TaskKind.SOURCE ? task.index() : null,
+        task.kind() == TaskKind.SOURCE
+            ? job.getGroup(task.stage()).startOffsets().get(task.index())
+            : null,
         findViewName(job.plan(), task),
         worker == null ? null : worker.id(),
         status.epoch(),

@@ -66,7 +66,8 @@ final class OffsetCommitter implements AutoCloseable {
             .completeOnTimeout(List.of(), INTERVAL_SECONDS, TimeUnit.SECONDS)
             .join()) {
       Long offset = task.values().get(TaskMetric.CHECKPOINTED_OFFSET);
-      if (offset != null) {
+      // The sources of added views would overwrite the offsets of the same partitions.
+      if (offset != null && task.task().stage() == 0) {
         offsetsByJobId
             .computeIfAbsent(task.jobId(), id -> new HashMap<>())
             .put(task.task().index(), offset);

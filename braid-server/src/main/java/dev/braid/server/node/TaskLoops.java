@@ -4,12 +4,15 @@ import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.read.PageRequest;
+import dev.braid.core.read.PageResult;
 import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
 import dev.braid.server.api.LocalTasks;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.Futures;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -48,6 +51,14 @@ record TaskLoops(List<HostLoop> hostLoops) implements LocalTasks {
     HostLoop target = hostLoops.get(loopIndex);
     target.loop().execute(() -> target.host().read(request, results::complete));
     return results;
+  }
+
+  @Override
+  public CompletableFuture<Optional<PageResult>> readPage(int loopIndex, PageRequest request) {
+    CompletableFuture<Optional<PageResult>> result = new CompletableFuture<>();
+    HostLoop target = hostLoops.get(loopIndex);
+    target.loop().execute(() -> target.host().readPage(request, result::complete));
+    return result;
   }
 
   @Override

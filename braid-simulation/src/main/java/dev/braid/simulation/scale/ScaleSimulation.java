@@ -10,7 +10,6 @@ import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
-import dev.braid.core.placement.JobState;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.cluster.Infrastructure;
@@ -89,8 +88,9 @@ final class ScaleSimulation {
     meter = new TrafficMeter(cluster);
     submission = shape.createJobShape().createSubmission(job.getPlan());
     taskCount =
-        JobState.countTasks(
-            submission.plan(), submission.parallelism(), submission.input(), submission.results());
+        submission.input().startOffsets().size()
+            + JobTopology.countViewAndSinkTasks(
+                submission.plan(), submission.parallelism(), submission.results());
   }
 
   long getTaskCount() {

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
+import dev.braid.state.table.RowMerger;
 import java.util.Arrays;
 
 /**
@@ -15,6 +16,7 @@ import java.util.Arrays;
  * bytes   key
  * varint  value length in bytes
  * bytes   the row's words as zigzag varints, then its blobs, if rows have any; otherwise without trailing zeros
+ * bytes   after blobs: the words beyond {@link RowMerger#getOriginalWidth}
  * </pre>
  */
 public final class EntryCursor {
@@ -83,11 +85,23 @@ public final class EntryCursor {
    * into {@code blobs}.
    */
   public void readValue(long[] target, int offset, int width, byte[][] blobs) {
+    readValue(target, offset, width, width, blobs);
+  }
+
+  /** Decodes the value of a row of {@code layout}. */
+  public void readValue(RowMerger layout, long[] target, byte[][] blobs) {
+    readValue(target, 0, layout.getOriginalWidth(), layout.getWidth(), blobs);
+  }
+
+  private void readValue(long[] target, int offset, int originalWidth, int width, byte[][] blobs) {
     ByteReader value = new ByteReader(getArray(), valueOffset, reader.getPosition() - valueOffset);
-    for (int word = 0; word < width; word++) {
+    for (int word = 0; word < originalWidth; word++) {
       target[offset + word] = value.hasRemaining() ? value.readSignedVarLong() : 0;
     }
     Blobs.readBlobs(value, blobs);
+    for (int word = originalWidth; word < width; word++) {
+      target[offset + word] = value.hasRemaining() ? value.readSignedVarLong() : 0;
+    }
     if (value.hasRemaining()) {
       throw new FormatException(
           "entry has more than " + width + " words and " + blobs.length + " blobs");

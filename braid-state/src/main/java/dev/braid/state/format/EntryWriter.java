@@ -21,7 +21,7 @@ final class EntryWriter {
     target.writeBytes(key, offset, length);
   }
 
-  void writeValue(long[] words, int offset, int width, byte[][] blobs) {
+  void writeValue(long[] words, int offset, int originalWidth, int width, byte[][] blobs) {
     int wordCount = width;
     while (blobs.length == 0 && wordCount > 0 && words[offset + wordCount - 1] == 0) {
       wordCount--;
@@ -34,8 +34,10 @@ final class EntryWriter {
       return;
     }
     value.clear();
-    value.writeWords(words, offset, wordCount);
+    int leadingCount = Math.min(wordCount, originalWidth);
+    value.writeWords(words, offset, leadingCount);
     Blobs.writeBlobs(blobs, value);
+    value.writeWords(words, offset + leadingCount, wordCount - leadingCount);
     target.writeSizedBytes(value.getArray(), 0, value.size());
   }
 }

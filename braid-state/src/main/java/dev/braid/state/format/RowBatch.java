@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.table.BlobTable;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
+import dev.braid.state.table.RowMerger;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.List;
 public final class RowBatch {
   private static final int EXPECTED_KEY_BYTES = 16;
 
+  private final int originalWidth;
   private final int width;
   private final ByteWriter keys;
   private final int[] keyOffsets;
@@ -22,6 +24,15 @@ public final class RowBatch {
   private int rowCount;
 
   public RowBatch(int width, int blobCount, int rowCapacity) {
+    this(width, width, blobCount, rowCapacity);
+  }
+
+  public RowBatch(RowMerger layout, int rowCapacity) {
+    this(layout.getOriginalWidth(), layout.getWidth(), layout.getBlobCount(), rowCapacity);
+  }
+
+  private RowBatch(int originalWidth, int width, int blobCount, int rowCapacity) {
+    this.originalWidth = originalWidth;
     this.blobs = new BlobTable(blobCount);
     this.blobBuffer = Blobs.createBlobs(blobCount);
     this.width = width;
@@ -118,7 +129,7 @@ public final class RowBatch {
   private void writeEntry(int row, EntryWriter entries) {
     entries.writeKey(keys.getArray(), keyOffsets[row], getKeyLength(row), deltaRows.get(row));
     blobs.readRow(row, blobBuffer);
-    entries.writeValue(words, row * width, width, blobBuffer);
+    entries.writeValue(words, row * width, originalWidth, width, blobBuffer);
   }
 
   private int getKeyLength(int row) {

@@ -123,10 +123,10 @@ public final class RunMerger {
     EntryCursor entry = getCursor(holders);
     long hash = hashes[Integer.numberOfTrailingZeros(holders)];
     if (entry.isDelta()) {
-      entry.readValue(mergedValue, 0, mergedValue.length, mergedBlobs);
+      entry.readValue(merger, mergedValue, mergedBlobs);
       boolean isDelta = true;
       for (int older = holders & (holders - 1); older != 0 && isDelta; older &= older - 1) {
-        getCursor(older).readValue(entryValue, 0, entryValue.length, entryBlobs);
+        getCursor(older).readValue(merger, entryValue, entryBlobs);
         merger.merge(mergedValue, 0, entryValue, 0);
         merger.mergeBlobs(mergedBlobs, entryBlobs, 0);
         isDelta = getCursor(older).isDelta();
@@ -137,7 +137,8 @@ public final class RunMerger {
           entry.getKeyOffset(),
           entry.getKeyLength(),
           isDelta && !includesOldestRun);
-      mergedEntryWriter.writeValue(mergedValue, 0, mergedValue.length, mergedBlobs);
+      mergedEntryWriter.writeValue(
+          mergedValue, 0, merger.getOriginalWidth(), mergedValue.length, mergedBlobs);
       output.addEntry(hash, mergedEntry.getArray(), 0, mergedEntry.size());
     } else {
       entry.copyEntry(hash, output);

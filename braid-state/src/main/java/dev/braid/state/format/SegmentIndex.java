@@ -64,14 +64,26 @@ public final class SegmentIndex {
 
   /** Returns the only block that can hold a key with {@code hash}, or {@link #NO_BLOCK}. */
   public int findBlock(long hash) {
-    if (!BloomFilter.mayContain(bytes, getEntryOffset(blockCount), hash)) {
-      return NO_BLOCK;
-    }
+    return BloomFilter.mayContain(bytes, getEntryOffset(blockCount), hash)
+        ? findFloorBlock(hash)
+        : NO_BLOCK;
+  }
+
+  public int getBlockCount() {
+    return blockCount;
+  }
+
+  public long getFirstHash(int block) {
+    return fields.getLong(getEntryOffset(block));
+  }
+
+  /** Returns the last block that starts at or before {@code hash}, or {@link #NO_BLOCK}. */
+  public int findFloorBlock(long hash) {
     int low = NO_BLOCK;
     int high = blockCount - 1;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
-      if (fields.getLong(getEntryOffset(middle)) <= hash) {
+      if (getFirstHash(middle) <= hash) {
         low = middle;
       } else {
         high = middle - 1;

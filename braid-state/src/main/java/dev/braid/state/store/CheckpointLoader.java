@@ -6,6 +6,7 @@ import dev.braid.state.format.CheckpointObject;
 import dev.braid.state.format.Manifest;
 import dev.braid.state.format.ObjectName;
 import dev.braid.state.format.Section;
+import dev.braid.state.table.RowMerger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -96,8 +97,11 @@ final class CheckpointLoader {
   }
 
   private void checkReferences(Checkpoint checkpoint, int attempt) {
-    checkWidth(
-        "lazy", checkpoint.manifest().lazyWidth(), context.specification.merger().getWidth());
+    RowMerger layout = context.specification.merger();
+    int lazyWidth = checkpoint.manifest().lazyWidth();
+    if (lazyWidth < layout.getOriginalWidth() || lazyWidth > layout.getWidth()) {
+      checkWidth("lazy", lazyWidth, layout.getWidth());
+    }
     checkWidth(
         "resident", checkpoint.manifest().residentWidth(), context.specification.residentWidth());
     for (Section section : checkpoint.manifest().listSections()) {

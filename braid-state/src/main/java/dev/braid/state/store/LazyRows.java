@@ -3,9 +3,11 @@ package dev.braid.state.store;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
+import dev.braid.state.PageRead;
 import dev.braid.state.table.KeyHash;
 import dev.braid.state.table.PagedRowTable;
 import java.util.Arrays;
+import java.util.List;
 
 /** The lazy table as the task sees it: rows in memory, and loads for those that are not whole. */
 final class LazyRows implements LazyTable {
@@ -14,6 +16,7 @@ final class LazyRows implements LazyTable {
   private final StoreContext context;
   private final RunSet runSet;
   private final SegmentReader segments;
+  private final ResidentRows resident;
   private final int width;
 
   LazyRows(
@@ -21,7 +24,9 @@ final class LazyRows implements LazyTable {
       MemoryTable table,
       RowLoader loader,
       RunSet runSet,
-      SegmentReader segments) {
+      SegmentReader segments,
+      ResidentRows resident) {
+    this.resident = resident;
     this.context = context;
     this.table = table;
     this.loader = loader;
@@ -123,6 +128,18 @@ final class LazyRows implements LazyTable {
   @Override
   public KeyScan scanKeys(int word, long sinceNanos) {
     return new RunScan(context, runSet, segments, word, sinceNanos);
+  }
+
+  @Override
+  public PageRead readPage(long fromHash, int maxRowCount) {
+    PageLoader pageLoader = new PageLoader(context, runSet, segments, fromHash, maxRowCount);
+    return () -> {
+      List<PageLoader.Slice> slices = pageLoader.pollSlices();
+      return slices == null
+          ? null
+          : new PageBuilder(context.specification.merger(), fromHash, maxRowCount)
+              .buildPage(slices, table, resident);
+    };
   }
 
   private boolean loadAndRead(int row, long[] target, LookupPriority priority) {

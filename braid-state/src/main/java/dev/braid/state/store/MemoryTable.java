@@ -190,7 +190,7 @@ final class MemoryTable {
     if (entry.isDelta()) {
       rows.setFlags(row, flags | STORED_DELTA | ((flags & DIRTY) != 0 ? RowFlags.REPEATED : 0));
     } else {
-      entry.readValue(scratch, 0, width, blobBuffer);
+      entry.readValue(merger, scratch, blobBuffer);
       completeRow(row, scratch, blobBuffer, false);
     }
   }
@@ -225,7 +225,7 @@ final class MemoryTable {
 
   /** Returns the batch that {@link #captureRows} fills with the dirty rows as they are now. */
   RowBatch beginSnapshot() {
-    RowBatch batch = new RowBatch(width, blobBuffer.length, dirtyRowCount);
+    RowBatch batch = new RowBatch(merger, dirtyRowCount);
     snapshot = batch;
     snapshotRows = dirtyRows;
     nextSnapshotRow = snapshotRows.nextSetBit(0);

@@ -53,7 +53,7 @@ final class RestoredStore {
     this.table = new MemoryTable(merger, context.memory, runs.isEmpty());
     this.blocks = new BlockReader(context, cache, segments, Run.sumBytes(runs));
     this.loader = new RowLoader(context, table, runSet, segments, blocks);
-    this.lazyRows = new LazyRows(context, table, loader, runSet, segments);
+    this.lazyRows = new LazyRows(context, table, loader, runSet, segments, resident);
     this.evictor = new RowEvictor(table, context.memory, this::reportMemory);
     this.downloader = new RunDownloader(context, table, segments, blocks, runs);
     this.compactor = new Compactor(context, runSet, cache, segments, blocks);

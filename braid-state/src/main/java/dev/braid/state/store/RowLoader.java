@@ -217,7 +217,7 @@ final class RowLoader {
       }
       EntryCursor entry = lookup.block;
       if (entry != null && entry.seekKey(lookup.key)) {
-        entry.readValue(entryValue, 0, entryValue.length, entryBlobs);
+        entry.readValue(context.specification.merger(), entryValue, entryBlobs);
         context.specification.merger().merge(lookup.value, 0, entryValue, 0);
         context.specification.merger().mergeBlobs(lookup.blobs, entryBlobs, 0);
         if (!entry.isDelta()) {

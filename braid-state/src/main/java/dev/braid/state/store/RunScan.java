@@ -98,7 +98,7 @@ final class RunScan implements KeyScan {
     long[] value = new long[width];
     byte[][] blobs = Blobs.createBlobs(context.specification.merger().getBlobCount());
     while (entries.advanceEntry()) {
-      entries.readValue(value, 0, width, blobs);
+      entries.readValue(context.specification.merger(), value, blobs);
       if (value[word] != 0) {
         selected.writeSizedBytes(
             entries.getArray(), entries.getKeyOffset(), entries.getKeyLength());

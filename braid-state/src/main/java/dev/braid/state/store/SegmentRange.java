@@ -53,11 +53,18 @@ record SegmentRange<T>(int offset, int length, Function<byte[], T> decoder) {
   }
 
   static SegmentRange<byte[]> ofBlock(SegmentIndex index, int block) {
+    return ofBlocks(index, block, block + 1);
+  }
+
+  static SegmentRange<byte[]> ofBlocks(SegmentIndex index, int firstBlock, int endBlock) {
+    int offset = index.getBlockOffset(firstBlock);
     return new SegmentRange<>(
-        index.getBlockOffset(block),
-        index.getBlockLength(block),
+        offset,
+        index.getBlockOffset(endBlock) - offset,
         bytes -> {
-          index.verifyBlock(block, bytes, 0);
+          for (int block = firstBlock; block < endBlock; block++) {
+            index.verifyBlock(block, bytes, index.getBlockOffset(block) - offset);
+          }
           return bytes;
         });
   }

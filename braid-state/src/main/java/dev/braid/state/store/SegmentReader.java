@@ -117,6 +117,17 @@ final class SegmentReader {
             : () -> fetchRange(segment, range, onContent, () -> {}));
   }
 
+  /** Reads from the disk cache or else the object store. A retired segment may give no result. */
+  <T> void readRange(Segment segment, SegmentRange<T> range, Consumer<T> onRead) {
+    cache.readRange(
+        segment,
+        range,
+        LookupPriority.BACKGROUND,
+        onRead,
+        () -> fetchRange(segment, range, onRead, () -> {}));
+    context.requestStep();
+  }
+
   /** Starts the index fetches and downloads that may start, and returns the next call's time. */
   long startFetches(long nowNanos) {
     long deadline = startIndexFetches(nowNanos);

@@ -2,6 +2,7 @@ package dev.braid.state.table;
 
 import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -90,6 +91,21 @@ public final class PagedRowTable {
       }
     }
     return NO_ROW;
+  }
+
+  /**
+   * Appends the rows of one shard of the index whose upper half of the hash is from {@code
+   * firstHash} to {@code lastHash}, each as that half above its row number. Returns the last hash
+   * that this covers.
+   */
+  public int listRows(int firstHash, int lastHash, LongList target) {
+    for (long entry : index.getBuckets(firstHash)) {
+      int hash = ShardedIndex.getHash(entry);
+      if (entry != 0 && hash >= firstHash && hash <= lastHash) {
+        target.add((long) hash << Integer.SIZE | ShardedIndex.getRow(entry));
+      }
+    }
+    return Math.min(lastHash, index.getLastHash(firstHash));
   }
 
   /** Loads all buckets and then all rows, so that their cache misses overlap. */

@@ -8,6 +8,14 @@ public interface RowMerger {
   /** Returns the number of words in a row. */
   int getWidth();
 
+  /**
+   * Returns the width with which the table was created. The other words were appended later, and
+   * are zero in older entries.
+   */
+  default int getOriginalWidth() {
+    return getWidth();
+  }
+
   /** Merges the words at {@code sourceOffset} into those at {@code targetOffset}. */
   void merge(long[] target, int targetOffset, long[] source, int sourceOffset);
 

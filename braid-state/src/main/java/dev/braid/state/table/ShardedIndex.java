@@ -58,6 +58,12 @@ final class ShardedIndex {
     return directory[getDirectoryIndex(hash)].buckets;
   }
 
+  /** Returns the highest signed hash of the shard that has {@code hash}. */
+  int getLastHash(int hash) {
+    int shardDepth = directory[getDirectoryIndex(hash)].depth;
+    return shardDepth == 0 ? Integer.MAX_VALUE : hash | (-1 >>> shardDepth);
+  }
+
   /** Returns the first row that has {@code hash}, or -1. */
   int findFirstRow(int hash) {
     long[] buckets = getBuckets(hash);

@@ -1,0 +1,144 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.read.PageServer;
+import dev.braid.state.LazyTable;
+import dev.braid.state.PageRead;
+import dev.braid.state.RestoredCheckpoint;
+import dev.braid.state.RowPage;
+import dev.braid.state.TaskStore;
+import dev.braid.state.table.KeyHash;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes an owner's existing rows to a sink that was added later, in the order of their hashes.
+ * Until the fill has reached a key, the key's changes are not queued.
+ *
+ * <p>A successor repeats the rows since the checkpoint, and the sink has to find them in its topic
+ * (R10). So the fill stays below a limit that a confirmed checkpoint holds, and a successor treats
+ * only the rows up to that limit as possibly written. See journal/added-views-and-sinks.md.
+ */
+final class SinkFill {
+  /** The limit is about this many rounds ahead of the position. */
+  private static final int LEAD_ROUND_COUNT = 16;
+
+  private final LazyTable table;
+  private final OwnedRows ownedRows;
+  private final OwnedRows.ChangeListener output;
+
+  /** The rows of the last page, pinned until they are loaded. */
+  private final IntArrayList loadingRows = new IntArrayList(0);
+
+  private final long restoredLimit;
+  private long position;
+  private long requestedLimit;
+  private long capturedLimit;
+  private long confirmedLimit;
+  private boolean isWaitingForLimit;
+  private @Nullable PageRead read;
+  private long roundNanos;
+  private int roundRowCount;
+
+  /** {@code metadata} is empty unless the restored checkpoint knows the sink. */
+  SinkFill(
+      TaskStore store,
+      OwnedRows ownedRows,
+      OwnedRows.ChangeListener output,
+      Optional<ByteReader> metadata) {
+    this.table = store.getLazyTable();
+    this.ownedRows = ownedRows;
+    this.output = output;
+    position = metadata.map(ByteReader::readLong).orElse(RowPage.START);
+    long storedLimit = metadata.map(ByteReader::readLong).orElse(RowPage.START);
+    // A corrupt newer checkpoint may have held any limit.
+    boolean isNewest = store.getRestoredCheckpoint().map(RestoredCheckpoint::isNewest).orElse(true);
+    restoredLimit = isNewest ? storedLimit : RowPage.END;
+    requestedLimit = restoredLimit;
+    capturedLimit = position;
+    confirmedLimit = position;
+  }
+
+  boolean isFinished() {
+    return position == RowPage.END;
+  }
+
+  boolean hasReached(byte[] key, int offset, int length) {
+    return isFinished() || KeyHash.hashKey(key, offset, length) < position;
+  }
+
+  /** Returns whether an earlier epoch may have sent rows that this one has yet to queue. */
+  boolean isRepeating() {
+    return position < restoredLimit;
+  }
+
+  boolean needsCheckpoint() {
+    return requestedLimit > capturedLimit;
+  }
+
+  void captureMetadata(ByteWriter metadata) {
+    capturedLimit = requestedLimit;
+    metadata.writeLong(position);
+    metadata.writeLong(capturedLimit);
+  }
+
+  void handleConfirmation() {
+    confirmedLimit = capturedLimit;
+    isWaitingForLimit = false;
+  }
+
+  /**
+   * Queues one page, and returns whether it did. It queues about {@code maxRoundRows} until {@code
+   * readyNanos} rises, the time at which every edge could last take a frame.
+   */
+  boolean queuePage(long readyNanos, int maxRoundRows) {
+    while (!loadingRows.isEmpty() && ownedRows.isLoaded(loadingRows.topInt())) {
+      table.unpinRow(loadingRows.popInt());
+    }
+    if (readyNanos > roundNanos) {
+      roundNanos = readyNanos;
+      roundRowCount = 0;
+    }
+    if (isFinished()
+        || isWaitingForLimit
+        || !loadingRows.isEmpty()
+        || roundRowCount >= maxRoundRows) {
+      return false;
+    }
+    if (read == null) {
+      read = ownedRows.readPage(position, Math.min(maxRoundRows, PageServer.MAX_ROW_COUNT));
+    }
+    RowPage page = read.pollPage();
+    if (page == null) {
+      return false;
+    }
+    raiseLimit(page, maxRoundRows);
+    isWaitingForLimit = page.endHash() > confirmedLimit;
+    if (isWaitingForLimit) {
+      return false;
+    }
+    read = null;
+    position = page.endHash();
+    for (byte[] key : ownedRows.completePage(page, 0).keys()) {
+      int row = table.acquireRow(key, 0, key.length);
+      table.pinRow(row);
+      loadingRows.add(row);
+      output.handleChange(row, key, 0, key.length);
+    }
+    roundRowCount += loadingRows.size();
+    return true;
+  }
+
+  /** Hashes are uniform, so a page tells how many of them a number of rows spans. */
+  private void raiseLimit(RowPage page, int maxRoundRows) {
+    double hashesPerRow = ((double) page.endHash() - position) / Math.max(1, page.rows().size());
+    double lead = hashesPerRow * maxRoundRows * LEAD_ROUND_COUNT;
+    if (page.endHash() + lead / 2 >= requestedLimit) {
+      // The conversion saturates at RowPage.END.
+      requestedLimit =
+          Math.max(Math.max(requestedLimit, page.endHash()), (long) (page.endHash() + lead));
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.ViewGroup;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.SourceColumn;
+import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.ViewPlan;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job file adds to a stored job. Views and sinks are matched by name, so their order in the
+ * file is free.
+ *
+ * @param addedSinks refer to the job's views, followed by {@code addedViews}
+ */
+public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<SinkPlan> addedSinks) {
+  /**
+   * Throws {@link OperationException} with the reason if {@code plan} differs by more than
+   * additions.
+   */
+  public static PlanChange comparePlans(JobTopology job, JobPlan plan) {
+    Map<String, ViewPlan> views = new LinkedHashMap<>();
+    plan.views().forEach(view -> views.put(view.name(), view));
+    List<String> viewNames = new ArrayList<>();
+    job.plan().views().forEach(view -> viewNames.add(view.name()));
+    checkSource(job, plan.source(), !viewNames.containsAll(views.keySet()));
+    for (ViewPlan view : job.plan().views()) {
+      checkUnchanged(job, "view '" + view.name() + "'", view, views.remove(view.name()));
+    }
+    viewNames.addAll(views.keySet());
+
+    Map<String, SinkPlan> sinks = new LinkedHashMap<>();
+    for (SinkPlan sink : plan.sinks()) {
+      int view = viewNames.indexOf(plan.views().get(sink.view()).name());
+      sinks.put(sink.name(), sink.withView(view, view < job.plan().views().size()));
+    }
+    for (SinkPlan sink : job.plan().sinks()) {
+      checkUnchanged(
+          job,
+          "sink '" + sink.name() + "'",
+          sink.withView(sink.view(), true),
+          sinks.remove(sink.name()));
+    }
+    return new PlanChange(plan.source(), List.copyOf(views.values()), List.copyOf(sinks.values()));
+  }
+
+  /** Throws {@link OperationException} unless {@code plan} is that of the cancelled {@code job}. */
+  public static void checkResumption(JobTopology job, JobPlan plan) {
+    if (!comparePlans(job, plan).isEmpty()) {
+      throw createRefusal(
+          job, "resume it with its previous SQL, then add views and sinks with an update");
+    }
+  }
+
+  public boolean isEmpty() {
+    return addedViews.isEmpty() && addedSinks.isEmpty();
+  }
+
+  /** Returns {@code job} with the additions, whose topics {@code update} describes. */
+  JobTopology applyTo(JobTopology job, JobUpdate update) {
+    JobPlan plan = job.plan();
+    List<ViewGroup> addedGroups =
+        addedViews.isEmpty()
+            ? List.of()
+            : List.of(new ViewGroup(plan.views().size(), source, update.startOffsets()));
+    List<ResultTopic> addedResults =
+        addedSinks.stream()
+            .map(sink -> Objects.requireNonNull(update.resultsBySink().get(sink.name())))
+            .toList();
+    return job.withStages(
+            new JobPlan(
+                plan.source(),
+                concatenateLists(plan.views(), addedViews),
+                concatenateLists(plan.sinks(), addedSinks)),
+            job.input().startOffsets(),
+            concatenateLists(job.results(), addedResults),
+            concatenateLists(job.addedGroups(), addedGroups))
+        .withPartitionCount(update.startOffsets().size());
+  }
+
+  private static void checkSource(JobTopology job, SourcePlan source, boolean addsViews) {
+    SourcePlan stored = job.getGroup(job.countGroups() - 1).source();
+    if (!source.name().equals(stored.name())
+        || !source.bootstrapServers().equals(stored.bootstrapServers())
+        || !source.topic().equals(stored.topic())) {
+      throw createRefusal(
+          job,
+          "its source must stay '%s', on topic '%s' at '%s'"
+              .formatted(stored.name(), stored.topic(), stored.bootstrapServers()));
+    }
+    for (int index = 0; index < stored.columns().size(); index++) {
+      SourceColumn column = stored.columns().get(index);
+      if (index >= source.columns().size() || !source.columns().get(index).equals(column)) {
+        throw createRefusal(
+            job,
+            "source column '"
+                + column.name()
+                + "' was removed, changed or moved, but columns can only be appended");
+      }
+    }
+    if (!addsViews && !source.equals(stored)) {
+      throw createRefusal(
+          job,
+          "new source columns, start_from and strict_types would apply only to views that are added with them");
+    }
+  }
+
+  private static <T> void checkUnchanged(
+      JobTopology job, String subject, T stored, @Nullable T submitted) {
+    if (submitted == null) {
+      throw createRefusal(job, subject + " is missing, and cannot be removed");
+    }
+    if (!submitted.equals(stored)) {
+      throw createRefusal(job, subject + " has changed, but a new definition needs a new name");
+    }
+  }
+
+  private static OperationException createRefusal(JobTopology job, String reason) {
+    return new OperationException(
+        OperationException.Reason.CONFLICT,
+        "job '%s' has the state of a different plan: %s".formatted(job.name(), reason));
+  }
+
+  private static <T> List<T> concatenateLists(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

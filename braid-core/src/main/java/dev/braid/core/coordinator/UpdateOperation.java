@@ -1,0 +1,48 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.StateDraft;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds views and sinks to a running job. It succeeds without a write if the job has them already.
+ */
+final class UpdateOperation implements Operation<JobTopology> {
+  private final JobUpdate update;
+
+  UpdateOperation(JobUpdate update) {
+    this.update = update;
+  }
+
+  @Override
+  public String getDescription() {
+    return "updating job " + update.job().name();
+  }
+
+  @Override
+  public @Nullable JobTopology evaluateState(ClusterState state, StateDraft draft) {
+    JobState job = state.findJob(update.job().id());
+    if (job == null || !job.isRunning()) {
+      throw new OperationException(
+          OperationException.Reason.CONFLICT,
+          "job '" + update.job().name() + "' is cancelled, and only a running job can be updated");
+    }
+    PlanChange change = PlanChange.comparePlans(job.getTopology(), update.plan());
+    if (change.isEmpty()) {
+      return job.getTopology();
+    }
+    JobTopology updated = change.applyTo(job.getTopology(), update);
+    try {
+      JobSubmission.checkTaskCount(updated.name(), updated.countTasks());
+    } catch (IllegalArgumentException excess) {
+      throw new OperationException(
+          OperationException.Reason.CONFLICT, String.valueOf(excess.getMessage()));
+    }
+    SubmitOperation.checkResultTopics(state, updated);
+    draft.putJob(JobDefinition.of(updated, JobDefinition.Phase.RUNNING));
+    return null;
+  }
+}

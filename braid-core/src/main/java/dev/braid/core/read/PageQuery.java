@@ -1,0 +1,19 @@
+package dev.braid.core.read;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.Payload;
+
+/** The wire form of a {@link PageRequest}. */
+record PageQuery(long readId, long fromHash, int maxRowCount) implements Payload {
+  static PageQuery readFrom(ByteReader reader) {
+    return new PageQuery(reader.readLong(), reader.readLong(), reader.readVarInt());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeLong(readId);
+    writer.writeLong(fromHash);
+    writer.writeVarLong(maxRowCount);
+  }
+}

@@ -1,0 +1,109 @@
+package dev.braid.core.read;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageHeader;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.Outbox;
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.JobPlacement;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The asking side of exports on one event loop. It repeats each query to the owner's current epoch
+ * until the timeout. As with {@link ReadRouter}, a reply was computed after its read began (P2).
+ */
+public final class PageRouter {
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final class PendingPage {
+    final PageRequest request;
+    final Consumer<Optional<PageResult>> onResult;
+    final long endNanos;
+    long retryNanos = Long.MIN_VALUE;
+
+    PendingPage(PageRequest request, Consumer<Optional<PageResult>> onResult, long nowNanos) {
+      this.request = request;
+      this.onResult = onResult;
+      this.endNanos = nowNanos + request.timeoutNanos();
+    }
+  }
+
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final Outbox outbox;
+  private final IntFunction<@Nullable JobPlacement> jobs;
+
+  /** Ids are random, so that a late reply to an earlier process matches no read. */
+  private final Long2ObjectLinkedOpenHashMap<PendingPage> reads =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  public PageRouter(
+      Clock clock,
+      RandomGenerator random,
+      Outbox outbox,
+      IntFunction<@Nullable JobPlacement> jobs) {
+    this.clock = clock;
+    this.random = random;
+    this.outbox = outbox;
+    this.jobs = jobs;
+  }
+
+  public void startRead(PageRequest request, Consumer<Optional<PageResult>> onResult) {
+    reads.put(random.nextLong(), new PendingPage(request, onResult, clock.getNanos()));
+  }
+
+  public void handleReply(Message message) {
+    PageReply reply = PageReply.readFrom(message.payload());
+    PendingPage read = reads.remove(reply.readId());
+    if (read != null) {
+      read.onResult.accept(Optional.of(reply.page()));
+    }
+  }
+
+  /** Ends or sends the reads that are due, and returns the time of the next call. */
+  public long step(long nowNanos) {
+    long deadline = Clock.NEVER;
+    if (reads.isEmpty()) {
+      return deadline;
+    }
+    for (long readId : reads.keySet().toLongArray()) {
+      PendingPage read = reads.get(readId);
+      if (nowNanos >= read.endNanos) {
+        reads.remove(readId);
+        read.onResult.accept(Optional.empty());
+        continue;
+      }
+      if (nowNanos >= read.retryNanos) {
+        read.retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+        sendQuery(readId, read.request);
+      }
+      deadline = Math.min(deadline, Math.min(read.retryNanos, read.endNanos));
+    }
+    return deadline;
+  }
+
+  public void close() {
+    while (!reads.isEmpty()) {
+      reads.removeFirst().onResult.accept(Optional.empty());
+    }
+  }
+
+  private void sendQuery(long readId, PageRequest request) {
+    JobPlacement job = jobs.apply(request.jobId());
+    Endpoint endpoint = job == null ? null : job.getEndpoint(request.owner());
+    if (endpoint != null) {
+      outbox.addMessage(
+          endpoint,
+          new MessageHeader(MessageType.PAGE_QUERY, request.jobId(), request.owner()),
+          request.owner(),
+          new PageQuery(readId, request.fromHash(), request.maxRowCount()));
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.braid.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.read.PageRequest;
+import dev.braid.core.read.PageResult;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Request;
+import dev.braid.server.http.Response;
+import dev.braid.server.runtime.SystemClock;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Builds one reply of an export from the pages of consecutive owners, on the request's event loop.
+ */
+final class ExportPage {
+  private static final int DEFAULT_ROW_LIMIT = 1_000;
+  private static final int MAX_ROW_LIMIT = 10_000;
+
+  /** A reply takes no further page of an owner from this size on. */
+  private static final int TARGET_REPLY_BYTES = 2 << 20;
+
+  private final LocalTasks tasks;
+  private final int loopIndex;
+  private final JobTopology job;
+  private final int view;
+  private final ViewCodec codec;
+  private final int rowLimit;
+  private final ExportCursor start;
+  private final ByteWriter json = new ByteWriter();
+  private final CompletableFuture<Response> reply = new CompletableFuture<>();
+  private ExportCursor cursor;
+  private int rowCount;
+
+  ExportPage(LocalTasks tasks, Request request, JobTopology job, int view, ViewCodec codec) {
+    this.tasks = tasks;
+    this.loopIndex = request.loopIndex();
+    this.job = job;
+    this.view = view;
+    this.codec = codec;
+    String limit = request.findParameter("limit");
+    rowLimit =
+        limit == null
+            ? DEFAULT_ROW_LIMIT
+            : (int) Request.parseLong("limit", limit, 1, MAX_ROW_LIMIT);
+    start = ExportCursor.parseCursor(request.findParameter("cursor"), job, view);
+    cursor = start;
+  }
+
+  CompletableFuture<Response> readRows(ReadLimiter limiter, long timeoutMillis) {
+    // The limiter counts four copies of these bytes. The reply's buffer, which doubles, makes as
+    // many.
+    return limiter.runRead(
+        0,
+        TARGET_REPLY_BYTES,
+        () -> {
+          writeText("{\"rows\":[");
+          requestPage(
+              SystemClock.INSTANCE.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+          return reply;
+        });
+  }
+
+  private void requestPage(long deadlineNanos) {
+    PageRequest request =
+        new PageRequest(
+            job.id(),
+            new TaskId(TaskKind.AGGREGATE, view, cursor.owner()),
+            cursor.hash(),
+            rowLimit - rowCount,
+            deadlineNanos - SystemClock.INSTANCE.getNanos());
+    var unused =
+        tasks
+            .readPage(loopIndex, request)
+            .thenAccept(page -> handlePage(page, deadlineNanos))
+            .whenComplete(
+                (ignored, failure) -> {
+                  if (failure != null) {
+                    reply.completeExceptionally(failure);
+                  }
+                });
+  }
+
+  private void handlePage(Optional<PageResult> page, long deadlineNanos) {
+    if (page.isEmpty() && cursor.equals(start)) {
+      throw HttpException.ofUnavailable("the rows at this cursor are recovering");
+    }
+    page.ifPresent(this::writeRows);
+    boolean isAtEnd = cursor.owner() == job.parallelism().aggregateCount();
+    if (page.isPresent() && !isAtEnd && rowCount < rowLimit && json.size() < TARGET_REPLY_BYTES) {
+      requestPage(deadlineNanos);
+      return;
+    }
+    writeText("],\"next_cursor\":" + (isAtEnd ? "null" : '"' + cursor.formatCursor() + '"') + "}");
+    reply.complete(Response.ofEncodedJson(HttpResponseStatus.OK, json.toByteArray()));
+  }
+
+  private void writeRows(PageResult page) {
+    for (int index = 0; index < page.keys().size(); index++) {
+      if (rowCount++ > 0) {
+        json.writeByte(',');
+      }
+      codec.writeRow(page.keys().get(index), page.rows().get(index), json);
+    }
+    cursor = cursor.advanceTo(page.endHash());
+  }
+
+  private void writeText(String text) {
+    ViewCodec.writeRaw(text.getBytes(UTF_8), json);
+  }
+}
