@@ -51,3 +51,20 @@ connections. They use the nodes' HTTP ports. A worker probes the coordinators in
 to the first that is ready. Trying one after the other would cost a timeout for a paused one, and
 would leave a command in its socket, to run when it wakes. With one coordinator stopped, three status
 requests took 57 to 86 ms.
+
+## Pings on demand
+
+Both ends of each connection sent a ping after 700 ms without a write. With 400 peers that was more packets than an idle job
+itself sends. Now a write includes a ping if nothing has been received for 1 s, and the peer replies. An edge that carries one
+notice every 750 ms so has 2.0 segments a second in place of 4.1, by calculation, and an unused connection 0.1 to 0.2 in place of 2.9. A
+connection is silent once a ping has had no reply for 1.3 s, which is the pause that was tolerated before. A cut is noticed after
+1.3 to 2.3 s, where it was 1.3 to 2.0.
+
+A ping can queue behind megabytes on a slow network, so a receiver also replies unasked after 1.2 s of data.
+
+## The first connection gets more time
+
+At a job's start every worker dials every worker that has a source. Thousands of TLS handshakes on a new JVM take longer than
+the 2 s that a handshake had, and each abandoned one would be dialed again. The failures would also be reported as broken links, and
+get the busiest healthy worker revoked. So a peer that has never been connected gets 20 s for its handshake, and is reported
+no sooner than 10 s after the first packet. That was changed from reading the code, before it could happen.

@@ -38,7 +38,7 @@ public final class NodeTls {
   private static final String NODE_NAME = "node.braid.invalid";
 
   private static final List<String> LOOPBACK_HOSTS = List.of("localhost", "127.0.0.1", "::1");
-  private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+  private static final long HANDSHAKE_TIMEOUT_MILLIS = 20_000;
   private static final byte HANDSHAKE_RECORD_TYPE = 22;
   private static final int MAX_CLIENT_HELLO_BYTES = 16 << 10;
 

@@ -3,6 +3,7 @@ package dev.braid.server.transport;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.channel.PacketSender;
 import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.security.NodeTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -10,11 +11,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.NotSslRecordException;
-import io.netty.handler.timeout.IdleState;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -22,30 +21,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * One TCP connection, dialed or accepted: its handshake, its frames and its pings.
  *
- * <p>A connection that receives nothing for a while is <i>silent</i>. It carries no more packets,
+ * <p>A connection whose ping is not answered in time is <i>silent</i>. It carries no more packets,
  * but stays open until it is replaced. A paused peer thus wakes to an open connection, and does not
  * take this node for dead.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Connection extends ByteToMessageDecoder {
-  private static final long PING_INTERVAL_MILLIS = 700;
-  private static final long SILENCE_TIMEOUT_MILLIS = 2_000;
-  static final long HANDSHAKE_TIMEOUT_MILLIS = 2_000;
+  /** Keeps the state of firewalls, and finds unused connections whose peer is gone. */
+  private static final long KEEP_ALIVE_INTERVAL_MILLIS = 20_000;
 
-  /** A silent connection closes after this many silence timeouts in a row. */
-  private static final int MAX_SILENT_PERIODS = 300;
+  /**
+   * A new job or a new worker opens thousands of connections at once, whose TLS handshakes queue
+   * for seconds. Abandoning them would only lengthen the queue.
+   */
+  static final long FIRST_HANDSHAKE_TIMEOUT_MILLIS = 20_000;
+
+  static final long REPEATED_HANDSHAKE_TIMEOUT_MILLIS = 2_000;
 
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(256 << 10, 1 << 20);
 
   private final Transport transport;
   private final Channel channel;
+  private final Liveness liveness = new Liveness();
 
   /** Null for an accepted connection until the handshake names the peer. */
   private @Nullable PeerLink link;
 
   private boolean isEstablished;
-  private int silentPeriodCount;
 
   /** Takes over {@code channel}, which is not registered yet. */
   Connection(Transport transport, Channel channel, @Nullable PeerLink dialingLink) {
@@ -62,12 +65,7 @@ final class Connection extends ByteToMessageDecoder {
                   ? tls.createAcceptingHandler(channel.alloc())
                   : tls.createDialingHandler(channel.alloc()));
     }
-    channel
-        .pipeline()
-        .addLast(
-            new IdleStateHandler(
-                SILENCE_TIMEOUT_MILLIS, PING_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS),
-            this);
+    channel.pipeline().addLast(this);
   }
 
   Channel getChannel() {
@@ -75,27 +73,45 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   boolean isSilent() {
-    return silentPeriodCount > 0;
+    return liveness.isSilent(SystemClock.INSTANCE.getNanos());
   }
 
   /** Writes {@code frames}, which take {@code sizeBytes} in all, with one system call. */
   void writeFrames(List<Frame> frames, int sizeBytes) {
-    ByteBuf buffer = channel.alloc().ioBuffer(sizeBytes);
+    ByteBuf buffer = channel.alloc().ioBuffer(Frame.PING.getSizeBytes() + sizeBytes);
+    if (isEstablished && liveness.maybeStartPing(SystemClock.INSTANCE.getNanos())) {
+      Frame.PING.writeTo(buffer);
+    }
     frames.forEach(frame -> frame.writeTo(buffer));
+    liveness.recordWrite();
     channel.writeAndFlush(buffer, channel.voidPromise());
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     writeFrame(transport.getOwner().createHandshake().encodeFrame());
-    context
-        .executor()
-        .schedule(this::closeUnlessEstablished, HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    long timeoutMillis =
+        link != null && link.hasEverConnected()
+            ? REPEATED_HANDSHAKE_TIMEOUT_MILLIS
+            : FIRST_HANDSHAKE_TIMEOUT_MILLIS;
+    cancelOnClose(
+        context
+            .executor()
+            .schedule(this::closeUnlessEstablished, timeoutMillis, TimeUnit.MILLISECONDS));
+    cancelOnClose(
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                this::checkLiveness,
+                KEEP_ALIVE_INTERVAL_MILLIS,
+                KEEP_ALIVE_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS));
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-    silentPeriodCount = 0;
+    long nowNanos = SystemClock.INSTANCE.getNanos();
+    liveness.recordReceipt(nowNanos);
     if (!channel.isOpen()) {
       input.skipBytes(input.readableBytes());
       return;
@@ -105,10 +121,21 @@ final class Connection extends ByteToMessageDecoder {
     }
     Frame frame =
         Frame.readFrom(input, isEstablished ? PacketSender.MAX_PACKET_BYTES : Handshake.MAX_BYTES);
-    if (frame != null && !isEstablished) {
-      handleHandshake(Handshake.decodeFrame(frame));
-    } else if (frame != null && frame.stream() != Frame.PING_STREAM) {
-      transport.receiveFrame(frame);
+    if (!isEstablished) {
+      if (frame != null) {
+        handleHandshake(Handshake.decodeFrame(frame));
+      }
+    } else if (frame != null && frame.stream() == Frame.PING_STREAM) {
+      if (frame.payload().length == 0) {
+        writePingReply();
+      }
+    } else {
+      if (frame != null) {
+        transport.receiveFrame(frame);
+      }
+      if (liveness.recordPacketBytes(nowNanos)) {
+        writePingReply();
+      }
     }
   }
 
@@ -116,17 +143,6 @@ final class Connection extends ByteToMessageDecoder {
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (link != null && channel.isWritable()) {
       link.scheduleFlush();
-    }
-  }
-
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent idle && idle.state() == IdleState.READER_IDLE) {
-      if (++silentPeriodCount >= MAX_SILENT_PERIODS) {
-        channel.close();
-      }
-    } else if (event instanceof IdleStateEvent && channel.isWritable()) {
-      writeFrame(Frame.PING);
     }
   }
 
@@ -159,8 +175,28 @@ final class Connection extends ByteToMessageDecoder {
     link.addConnection(this);
   }
 
+  private void writePingReply() {
+    if (channel.isWritable()) {
+      writeFrame(Frame.PING_REPLY);
+    }
+  }
+
   private void writeFrame(Frame frame) {
     writeFrames(List.of(frame), frame.getSizeBytes());
+  }
+
+  /** Sends a ping if one is due, or closes the connection if its peer has long been silent. */
+  void checkLiveness() {
+    long nowNanos = SystemClock.INSTANCE.getNanos();
+    if (liveness.isExpired(nowNanos)) {
+      channel.close();
+    } else if (isEstablished && liveness.maybeStartPing(nowNanos)) {
+      writeFrame(Frame.PING);
+    }
+  }
+
+  private void cancelOnClose(Future<?> timer) {
+    channel.closeFuture().addListener(closed -> timer.cancel(false));
   }
 
   private void closeUnlessEstablished() {

@@ -27,6 +27,12 @@ final class PeerLink {
   private static final long MAX_BACKOFF_MILLIS = 200;
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /**
+   * A network may need seconds for the first packets between many machines, to resolve addresses or
+   * to open tunnels. A report would get a healthy worker revoked.
+   */
+  private static final long FIRST_REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Transport transport;
   private final String address;
   private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
@@ -38,6 +44,7 @@ final class PeerLink {
   private @Nullable Connection dialedConnection;
 
   private boolean isBackingOff;
+  private boolean hasEverConnected;
 
   /** Zero unless the last attempt to connect failed. */
   private long backoffMillis;
@@ -47,6 +54,7 @@ final class PeerLink {
   PeerLink(Transport transport, String address) {
     this.transport = transport;
     this.address = address;
+    nextReportNanos = SystemClock.INSTANCE.getNanos() + FIRST_REPORT_DELAY_NANOS;
   }
 
   /** Queues {@code frame} from any thread, or drops it if the queue is full. */
@@ -66,6 +74,10 @@ final class PeerLink {
     }
   }
 
+  boolean hasEverConnected() {
+    return hasEverConnected;
+  }
+
   boolean isUnused() {
     return connections.isEmpty() && dialedConnection == null && !isBackingOff && queue.isEmpty();
   }
@@ -74,6 +86,10 @@ final class PeerLink {
   void addConnection(Connection connection) {
     connections.stream().filter(Connection::isSilent).forEach(this::scheduleClose);
     connections.add(connection);
+    if (!hasEverConnected) {
+      hasEverConnected = true;
+      nextReportNanos = SystemClock.INSTANCE.getNanos();
+    }
     if (connection.equals(dialedConnection)) {
       dialedConnection = null;
     }
@@ -97,7 +113,8 @@ final class PeerLink {
     transport
         .getLoop()
         .getIoLoop()
-        .schedule(closeUnlessNeeded, Connection.HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        .schedule(
+            closeUnlessNeeded, Connection.REPEATED_HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void removeConnection(Connection connection) {
@@ -127,6 +144,7 @@ final class PeerLink {
   /** Writes one batch, so that a busy peer does not delay the others. */
   private void writeBatch(Connection connection) {
     if (!connection.getChannel().isWritable()) {
+      connection.checkLiveness();
       return;
     }
     List<Frame> frames = new ArrayList<>();

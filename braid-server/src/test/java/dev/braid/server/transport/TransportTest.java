@@ -58,6 +58,30 @@ class TransportTest {
   }
 
   @Test
+  void oneWayTrafficKeepsItsConnection() throws InterruptedException {
+    long endNanos =
+        System.nanoTime() + 2 * Liveness.PING_DELAY_NANOS + Liveness.REPLY_TIMEOUT_NANOS;
+    while (System.nanoTime() < endNanos) {
+      sender.transport.sendPacket(receiver.address, 1, new byte[1]);
+      receiver.received.take();
+    }
+
+    assertThat(sender.transport.getCounters().openedConnections().sum()).isEqualTo(1);
+  }
+
+  @Test
+  void slowFirstHandshakeLosesNoPacketAndIsNotReported() throws InterruptedException {
+    receiver.pauseLoop();
+    sender.transport.sendPacket(receiver.address, 7, new byte[1]);
+    Thread.sleep(Connection.REPEATED_HANDSHAKE_TIMEOUT_MILLIS + 500);
+    sender.transport.sendPacket(receiver.address, 8, new byte[1]);
+    receiver.resumeLoop();
+
+    assertThat(receiver.received.take().stream()).isEqualTo(7);
+    assertThat(sender.brokenLinks).isEmpty();
+  }
+
+  @Test
   void deadPeerIsReportedAndItsSuccessorIsReached() throws Exception {
     sender.sendUntilEvent(receiver, 1, receiver.received);
     receiver.close();
