@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 public interface JobPlacement {
   JobTopology getTopology();
 
+  /** Returns the number of the cluster's workers, with or without a task of this job. */
+  int countWorkers();
+
   /** Returns the task's current epoch. The first is 1, and 0 means that it was never placed. */
   int getEpoch(TaskId task);
 

@@ -36,6 +36,11 @@ public final class JobState implements JobPlacement {
     return session == null ? null : new Endpoint(session.getNode().address(), tasks.getLoop(task));
   }
 
+  @Override
+  public int countWorkers() {
+    return sessions.size();
+  }
+
   public int getId() {
     return getTopology().id();
   }

@@ -72,7 +72,8 @@ public final class TaskPlacer {
 
   /**
    * Returns the workers that host sources. More are added, from all racks in turn, only once a
-   * quarter is missing, so that one lost worker's sources spread over the others.
+   * quarter is missing, so that one lost worker's sources spread over the others. A rack's largest
+   * workers come first, since a source sends to all workers.
    */
   private static List<WorkerLoad> selectSourceWorkers(List<WorkerLoad> workers) {
     int targetCount = Math.max(MIN_SOURCE_WORKER_COUNT, workers.size() / WORKERS_PER_SOURCE_WORKER);
@@ -90,7 +91,10 @@ public final class TaskPlacer {
     Map<Integer, List<WorkerLoad>> workersByRank = new TreeMap<>();
     workers.stream()
         .filter(worker -> !worker.hostsSource())
-        .sorted(Comparator.comparingDouble(WorkerLoad::getTasksPerLoop))
+        .sorted(
+            Comparator.comparingInt(WorkerLoad::getLoopCount)
+                .reversed()
+                .thenComparingDouble(WorkerLoad::getTasksPerLoop))
         .forEachOrdered(
             worker -> {
               int rank = rackRanks.merge(worker.getRack(), 1, Integer::sum);

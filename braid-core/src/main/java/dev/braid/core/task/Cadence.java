@@ -6,14 +6,26 @@ import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * When a task sends its periodic messages. The intervals of {@link TaskSettings} grow with the
- * number of a source's receivers, since each round costs something for each of them. All tasks of a
- * worker use the same ticks, so that their messages share packets. See journal/pairs-of-tasks.md.
+ * numbers of workers and of a source's receivers, since a round costs a packet for each worker and
+ * an entry for each receiver. All tasks of a worker use the same ticks, so that their messages
+ * share packets. See journal/pairs-of-tasks.md and journal/many-machines.md.
  */
 public final class Cadence {
   private static final int RECEIVERS_PER_FLUSH_FACTOR = 128;
+  private static final int WORKERS_PER_FLUSH_FACTOR = 8;
   private static final int MAX_FLUSH_FACTOR = 8;
+
+  /** From this many workers on, the flush interval doubles once more. */
+  private static final int DOUBLE_FLUSH_WORKER_COUNT = 400;
+
   private static final int RECEIVERS_PER_NOTICE_FACTOR = 2048;
-  private static final int MAX_NOTICE_FACTOR = 4;
+  private static final int DOUBLE_NOTICE_WORKER_COUNT = 24;
+
+  /**
+   * {@code complete_through} ages by a progress interval at the source, and by a notice interval on
+   * each of two edges. Their sum must stay below 2 s.
+   */
+  private static final int MAX_NOTICE_FACTOR = 3;
 
   private final TaskSettings settings;
   private final long phaseNanos;
@@ -21,15 +33,23 @@ public final class Cadence {
   private final int noticeFactor;
 
   /** {@code workerAddress} shifts the ticks, so that workers with one clock do not send at once. */
-  Cadence(TaskSettings settings, JobTopology topology, String workerAddress) {
+  Cadence(TaskSettings settings, JobTopology topology, int workerCount, String workerAddress) {
     Parallelism parallelism = topology.parallelism();
     int receiverCount =
         topology.plan().views().size()
             * (parallelism.aggregateCount() + parallelism.partialCount());
     this.settings = settings;
     phaseNanos = HashCommon.murmurHash3((long) workerAddress.hashCode()) >>> 2;
-    flushFactor = computeFactor(receiverCount / RECEIVERS_PER_FLUSH_FACTOR, MAX_FLUSH_FACTOR);
-    noticeFactor = computeFactor(receiverCount / RECEIVERS_PER_NOTICE_FACTOR, MAX_NOTICE_FACTOR);
+    // The added quarter keeps the factor of a cluster of 64 workers that has lost a few.
+    int workerRatio = (workerCount + workerCount / 4) / WORKERS_PER_FLUSH_FACTOR;
+    flushFactor =
+        computeFactor(
+                Math.max(receiverCount / RECEIVERS_PER_FLUSH_FACTOR, workerRatio), MAX_FLUSH_FACTOR)
+            * (workerCount >= DOUBLE_FLUSH_WORKER_COUNT ? 2 : 1);
+    noticeFactor =
+        Math.max(
+            computeFactor(receiverCount / RECEIVERS_PER_NOTICE_FACTOR, MAX_NOTICE_FACTOR),
+            workerCount >= DOUBLE_NOTICE_WORKER_COUNT ? 2 : 1);
   }
 
   /** Returns when a source that has sent a batch at {@code nowNanos} may send the next. */
@@ -61,7 +81,10 @@ public final class Cadence {
     return earliestNanos + intervalNanos - Math.floorMod(earliestNanos - phaseNanos, intervalNanos);
   }
 
-  /** Factors are powers of two, so that the ticks of jobs of different sizes coincide. */
+  /**
+   * Factors below {@code maxFactor} are powers of two, so that the ticks of jobs of different sizes
+   * coincide.
+   */
   private static int computeFactor(int ratio, int maxFactor) {
     return Math.min(maxFactor, Integer.highestOneBit(Math.max(1, ratio)));
   }

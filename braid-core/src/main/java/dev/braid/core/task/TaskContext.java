@@ -23,7 +23,7 @@ public final class TaskContext {
   private final int epoch;
   private final Consumer<Runnable> eventHandler;
   private final KeyRouter router;
-  private final Cadence cadence;
+  private Cadence cadence;
   private JobPlacement placement;
   private JobTopology topology;
   private final long baseSubscriptionId;
@@ -51,9 +51,7 @@ public final class TaskContext {
     this.epoch = epoch;
     this.eventHandler = eventHandler;
     this.router = new KeyRouter(placement.getTopology());
-    this.cadence =
-        new Cadence(
-            services.settings(), placement.getTopology(), services.outbox().getOrigin().address());
+    this.cadence = createCadence(services, placement);
     this.baseSubscriptionId = (2L * epoch + (isLoadedAfterFence ? 1 : 0)) << 32;
   }
 
@@ -114,6 +112,7 @@ public final class TaskContext {
   public void setPlacement(JobPlacement placement) {
     this.placement = placement;
     this.topology = selectTopology(placement, id);
+    cadence = createCadence(services, placement);
   }
 
   /**
@@ -176,5 +175,13 @@ public final class TaskContext {
   private static JobTopology selectTopology(JobPlacement placement, TaskId id) {
     JobTopology job = placement.getTopology();
     return id.kind() == TaskKind.SOURCE ? job.selectGroup(id.stage()) : job;
+  }
+
+  private static Cadence createCadence(LoopServices services, JobPlacement placement) {
+    return new Cadence(
+        services.settings(),
+        placement.getTopology(),
+        placement.countWorkers(),
+        services.outbox().getOrigin().address());
   }
 }

@@ -71,6 +71,11 @@ public final class WarmUpJob {
     }
 
     @Override
+    public int countWorkers() {
+      return 1;
+    }
+
+    @Override
     public int getEpoch(TaskId task) {
       return epoch;
     }

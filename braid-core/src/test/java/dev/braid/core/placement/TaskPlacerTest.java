@@ -89,6 +89,17 @@ class TaskPlacerTest {
         .allMatch(tasks -> tasks.size() <= 2);
   }
 
+  @Test
+  void largeClusterPacksSourcesOnItsLargestWorkers() {
+    addWorkers(300, 40, 1);
+    addWorkers(32, 32, 4);
+    addJob(128, 600);
+
+    assertThat(countTasks(TaskKind.SOURCE, TaskPlacement::session).keySet())
+        .hasSize(32)
+        .allMatch(session -> (int) session > 300);
+  }
+
   private void addWorkers(int workerCount, int rackCount, int loopCount) {
     StateDraft draft = new StateDraft(state);
     for (int index = 0; index < workerCount; index++) {

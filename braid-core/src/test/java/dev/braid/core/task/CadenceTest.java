@@ -14,14 +14,18 @@ class CadenceTest {
 
   @ParameterizedTest
   @CsvSource({
-    "8, 10, 250, 2000",
-    "256, 40, 250, 2000",
-    "3000, 80, 500, 8000",
-    "19000, 80, 1000, 32000"
+    "8, 4, 10, 250, 2000",
+    "8, 12, 10, 250, 2000",
+    "256, 4, 40, 250, 2000",
+    "32, 16, 20, 250, 2000",
+    "128, 64, 80, 500, 8000",
+    "128, 60, 80, 500, 8000",
+    "3000, 4, 80, 500, 8000",
+    "19000, 2000, 160, 750, 18000"
   })
-  void intervalsGrowWithTheNumberOfReceivers(
-      int aggregateCount, long flushMillis, long noticeMillis, long statusMillis) {
-    Cadence cadence = createCadence(aggregateCount, "a:1");
+  void intervalsGrowWithTheNumbersOfReceiversAndWorkers(
+      int aggregateCount, int workerCount, long flushMillis, long noticeMillis, long statusMillis) {
+    Cadence cadence = createCadence(aggregateCount, workerCount, "a:1");
 
     assertThat(measurePeriodMillis(cadence::getNextFlushNanos)).isEqualTo(flushMillis);
     assertThat(measurePeriodMillis(cadence::getNextNoticeNanos)).isEqualTo(noticeMillis);
@@ -29,13 +33,23 @@ class CadenceTest {
   }
 
   @Test
+  void completeThroughOfTheLargestJobAgesByLessThanTwoSeconds() {
+    long noticeMillis =
+        measurePeriodMillis(createCadence(90_000, 10_000, "a:1")::getNextNoticeNanos);
+
+    assertThat(TaskSettings.DEFAULT.progressIntervalNanos() / MILLISECOND + 2 * noticeMillis)
+        .isLessThan(2000);
+  }
+
+  @Test
   void tasksOfOneWorkerMeetAtATickThatOtherWorkersDoNotShare() {
-    long tickNanos = createCadence(8, "a:1").getNextNoticeNanos(0);
+    long tickNanos = createCadence(8, 4, "a:1").getNextNoticeNanos(0);
     long nextTickNanos = tickNanos + 250 * MILLISECOND;
 
-    assertThat(createCadence(8, "a:1").getNextNoticeNanos(tickNanos + 100 * MILLISECOND))
+    assertThat(createCadence(8, 4, "a:1").getNextNoticeNanos(tickNanos + 100 * MILLISECOND))
         .isEqualTo(nextTickNanos);
-    assertThat(createCadence(8, "b:1").getNextNoticeNanos(tickNanos)).isNotEqualTo(nextTickNanos);
+    assertThat(createCadence(8, 4, "b:1").getNextNoticeNanos(tickNanos))
+        .isNotEqualTo(nextTickNanos);
   }
 
   private static long measurePeriodMillis(LongUnaryOperator findNextNanos) {
@@ -43,10 +57,11 @@ class CadenceTest {
     return (findNextNanos.applyAsLong(tickNanos) - tickNanos) / MILLISECOND;
   }
 
-  private static Cadence createCadence(int aggregateCount, String address) {
+  private static Cadence createCadence(int aggregateCount, int workerCount, String address) {
     return new Cadence(
         TaskSettings.DEFAULT,
         SampleTopologies.createTopology(Parallelism.ofAggregateCount(aggregateCount), 4, 4),
+        workerCount,
         address);
   }
 }
