@@ -77,7 +77,10 @@ class Clients:
         return arguments
 
     def format_load_arguments(self) -> list[str]:
-        return ["--load", self.options.load, f"--start-at={self.options.start_at}"]
+        arguments = ["--load", self.options.load, f"--start-at={self.options.start_at}"]
+        if self.options.sellers is not None:
+            arguments += [f"--sellers={self.options.sellers}"]
+        return arguments
 
     def run_program(self, program: str, subcommand: str, arguments: list[str]) -> int:
         variables = {}

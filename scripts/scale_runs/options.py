@@ -22,6 +22,7 @@ class Options(argparse.Namespace):
     topic: str | None
     partitions: int
     parallelism: int | None
+    sellers: int | None
     start_at: int
     load: str
     faults: list[Fault]
@@ -49,6 +50,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add("--partitions", type=int, default=8, help="of the input topic")
     add("--parallelism", type=int, help="aggregate tasks for each view")
     add("--start-at", type=int, default=0, metavar="EPOCH_SECONDS", help="when the load starts")
+    add("--sellers", type=int, help="the load's number of sellers, each with 20 items")
     add("--load", default="", metavar="START:SECONDS:RATE,...")
     add("--faults", default="", dest="fault_list", metavar="SECOND:KIND:TARGET,...")
     add("--measure-option", action="append", default=[], help="for `braid-scale measure`")
