@@ -309,6 +309,38 @@ paths:
                 properties: { task: { type: string }, epoch: { type: integer } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/jobs/{job}/repair:
+    parameters:
+      - $ref: "#/components/parameters/job"
+    post:
+      operationId: repairJob
+      summary: Restart or rebuild the failed tasks of a job
+      security: [{}, { adminToken: [] }]
+      parameters:
+        - name: accept_loss
+          in: query
+          description: Continue without records that Kafka cannot supply. Otherwise such a repair is refused with 409.
+          schema: { type: boolean, default: false }
+      responses:
+        "202":
+          description: The repair is stored. Each `epoch` is the one that has failed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tasks, gaps]
+                properties:
+                  tasks:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        task: { type: string }
+                        epoch: { type: integer }
+                        action: { enum: [restart, skip_gap, rebuild] }
+                  gaps: { type: array, items: { $ref: "#/components/schemas/Gap" } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/cluster:
     get:
       operationId: getCluster
@@ -505,6 +537,19 @@ components:
           items:
             type: object
             properties: { task: { type: string }, cause: { type: [string, "null"] } }
+        accepted_gaps: { type: array, items: { $ref: "#/components/schemas/Gap" }, description: Oldest first. }
+
+    Gap:
+      description: Records of one partition that an operator has accepted to lose.
+      type: object
+      properties:
+        partition: { type: integer }
+        from_offset: { type: integer, format: int64 }
+        to_offset: { type: integer, format: int64, description: Where counting resumes in the present topic. }
+        cause: { enum: [state_lost, deleted, unreadable, truncated, diverged, topic_changed] }
+        loss: { type: string }
+        tasks: { type: array, items: { type: string }, description: A source task stands for all its receivers. }
+        accepted_at: { type: string, format: date-time }
 
     RejectedRecords:
       type: array

@@ -6,6 +6,7 @@ import dev.braid.cli.demo.DemoCommand;
 import dev.braid.cli.job.CancelCommand;
 import dev.braid.cli.job.ExportCommand;
 import dev.braid.cli.job.GetCommand;
+import dev.braid.cli.job.RepairCommand;
 import dev.braid.cli.job.RestartCommand;
 import dev.braid.cli.job.StatusCommand;
 import dev.braid.cli.job.SubmitCommand;
@@ -53,6 +54,7 @@ public final class Braid {
           ExportCommand.class,
           TasksCommand.class,
           RestartCommand.class,
+          RepairCommand.class,
           CancelCommand.class,
           DrainCommand.class,
           LoadCommand.class,

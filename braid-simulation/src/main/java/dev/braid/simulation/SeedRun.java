@@ -2,13 +2,17 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
+import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.FaultSchedule;
+import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.Coverage;
 import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.RandomWorkload;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +29,9 @@ public record SeedRun(
 
   private static final int SEEDS_PER_RUN_WITH_ALL_AGGREGATES = 4;
   private static final double SINGLE_FAULT_SHARE = 0.2;
+  private static final long MAX_DAMAGE_DELAY_NANOS = 8 * SECOND;
 
+  /** A negative {@code seed} adds {@link Damage}, and an operator who repairs it. */
   public static SeedRun runSeed(long seed) {
     return runSeed(seed, null, false);
   }
@@ -36,7 +42,7 @@ public record SeedRun(
     SimulationContext context = SimulationContext.createContext(seed, output, includesDetails);
     Violation violation = null;
     try {
-      runPhases(context, seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0);
+      runPhases(context, seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0, seed < 0);
     } catch (Violation found) {
       violation = found;
     }
@@ -44,9 +50,10 @@ public record SeedRun(
         seed, context.trace().getHash(), context.getNanos(), context.coverage(), violation);
   }
 
-  private static void runPhases(SimulationContext context, boolean hasAllAggregates) {
+  private static void runPhases(
+      SimulationContext context, boolean hasAllAggregates, boolean hasDamage) {
     SeededRandom random = context.random().split();
-    boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE);
+    boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE) && !hasDamage;
     Scenario scenario = Scenario.drawScenario(random, hasSingleFault, hasAllAggregates);
     Simulation simulation = new Simulation(scenario, context);
     RandomWorkload workload =
@@ -54,7 +61,9 @@ public record SeedRun(
             context, simulation.getKafka(), simulation.getProducer(), scenario.job().viewCount());
     workload.produceRecords(random.chooseInt(0, 0, 20, 300));
     simulation.submitJob();
-    if (random.drawChance(0.7)) {
+    if (hasDamage) {
+      scheduleDamage(simulation, random);
+    } else if (random.drawChance(0.7)) {
       simulation.getMonitor().enableRetention();
     }
     workload.startProducing();
@@ -65,6 +74,9 @@ public record SeedRun(
       schedule.runSingleFault();
     } else {
       schedule.runFaultBursts();
+    }
+    if (hasDamage) {
+      simulation.runFor(MAX_DAMAGE_DELAY_NANOS);
     }
     simulation.getFaults().healCluster();
     simulation.runFor(random.nextLong(SECOND));
@@ -96,5 +108,22 @@ public record SeedRun(
     workload.stopProducing();
     simulation.getFaults().healCluster();
     return simulation.runUntilConverged();
+  }
+
+  private static void scheduleDamage(Simulation simulation, SeededRandom random) {
+    List<Damage> damages =
+        Stream.generate(() -> random.chooseElement(List.of(Damage.values())))
+            .limit(random.chooseInt(1, 1, 2, 3))
+            .toList();
+    for (Damage damage : damages) {
+      simulation
+          .getContext()
+          .scheduler()
+          .schedule(
+              random.drawBetween(SECOND, MAX_DAMAGE_DELAY_NANOS),
+              () -> damage.inject(simulation, random));
+    }
+    new RepairOperator(simulation, random, !damages.stream().allMatch(Damage::isLossless))
+        .startRepairing();
   }
 }

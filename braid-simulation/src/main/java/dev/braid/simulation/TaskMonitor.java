@@ -1,7 +1,6 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
-import static java.util.Objects.requireNonNull;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.core.host.HostAssignment;
@@ -78,7 +77,9 @@ public final class TaskMonitor implements TaskObserver {
   @Override
   public void handleAssignment(WorkerLoop loop, HostAssignment assignment) {
     for (JobPlacement job : assignment.jobs()) {
-      if (topology == null || job.getTopology().countSources() > topology.countSources()) {
+      if (topology == null
+          || job.getTopology().countSources() > topology.countSources()
+          || job.getTopology().repairs().countChanges() > topology.repairs().countChanges()) {
         topology = job.getTopology();
       }
     }
@@ -88,14 +89,14 @@ public final class TaskMonitor implements TaskObserver {
       simulation
           .getCheckers()
           .getLocalRecovery()
-          .checkAssignment(requireNonNull(topology), loop, task);
+          .checkAssignment(assignment.jobs().get(0).getTopology(), loop, task);
     }
     for (PreloadAssignment preload : assignment.preloads()) {
       registry.handlePreload(loop, preload.task());
       simulation
           .getCheckers()
           .getLocalRecovery()
-          .recordPreload(requireNonNull(topology), loop, preload);
+          .recordPreload(assignment.jobs().get(0).getTopology(), loop, preload);
     }
   }
 

@@ -128,16 +128,16 @@ class TopicChangeTest {
     ScriptedJob job = new ScriptedJob();
     job.runWithLoad(SECOND);
     job.simulation.getCheckers().getTaskFailure().permitFailures(TaskId.ofSource(1)::equals);
-    job.simulation.getKafka().invalidateInputTopic("the topic was recreated");
+    job.simulation.getKafka().recreateInputTopic();
     assertFails(job, SOURCE, "the topic was recreated");
   }
 
   @Test
-  void sinkStopsWhenItsTopicGainsPartitionsAndReadsGoOn() {
+  void sinkStopsWhenItsTopicIsRecreatedAndReadsGoOn() {
     ScriptedJob job = new ScriptedJob();
-    job.simulation.getKafka().invalidateResultTopics("the topic has gained partitions");
+    job.simulation.getKafka().recreateResultTopics();
     job.produceKeyEvents(1);
-    assertFails(job, job.sink, "the topic has gained partitions");
+    assertFails(job, job.sink, "the topic was recreated");
     job.produceKeyEvents(1);
     job.readUntilKeyIsCurrent();
   }

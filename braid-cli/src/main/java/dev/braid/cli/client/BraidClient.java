@@ -155,6 +155,12 @@ public final class BraidClient {
     return transport.sendRequest(request).path("epoch").asInt();
   }
 
+  /** Starts the repair of the job's failed tasks, and returns the route's response. */
+  public JsonNode repairJob(String job, boolean acceptsLoss) {
+    String target = formatJobPath(job) + "/repair?accept_loss=" + acceptsLoss;
+    return transport.sendRequest(new ApiRequest("POST", target, "", false, CHANGE_TIMEOUT));
+  }
+
   public KeyPath getPath(String job, String view, String key) {
     JsonNode path = getJson(formatViewPath(job, view) + "/paths/" + encodeSegment(key));
     return Json.MAPPER.convertValue(path, KeyPath.class);

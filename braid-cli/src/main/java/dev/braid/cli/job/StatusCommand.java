@@ -51,6 +51,11 @@ public final class StatusCommand implements Runnable {
     outputOptions.printResult(status, output -> printCluster(status, output));
   }
 
+  static void printGaps(JsonNode gaps, PrintWriter output) {
+    printSection(
+        "Accepted gaps", gaps, output, "accepted_at", "cause", "partition", "loss", "tasks");
+  }
+
   private static void printCluster(JsonNode status, PrintWriter output) {
     output.println("Workers:");
     Table.ofObjects(status.path("workers"), "id", "rack", "state", "task_count", "url")
@@ -69,6 +74,7 @@ public final class StatusCommand implements Runnable {
         "lag_offsets",
         "rejected_count");
     printSection("Failures", status.path("failures"), output, "task", "cause");
+    printGaps(status.path("accepted_gaps"), output);
     printSection("Hot keys", status.path("hot_keys"), output, "view", "key");
     printSection(
         "Recent recoveries",

@@ -6,6 +6,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.repair.TopicSnapshot;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -25,21 +26,24 @@ public final class TopicAdministrator {
   public InputTopic describeInputTopic(SourcePlan source) throws TopicException {
     try (AdminSession session =
         new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
-      TopicDescription topic =
-          session
-              .findTopic()
-              .orElseThrow(
-                  () ->
-                      TopicException.ofRefusal(
-                          "Input topic '%s' does not exist in Kafka at %s"
-                              .formatted(source.topic(), source.bootstrapServers())));
-      TopicSettings settings = session.describeSettings();
-      if (settings.isCompacted()) {
-        throw TopicException.ofRefusal(settings.describeCompaction(source.topic()));
-      }
+      TopicDescription topic = findInputTopic(session, source);
       return new InputTopic(
           topic.topicId().toString(),
           StartOffsets.resolveOffsets(session, topic, source.startMillis()));
+    }
+  }
+
+  /** Returns the present bounds of the input topic, together with {@code newResultTopicIds}. */
+  public TopicSnapshot captureTopics(SourcePlan source, Map<Integer, String> newResultTopicIds)
+      throws TopicException {
+    try (AdminSession session =
+        new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
+      TopicDescription topic = findInputTopic(session, source);
+      return new TopicSnapshot(
+          topic.topicId().toString(),
+          session.listOffsets(topic, OffsetSpec.earliest()),
+          session.listOffsets(topic, OffsetSpec.latest()),
+          newResultTopicIds);
     }
   }
 
@@ -107,5 +111,22 @@ public final class TopicAdministrator {
         new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
       session.commitOffsets(formatGroupId(job), offsets);
     }
+  }
+
+  private static TopicDescription findInputTopic(AdminSession session, SourcePlan source)
+      throws TopicException {
+    TopicDescription topic =
+        session
+            .findTopic()
+            .orElseThrow(
+                () ->
+                    TopicException.ofRefusal(
+                        "Input topic '%s' does not exist in Kafka at %s"
+                            .formatted(source.topic(), source.bootstrapServers())));
+    TopicSettings settings = session.describeSettings();
+    if (settings.isCompacted()) {
+      throw TopicException.ofRefusal(settings.describeCompaction(source.topic()));
+    }
+    return topic;
   }
 }

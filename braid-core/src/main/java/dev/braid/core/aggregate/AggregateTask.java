@@ -42,11 +42,13 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   private final DeltaReceiver deltas;
   private final List<TaskId> candidates;
   private final RowReceiver partials;
+  private final PartialResets resets;
   private final SinkOutput[] outputs;
   private final Checkpointer checkpointer;
   private final PageServer pages;
   private final BitSet edgesAwaitingSnapshot = new BitSet();
   private final long[] partialCompleteThroughMillis;
+
   private long completeThroughMillis;
   private long completeThroughExpiryNanos;
 
@@ -65,6 +67,14 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
         new DeltaReceiver(
             context, store, metadata, entries -> ownedRows.mergeDeltas(entries, this::queueRow));
     this.partials = new RowReceiver(context, candidates, this);
+    this.resets =
+        new PartialResets(
+            candidates,
+            ownedRows,
+            metadata.filter(
+                unused ->
+                    Checkpointer.getMetadataVersion(store) >= Checkpointer.PARTIAL_RESETS_VERSION));
+    resets.applyResets(context.getTopology().repairs());
     int[] sinks = OwnedRowLayout.listSinks(plan, view);
     this.outputs = new SinkOutput[sinks.length];
     Arrays.setAll(
@@ -108,7 +118,7 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
         frame.rows(),
         rowLayout,
         (key, offset, length, value, blobs) -> {
-          if (slots.replaceSlot(candidate, key, offset, length, value, blobs)
+          if (slots.replaceSlot(candidate, key, offset, length, value, blobs, frame.mayDecrease())
               && outputs.length > 0) {
             queueRow(table.acquireRow(key, offset, length), key, offset, length);
           }
@@ -132,6 +142,7 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   @Override
   public void handlePlacement() {
     deltas.handlePlacement();
+    resets.applyResets(context.getTopology().repairs());
     partials.handlePlacement();
   }
 
@@ -195,6 +206,7 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   @Override
   public void captureMetadata(ByteWriter metadata) {
     deltas.captureMetadata(metadata);
+    resets.captureMetadata(metadata);
     // These stay last, because a sink that is added later appends its section.
     for (SinkOutput output : outputs) {
       output.captureMetadata(metadata);

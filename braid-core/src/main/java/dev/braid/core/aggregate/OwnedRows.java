@@ -16,6 +16,7 @@ import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The values of an owner's keys: its own aggregate of each key, merged with the key's slots. */
@@ -62,6 +63,25 @@ final class OwnedRows implements PageServer.Rows {
       totalCount += deltaCount;
     }
     return totalCount;
+  }
+
+  void visitSplitKeys(Consumer<byte[]> visitor) {
+    slots.visitKeys(visitor);
+  }
+
+  /**
+   * Moves the values of one candidate's slots into the owner's own aggregates. No result changes.
+   */
+  void absorbSlots(int candidate) {
+    ByteWriter entry = new ByteWriter();
+    slots.visitKeys(
+        key -> {
+          entry.clear();
+          slots.takeSlot(candidate, key, entry);
+          mergeDeltas(
+              new ByteReader(entry.getArray(), 0, entry.size()),
+              (row, bytes, offset, length) -> {});
+        });
   }
 
   private void mergeDelta(int index, byte[] keys, ChangeListener listener) {
@@ -123,10 +143,10 @@ final class OwnedRows implements PageServer.Rows {
   }
 
   /**
-   * Appends the row's key and value and clears its {@code mark}, or returns false while it is not
-   * loaded.
+   * Appends the row's key and value and sets its {@code mark} to {@code clearedValue}, or returns
+   * false while it is not loaded.
    */
-  boolean takeRow(int row, int mark, ByteWriter entries) {
+  boolean takeRow(int row, int mark, long clearedValue, ByteWriter entries) {
     if (!table.readRow(row, rowBuffer)) {
       return false;
     }
@@ -137,8 +157,13 @@ final class OwnedRows implements PageServer.Rows {
     viewLayout.computeResults(blobBuffer);
     EntryCodec.writeEntry(
         entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, viewWidth, blobBuffer);
-    if (rowBuffer[viewWidth + mark] != 0) {
-      addToMark(mark, -rowBuffer[viewWidth + mark], keyBuffer.getArray(), 0, keyBuffer.size());
+    if (rowBuffer[viewWidth + mark] != clearedValue) {
+      addToMark(
+          mark,
+          clearedValue - rowBuffer[viewWidth + mark],
+          keyBuffer.getArray(),
+          0,
+          keyBuffer.size());
     }
     return true;
   }
@@ -155,8 +180,8 @@ final class OwnedRows implements PageServer.Rows {
   }
 
   /** Returns whether the row has the mark, or null while it is not loaded. */
-  @Nullable Boolean checkMark(int row, int mark) {
-    return table.readRow(row, rowBuffer) ? rowBuffer[viewWidth + mark] != 0 : null;
+  @Nullable Boolean checkMark(int row, int mark, long clearedValue) {
+    return table.readRow(row, rowBuffer) ? rowBuffer[viewWidth + mark] != clearedValue : null;
   }
 
   /**

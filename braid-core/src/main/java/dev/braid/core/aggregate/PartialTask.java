@@ -128,7 +128,7 @@ public final class PartialTask implements Task, UnconfirmedRows.Table {
   }
 
   @Override
-  public boolean writeRow(int row, ByteWriter entries) {
+  public boolean writeRow(int edge, int row, ByteWriter entries) {
     loadKey(row);
     table.readRow(row, rowBuffer);
     table.readBlobs(row, blobBuffer);

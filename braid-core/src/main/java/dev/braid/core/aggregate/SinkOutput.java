@@ -208,8 +208,22 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   @Override
-  public boolean writeRow(int row, ByteWriter entries) {
-    return ownedRows.takeRow(row, mark, entries);
+  public boolean writeRow(int edge, int row, ByteWriter entries) {
+    return ownedRows.takeRow(row, mark, spilledRows.getClearedMark(edge), entries);
+  }
+
+  /** Sends all rows of the edge again if they were confirmed in a topic that has been replaced. */
+  @Override
+  public void handleResultOffsets(int edge, long[] offsets) {
+    if (spilledRows.raiseTopicGeneration(edge, offsets)) {
+      spilledRows.spillAllRows(edge);
+      ownedRows.visitSplitKeys(
+          key -> {
+            if (findEdge(key, 0, key.length) == edge) {
+              rows.addRow(edge, table.acquireRow(key, 0, key.length));
+            }
+          });
+    }
   }
 
   @Override
@@ -256,6 +270,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   private void restoreEdge(int edge, ByteReader metadata) {
     rows.raiseConfirmedOffsets(edge, metadata.readSizedWords());
+    spilledRows.raiseTopicGeneration(edge, rows.computeScanOffsets(edge));
     if (metadata.readBoolean()) {
       spilledRows.restoreSpill(edge);
     }

@@ -1,8 +1,12 @@
 package dev.braid.core.aggregate;
 
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.state.ResidentTable;
 import dev.braid.state.table.Blobs;
+import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * An owner's copies of its partial tasks' rows (R9). A split key has one resident row, which holds
@@ -21,12 +25,23 @@ final class Slots {
     this.slotBlobs = Blobs.createBlobs(fanOut * layout.getBlobCount());
   }
 
-  /** Stores {@code value} if its version is above the slot's, and returns whether it was. */
+  /** Stores {@code value} if it is newer than the slot, and returns whether it was. */
   boolean replaceSlot(
-      int candidate, byte[] key, int offset, int length, long[] value, byte[][] blobs) {
+      int candidate,
+      byte[] key,
+      int offset,
+      int length,
+      long[] value,
+      byte[][] blobs,
+      boolean mayDecrease) {
     int row = table.findOrInsertRow(key, offset, length);
     table.readRow(row, slotWords);
     int slotOffset = candidate * layout.getWidth();
+    if (mayDecrease
+        && !Arrays.equals(
+            value, 0, layout.getWidth(), slotWords, slotOffset, slotOffset + layout.getWidth())) {
+      slotWords[slotOffset + RowLayout.VERSION] = 0;
+    }
     if (value[RowLayout.VERSION] <= slotWords[slotOffset + RowLayout.VERSION]) {
       return false;
     }
@@ -58,5 +73,40 @@ final class Slots {
       }
     }
     return candidateMask;
+  }
+
+  void visitKeys(Consumer<byte[]> visitor) {
+    ByteWriter key = new ByteWriter();
+    for (int row = 0; row < table.getRowCount(); row++) {
+      key.clear();
+      table.copyKey(row, key);
+      visitor.accept(key.toByteArray());
+    }
+  }
+
+  /** Clears one slot of a split key, and appends its value to {@code entries} if it had one. */
+  void takeSlot(int candidate, byte[] key, ByteWriter entries) {
+    int row = table.findRow(key, 0, key.length);
+    int slotOffset = candidate * layout.getWidth();
+    table.readRow(row, slotWords);
+    if (slotWords[slotOffset + RowLayout.VERSION] == 0) {
+      return;
+    }
+    table.readBlobs(row, slotBlobs);
+    int blobOffset = candidate * layout.getBlobCount();
+    int blobEnd = blobOffset + layout.getBlobCount();
+    EntryCodec.writeEntry(
+        entries,
+        key,
+        0,
+        key.length,
+        slotWords,
+        slotOffset,
+        layout.getWidth(),
+        Arrays.copyOfRange(slotBlobs, blobOffset, blobEnd));
+    Arrays.fill(slotWords, slotOffset, slotOffset + layout.getWidth(), 0);
+    Arrays.fill(slotBlobs, blobOffset, blobEnd, null);
+    table.writeRow(row, slotWords);
+    table.writeBlobs(row, slotBlobs);
   }
 }

@@ -2,6 +2,8 @@ package dev.braid.core.aggregate;
 
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
+import dev.braid.core.job.JobOffsets;
+import dev.braid.core.plan.RowLayout;
 import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
 import java.util.ArrayDeque;
@@ -17,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  * can be evicted like any other. Sending a row clears its mark. Once a checkpoint holds marks and
  * the sink takes rows, a scan of the store finds the marked rows and queues a bounded number for
  * each frame.
+ *
+ * <p>The value of a cleared mark depends on the generation of the result topic. So replacing the
+ * topic marks all rows at once.
  */
 final class SpilledRows {
+  /** A mark counts fewer changes than this. */
+  private static final long MARK_RANGE = 1L << 48;
+
   private final LazyTable table;
   private final OwnedRows ownedRows;
   private final int mark;
@@ -34,6 +42,11 @@ final class SpilledRows {
 
   /** Pinned rows that the scan has found, and whose current mark is not known yet. */
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>(0);
+
+  private final long[] topicGenerations;
+
+  /** The edges whose spill includes rows that have never had a mark. */
+  private final BitSet fullySpilledEdges = new BitSet();
 
   private @Nullable KeyScan scan;
   private long roundNanos;
@@ -58,6 +71,7 @@ final class SpilledRows {
     this.sender = sender;
     this.rows = sender.getRows();
     this.edgeFinder = edgeFinder;
+    this.topicGenerations = new long[sender.getEdgeCount()];
     this.firstMarkNanos = nowNanos;
   }
 
@@ -84,6 +98,23 @@ final class SpilledRows {
       isHeld = false;
       endSpills();
     }
+  }
+
+  /** Returns whether {@code resultOffsets} are the edge's first ones in a new topic. */
+  boolean raiseTopicGeneration(int edge, long[] resultOffsets) {
+    long previous = topicGenerations[edge];
+    topicGenerations[edge] = Math.max(previous, JobOffsets.getGeneration(resultOffsets[0]));
+    return topicGenerations[edge] > previous;
+  }
+
+  long getClearedMark(int edge) {
+    return -topicGenerations[edge] * MARK_RANGE;
+  }
+
+  void spillAllRows(int edge) {
+    rows.beginSpill(edge);
+    markedEdges.set(edge);
+    fullySpilledEdges.set(edge);
   }
 
   void spillRow(int edge, byte[] key, int offset, int length) {
@@ -122,7 +153,11 @@ final class SpilledRows {
       }
       scannedEdges.or(storedEdges);
       storedEdges.clear();
-      scan = ownedRows.scanMarkedKeys(mark, firstMarkNanos);
+      fullySpilledEdges.and(rows.getSpilledEdges());
+      scan =
+          fullySpilledEdges.isEmpty()
+              ? ownedRows.scanMarkedKeys(mark, firstMarkNanos)
+              : table.scanKeys(RowLayout.VERSION, 0);
     }
     for (int edge : scannedEdges.stream().filter(scanned -> !readyEdges.get(scanned)).toArray()) {
       scannedEdges.clear(edge);
@@ -172,7 +207,8 @@ final class SpilledRows {
   private void resolveCandidates() {
     for (int remaining = candidates.size(); remaining > 0; remaining--) {
       Candidate candidate = candidates.removeFirst();
-      Boolean isMarked = ownedRows.checkMark(candidate.row(), mark);
+      Boolean isMarked =
+          ownedRows.checkMark(candidate.row(), mark, getClearedMark(candidate.edge()));
       if (isMarked == null) {
         candidates.add(candidate);
         continue;

@@ -14,6 +14,7 @@ import dev.braid.base.bytes.ByteWriter;
  *     delay the confirmation
  * @param isCurrent the sender is current, its snapshot was confirmed, and no row waits for this
  *     edge except those that are being loaded
+ * @param mayDecrease the job has an accepted gap, so a row may cover less than an earlier one
  * @param completeThroughMillis the rows sent so far include every event before this time; zero if
  *     unknown
  * @param scanOffsets in the first frame for a sink, and in a notice that announces it: the result
@@ -27,6 +28,7 @@ public record RowFrame(
     boolean isSnapshotComplete,
     boolean needsImmediateConfirmation,
     boolean isCurrent,
+    boolean mayDecrease,
     long completeThroughMillis,
     long[] scanOffsets,
     ByteReader rows)
@@ -35,6 +37,7 @@ public record RowFrame(
     return new RowFrame(
         reader.readVarLong(),
         reader.readVarLong(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
@@ -57,6 +60,7 @@ public record RowFrame(
     writer.writeBoolean(isSnapshotComplete);
     writer.writeBoolean(needsImmediateConfirmation);
     writer.writeBoolean(isCurrent);
+    writer.writeBoolean(mayDecrease);
     writer.writeVarLong(completeThroughMillis);
     writer.writeSizedWords(scanOffsets);
     EntryCodec.copyEntries(rows, writer);

@@ -3,6 +3,7 @@ package dev.braid.core.control;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.control.ControlMessage.BrokenLinks;
 import dev.braid.core.control.ControlMessage.Grant;
 import dev.braid.core.control.ControlMessage.Heartbeat;
@@ -204,16 +205,24 @@ public final class MessageCodec {
     if (cause != null) {
       writer.writeString(cause);
     }
+    if (report.state() == TaskState.FAILED) {
+      report.diagnosis().writeTo(writer);
+    }
   }
 
   private static TaskReport readReport(ByteReader reader) {
+    int jobId = reader.readVarInt();
+    TaskId task = TaskId.unpack(reader.readVarInt());
+    int epoch = reader.readVarInt();
+    TaskState state = FieldCodec.readEnum(reader, TaskState.class);
     return new TaskReport(
-        reader.readVarInt(),
-        TaskId.unpack(reader.readVarInt()),
-        reader.readVarInt(),
-        FieldCodec.readEnum(reader, TaskState.class),
+        jobId,
+        task,
+        epoch,
+        state,
         reader.readVarLong(),
-        reader.readBoolean() ? reader.readString() : null);
+        reader.readBoolean() ? reader.readString() : null,
+        state == TaskState.FAILED ? Diagnosis.readFrom(reader) : Diagnosis.EXTERNAL);
   }
 
   private static void writeService(ByteWriter writer, ExternalService service) {

@@ -19,6 +19,8 @@ import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.Envelope;
 import dev.braid.core.control.Messenger;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.placement.ClusterState;
@@ -29,6 +31,7 @@ import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
+import dev.braid.core.repair.RepairPlan;
 import dev.braid.state.object.ObjectStore;
 import java.util.List;
 import java.util.function.Consumer;
@@ -209,6 +212,22 @@ public final class Coordinator {
   /** Gives a task that has reported {@link TaskState#FAILED} a new epoch. */
   public void restartFailedTask(String jobName, TaskId task, Callback<JobTopology> callback) {
     addOperation(new RestartOperation(jobName, task, reports), callback);
+  }
+
+  /** Applies a plan that was made for {@link #listFailures}, unless the job has changed since. */
+  public void repairJob(RepairPlan plan, Callback<JobTopology> callback) {
+    addOperation(new RepairOperation(plan), callback);
+  }
+
+  /** Returns the reports of the job's tasks that are {@link TaskState#FAILED}. */
+  public List<TaskReport> listFailures(String jobName) {
+    JobState job = getClusterState().findJob(jobName);
+    return job == null
+        ? List.of()
+        : job.listPlacements().stream()
+            .map(reports::findReport)
+            .filter(report -> report != null && report.state() == TaskState.FAILED)
+            .toList();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.braid.core.edge;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.DeltaStatus;
@@ -11,6 +12,8 @@ import dev.braid.core.channel.Payload;
 import dev.braid.core.channel.ReplayRefusal;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.channel.Subscription;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -101,7 +104,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   public void handlePlacement() {
     List<Long> startOffsets = context.getTopology().getGroup(group).startOffsets();
     if (startOffsets.size() > consumedBytes.length) {
-      cursors.addPartitions(startOffsets);
+      cursors.addPartitions(
+          context.getTopology().repairs().listInitialCursors(context.getId(), startOffsets));
       consumedBytes = Arrays.copyOf(consumedBytes, cursors.size());
       creditBytes = Arrays.copyOf(creditBytes, cursors.size());
       completeThroughMillis = Arrays.copyOf(completeThroughMillis, cursors.size());
@@ -131,13 +135,14 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   }
 
   /**
-   * Stops the task, unless it replays ahead of its fence, from a checkpoint that may be outdated.
+   * Skips an accepted gap or stops the task, unless it replays ahead of its fence, from a
+   * checkpoint that may be outdated.
    */
   public void handleRefusal(Message message) {
     ReplayRefusal refusal = ReplayRefusal.readFrom(message.payload());
     if (subscriptions.acceptMessage(message.header().sender().index(), refusal.subscription())
         && isStarted()) {
-      throw new PermanentFailureException(refusal.cause());
+      skipAcceptedGap(refusal);
     }
   }
 
@@ -250,5 +255,27 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   private int getWindowBytes() {
     return Math.max(2, context.getSettings().creditBytes() / cursors.size());
+  }
+
+  private void skipAcceptedGap(ReplayRefusal refusal) {
+    Repairs repairs = context.getTopology().repairs();
+    Diagnosis loss = refusal.diagnosis();
+    int partition = loss.partition();
+    // The next status repeats the subscription, and the source may know of the rebuild by then.
+    boolean isRebuildUnknown =
+        loss.kind() == Diagnosis.Kind.STATE_LOST && repairs.countRebuilds(context.getId()) > 0;
+    if (isRebuildUnknown) {
+      return;
+    }
+    if (loss.kind() == Diagnosis.Kind.STATE_LOST
+        || loss.toOffset() <= loss.fromOffset()
+        || !repairs.permitsSkip(context.getId(), partition, loss.fromOffset(), loss.toOffset())) {
+      throw new PermanentFailureException(refusal.cause(), loss);
+    }
+    // Frames before the gap may be deferred or lost.
+    if (cursors.get(partition) == loss.fromOffset()) {
+      cursors.advance(partition, loss.toOffset(), RecordBatch.UNKNOWN_LEADER_EPOCH);
+    }
+    subscriptions.subscribe(partition);
   }
 }

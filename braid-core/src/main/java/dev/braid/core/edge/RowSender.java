@@ -30,6 +30,7 @@ public final class RowSender {
   private final TaskContext context;
   private final TaskIndex receivers;
   private final Subscribers subscribers;
+  private final UnconfirmedRows.Table table;
   private final UnconfirmedRows rows;
   private final MessageHeader header;
   private final long[] sentSequences;
@@ -59,6 +60,7 @@ public final class RowSender {
     this.context = context;
     this.receivers = new TaskIndex(receivers);
     this.subscribers = new Subscribers(context, receivers.size());
+    this.table = table;
     this.rows = new UnconfirmedRows(table, receivers.size());
     this.header = context.createHeader(MessageType.ROW_FRAME);
     this.sentSequences = new long[receivers.size()];
@@ -107,6 +109,7 @@ public final class RowSender {
     }
     if (match != Subscribers.Match.STALE) {
       edgesWithLaggingReceiver.set(edge, status.isLagging());
+      table.handleResultOffsets(edge, status.resultOffsets());
     }
     if (match != Subscribers.Match.STALE && isPublishing && context.getLease().isValid()) {
       rows.raiseConfirmedOffsets(edge, status.resultOffsets());
@@ -258,6 +261,7 @@ public final class RowSender {
             isSnapshotSent(edge),
             hasMoreRows,
             isCurrent && isDrained,
+            !context.getTopology().repairs().gaps().isEmpty(),
             rows.countQueuedRows(edge) == 0 ? completeThroughMillis : 0,
             scanOffsets,
             new ByteReader(entries.getArray(), 0, entries.size()));

@@ -15,12 +15,15 @@ public final class UnconfirmedRows {
   /** The table that the row numbers refer to. */
   public interface Table {
     /** Appends the row's key and current value, or returns false if the value is not loaded yet. */
-    boolean writeRow(int row, ByteWriter entries);
+    boolean writeRow(int edge, int row, ByteWriter entries);
 
     /** Called for each reference that this buffer takes to a row. */
     default void retainRow(int row) {}
 
     default void releaseRow(int row) {}
+
+    /** Learns a receiver's result offsets before they take effect. */
+    default void handleResultOffsets(int edge, long[] offsets) {}
 
     /** Announces that the rows {@code rows[from]} to {@code rows[to - 1]} are used next. */
     default void prefetchRows(int[] rows, int from, int to) {}
@@ -150,7 +153,7 @@ public final class UnconfirmedRows {
     int index = 0;
     for (; index < queue.size() && entries.size() < maxBytes; index++) {
       int row = fetchRow(queue, index);
-      if (table.writeRow(row, entries)) {
+      if (table.writeRow(edge, row, entries)) {
         queuedRows.clear(row);
         leadingTakenCount += index < leadingCount ? 1 : 0;
       } else {

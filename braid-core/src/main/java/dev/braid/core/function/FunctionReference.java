@@ -3,6 +3,7 @@ package dev.braid.core.function;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.braid.api.UserFunction;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,9 @@ public final class FunctionReference {
   /** Returns the failure that stops a task because {@code method} has thrown {@code cause}. */
   public PermanentFailureException createFailure(String method, Throwable cause) {
     return new PermanentFailureException(
-        "%s has failed in %s: %.300s".formatted(this, method, cause), cause);
+        "%s has failed in %s: %.300s".formatted(this, method, cause),
+        Diagnosis.ofKind(Diagnosis.Kind.FUNCTION_FAILED),
+        cause);
   }
 
   @Override

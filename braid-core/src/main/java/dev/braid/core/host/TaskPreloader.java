@@ -9,6 +9,7 @@ import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.source.RepairedPartition;
 import dev.braid.core.source.SourceWarmUp;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.StatePreloader;
@@ -61,7 +62,8 @@ final class TaskPreloader {
                 .openPreloader(LoadedTask.specifyStore(topology, task, 0), this::requestStep);
     input =
         task.kind() == TaskKind.SOURCE
-            ? connectors.openInputPartition(topology, task.index())
+            ? RepairedPartition.openPartition(
+                connectors, topology.selectGroup(task.stage()), task.index())
             : null;
     writer = isSink ? connectors.openResultWriter(topology, task) : null;
   }

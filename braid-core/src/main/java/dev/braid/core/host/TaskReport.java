@@ -1,5 +1,6 @@
 package dev.braid.core.host;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.job.TaskId;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A task's state after a transition.
  *
  * @param cause why the task ended, or null
+ * @param diagnosis has a meaning only in the state {@link TaskState#FAILED}
  */
 public record TaskReport(
     int jobId,
@@ -14,4 +16,15 @@ public record TaskReport(
     int epoch,
     TaskState state,
     long restoredBytes,
-    @Nullable String cause) {}
+    @Nullable String cause,
+    Diagnosis diagnosis) {
+  public TaskReport(
+      int jobId,
+      TaskId task,
+      int epoch,
+      TaskState state,
+      long restoredBytes,
+      @Nullable String cause) {
+    this(jobId, task, epoch, state, restoredBytes, cause, Diagnosis.EXTERNAL);
+  }
+}

@@ -1,6 +1,7 @@
 package dev.braid.core.host;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
@@ -40,6 +41,7 @@ final class TaskRunner {
   private boolean hasBeenRunning;
   private long restoredBytes;
   private @Nullable String endCause;
+  private Diagnosis diagnosis = Diagnosis.EXTERNAL;
   private long deadlineNanos;
   private long holdEndNanos;
   private long handoverRequestNanos;
@@ -77,6 +79,10 @@ final class TaskRunner {
 
   void handleAssignment(TaskAssignment newAssignment, JobPlacement newPlacement) {
 
+    if (!hasEnded() && countRebuilds(newPlacement) != countRebuilds(placement)) {
+      // An idle sink task does not notice that its topic was deleted.
+      restart(0, "its result topic was replaced");
+    }
     assignment = newAssignment;
     placement = newPlacement;
     handleLoadedEvent(current -> current.handlePlacement(newPlacement));
@@ -248,14 +254,22 @@ final class TaskRunner {
         discardLoadedTask();
         deadlineNanos = 0;
       } else {
-        LOGGER.error(
-            "Task {} epoch {} has stopped: {}", getName(), getEpoch(), failure.getMessage());
-        endEpoch(TaskState.FAILED, failure.getMessage());
+        failTask(failure);
       }
     } catch (RuntimeException failure) {
       LOGGER.error("Task {} epoch {} has crashed and will restart", getName(), getEpoch(), failure);
       restart(environment.settings().crashHoldNanos(), failure.toString());
     }
+  }
+
+  private void failTask(PermanentFailureException failure) {
+    Task task = loaded == null ? null : loaded.getTask();
+    diagnosis =
+        task == null ? failure.getDiagnosis() : task.completeDiagnosis(failure.getDiagnosis());
+    String cause =
+        RepairAdvice.describeFailure(placement.getTopology(), assignment.task(), failure);
+    LOGGER.error("Task {} epoch {} has stopped: {}", getName(), getEpoch(), cause);
+    endEpoch(TaskState.FAILED, cause);
   }
 
   private boolean hasEnded() {
@@ -298,12 +312,17 @@ final class TaskRunner {
                 getEpoch(),
                 state,
                 getRestoredBytes(),
-                endCause));
+                endCause,
+                state == TaskState.FAILED ? diagnosis : Diagnosis.EXTERNAL));
   }
 
   private String getName() {
     return placement.getTopology().name()
         + "/"
         + placement.getTopology().getTaskName(assignment.task());
+  }
+
+  private int countRebuilds(JobPlacement job) {
+    return job.getTopology().repairs().countRebuilds(assignment.task());
   }
 }

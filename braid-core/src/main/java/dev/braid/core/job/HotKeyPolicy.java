@@ -12,4 +12,11 @@ package dev.braid.core.job;
 public record HotKeyPolicy(
     int blockSize, int samplingPeriod, int thresholdPercent, int minimumSampleCount) {
   public static final HotKeyPolicy DEFAULT = new HotKeyPolicy(2048, 4, 2, 4);
+
+  /**
+   * Returns the first offset whose hot set derives only from records at {@code offset} or later.
+   */
+  public long findFirstDerivableOffset(long offset) {
+    return ((offset + blockSize - 1) / blockSize + 1) * blockSize;
+  }
 }

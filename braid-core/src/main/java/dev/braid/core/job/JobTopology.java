@@ -12,10 +12,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 
 /**
  * Everything that determines a job's tasks and routing. During the job's life it only gains
- * partitions, views and sinks.
+ * partitions, views, sinks and repairs. A repair may also replace the id of a topic.
  *
  * @param id unique within the cluster, and never reused
  * @param uniqueName {@code name} with a random suffix, unique among all clusters; it names the
@@ -34,7 +35,13 @@ public record JobTopology(
     InputTopic input,
     List<ResultTopic> results,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<ViewGroup> addedGroups) {
+        List<ViewGroup> addedGroups,
+    Repairs repairs) {
+  /** The first release stored no {@code repairs}. */
+  public JobTopology {
+    repairs = Objects.requireNonNullElse(repairs, Repairs.NONE);
+  }
+
   /** Creates a job whose views all start together. */
   public JobTopology(
       int id,
@@ -45,7 +52,17 @@ public record JobTopology(
       HotKeyPolicy hotKeyPolicy,
       InputTopic input,
       List<ResultTopic> results) {
-    this(id, name, uniqueName, plan, parallelism, hotKeyPolicy, input, results, List.of());
+    this(
+        id,
+        name,
+        uniqueName,
+        plan,
+        parallelism,
+        hotKeyPolicy,
+        input,
+        results,
+        List.of(),
+        Repairs.NONE);
   }
 
   /** Returns the number of source tasks in each group, which is that of the input partitions. */
@@ -108,10 +125,11 @@ public record JobTopology(
       }
     }
     return withStages(
-        new JobPlan(selected.source(), listViews(group), sinks),
-        selected.startOffsets(),
-        topics,
-        List.of());
+            new JobPlan(selected.source(), listViews(group), sinks),
+            selected.startOffsets(),
+            topics,
+            List.of())
+        .withRepairs(input.topicId(), topics, repairs.selectGroup(group));
   }
 
   /**
@@ -145,7 +163,23 @@ public record JobTopology(
         hotKeyPolicy,
         new InputTopic(input.topicId(), startOffsets),
         newResults,
-        newGroups);
+        newGroups,
+        repairs);
+  }
+
+  public JobTopology withRepairs(
+      String inputTopicId, List<ResultTopic> newResults, Repairs newRepairs) {
+    return new JobTopology(
+        id,
+        name,
+        uniqueName,
+        plan,
+        parallelism,
+        hotKeyPolicy,
+        new InputTopic(inputTopicId, input.startOffsets()),
+        newResults,
+        addedGroups,
+        newRepairs);
   }
 
   /** Returns all tasks: sources, then each view's partial and aggregate tasks, then sinks. */
@@ -179,13 +213,16 @@ public record JobTopology(
 
   /**
    * Returns the prefix of the task's objects. A hash spreads a job's tasks over the store's key
-   * space.
+   * space. Each rebuild starts under an empty prefix.
    */
   public String getStoragePrefix(TaskId task) {
     String taskName = getTaskName(task);
     byte[] nameBytes = taskName.getBytes(StandardCharsets.UTF_8);
     long hash = KeyHash.hashKey(nameBytes, 0, nameBytes.length);
-    return String.format(Locale.ROOT, "jobs/%s/%04x-%s/", uniqueName, hash & 0xFFFF, taskName);
+    int rebuildCount = repairs.countRebuilds(task);
+    String suffix = rebuildCount == 0 ? "" : "-rebuild-" + rebuildCount;
+    return String.format(
+        Locale.ROOT, "jobs/%s/%04x-%s%s/", uniqueName, hash & 0xFFFF, taskName, suffix);
   }
 
   private static List<Long> padOffsets(List<Long> offsets, int partitionCount) {

@@ -46,4 +46,8 @@ public final class HotSet {
     }
     return new HotSet(hashes);
   }
+
+  public static HotSet createEmpty(int viewCount) {
+    return new HotSet(new long[viewCount][0]);
+  }
 }

@@ -24,7 +24,7 @@ public final class HotSetHistory {
 
   /** Returns a history that starts with no hot key in {@code firstBlock}. */
   static HotSetHistory startAt(long firstBlock, int viewCount) {
-    return new HotSetHistory(new TreeMap<>(Map.of(firstBlock, new HotSet(new long[viewCount][0]))));
+    return new HotSetHistory(new TreeMap<>(Map.of(firstBlock, HotSet.createEmpty(viewCount))));
   }
 
   public HotSet getHotSet(long block) {

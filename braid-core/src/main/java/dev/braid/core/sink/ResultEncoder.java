@@ -48,16 +48,21 @@ final class ResultEncoder {
     while (frameCount < frames.size() && batch.getSizeBytes() < maxBytes) {
       SinkFrame sinkFrame = frames.get(frameCount++);
       WrittenVersions written = sinkFrame.writtenVersions();
+      boolean mayDecrease = sinkFrame.frame().mayDecrease();
       EntryCodec.readEntries(
           sinkFrame.frame().rows(),
           layout,
           (key, offset, length, row, blobs) -> {
             if (written == null
+                || mayDecrease
                 || !written.isWritten(key, offset, length, row[RowLayout.VERSION])) {
               json.clear();
               json.writeByte('{');
               formatter.writeFields(key, offset, length, row, blobs, json);
               json.writeByte('}');
+              if (written != null && written.isLastValue(key, offset, length, json)) {
+                return;
+              }
               int partition =
                   partitions.length == 1
                       ? partitions[0]

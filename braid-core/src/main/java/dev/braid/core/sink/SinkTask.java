@@ -69,7 +69,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     this.owners =
         new RowReceiver(
             context, context.getRouter().listSinkSenders(plan.view(), context.getId()), this);
-    this.writer = context.getServices().connectors().openResultWriter(topology, context.getId());
+    this.writer =
+        RepairedResultWriter.openWriter(
+            context.getServices().connectors(), topology, context.getId());
     this.filter =
         new SnapshotFilter(context, writer, owners, this::addReadyFrame, this::handleWriterFailure);
   }

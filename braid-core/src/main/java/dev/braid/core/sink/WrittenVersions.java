@@ -1,5 +1,6 @@
 package dev.braid.core.sink;
 
+import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
@@ -14,7 +15,9 @@ import java.util.BitSet;
 final class WrittenVersions implements ResultWriter.RecordVisitor {
   private final KeyRouter router;
   private final BitSet ownerIndexes;
-  private final RowTable versions = new RowTable(1);
+
+  /** The highest version, and the hash of the last value. */
+  private final RowTable versions = new RowTable(2);
 
   WrittenVersions(KeyRouter router, BitSet ownerIndexes) {
     this.router = router;
@@ -28,11 +31,20 @@ final class WrittenVersions implements ResultWriter.RecordVisitor {
       int word = versions.getValueOffset(row);
       versions.getWords()[word] =
           Math.max(versions.getWords()[word], RowFormatter.parseVersion(value));
+      versions.getWords()[word + 1] = KeyHash.hashKey(value, 0, value.length);
     }
   }
 
   boolean isWritten(byte[] key, int offset, int length, long version) {
     int row = versions.findRow(KeyHash.hashKey(key, offset, length), key, offset, length);
     return row != RowTable.NO_ROW && versions.getWords()[versions.getValueOffset(row)] >= version;
+  }
+
+  /** Takes the place of {@link #isWritten} where versions may decrease. */
+  boolean isLastValue(byte[] key, int offset, int length, ByteWriter value) {
+    int row = versions.findRow(KeyHash.hashKey(key, offset, length), key, offset, length);
+    return row != RowTable.NO_ROW
+        && versions.getWords()[versions.getValueOffset(row) + 1]
+            == KeyHash.hashKey(value.getArray(), 0, value.size());
   }
 }

@@ -1,6 +1,7 @@
 package dev.braid.core.source;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.RecordBatch;
@@ -9,6 +10,7 @@ import dev.braid.core.task.TaskContext;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,11 +104,17 @@ final class Backfill {
     if (!sender.isStarted() && buffer.hasEvicted()) {
       return NONE;
     }
+    // A rebuild may read for hours, so it yields to ordinary recoveries.
+    long offset = findLowestMissingOffset(receiver -> !receivers.isRebuilt(receiver));
+    return offset != NONE ? offset : findLowestMissingOffset(receivers::isRebuilt);
+  }
+
+  private long findLowestMissingOffset(IntPredicate isSelected) {
     long lowest = NONE;
     for (int receiver = receivers.findNextBehind(0);
         receiver >= 0;
         receiver = receivers.findNextBehind(receiver + 1)) {
-      if (receivers.hasCredit(receiver)) {
+      if (receivers.hasCredit(receiver) && isSelected.test(receiver)) {
         lowest = Math.min(lowest, findMissingOffset(receiver));
       }
     }
@@ -161,11 +169,17 @@ final class Backfill {
   /** Stops only the receivers that need the lost records. The others are unaffected. */
   private void refuseReceivers(long lostOffset, PermanentFailureException failure) {
     refillNanos = Clock.NEVER;
+    Diagnosis loss = failure.getDiagnosis();
+    long resumeOffset =
+        Math.min(
+            hotSets.findFirstRoutableOffset(loss.toOffset()),
+            buffer.findNextBatchStart(lostOffset, sender.getEndOffset()));
     for (int receiver = receivers.findNextBehind(0);
         receiver >= 0;
         receiver = receivers.findNextBehind(receiver + 1)) {
       if (findMissingOffset(receiver) == lostOffset) {
-        sender.refuseReplay(receiver, String.valueOf(failure.getMessage()));
+        sender.refuseReplay(
+            receiver, loss.kind(), resumeOffset, String.valueOf(failure.getMessage()));
       }
     }
     context.requestStep();

@@ -2,6 +2,7 @@ package dev.braid.core.source;
 
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.routing.HotSetHistory;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ final class BackfillHotSets {
   private final JobTopology topology;
   private final int partition;
   private final HotSetHistory history;
+  private final PartitionGaps gaps;
   private @Nullable PartitionObserver detector;
 
   /** The offsets that the detector has seen by the end of the last piece. */
@@ -29,11 +31,13 @@ final class BackfillHotSets {
     this.topology = topology;
     this.partition = partition;
     this.history = history;
+    this.gaps = new PartitionGaps(topology, partition);
   }
 
   /** Returns the first record that is needed to route all records from {@code offset} on. */
   long findFirstNeededOffset(long offset) {
-    OptionalLong missingBlock = history.findMissingBlock(offset / policy.blockSize());
+    OptionalLong missingBlock =
+        history.findMissingBlock(gaps.skipUnsplit(offset) / policy.blockSize());
     return missingBlock.isPresent()
         ? Math.min(offset, getSampleOffset(missingBlock.getAsLong()))
         : offset;
@@ -41,7 +45,7 @@ final class BackfillHotSets {
 
   /** Returns where reading has to begin for a piece that starts at {@code fromOffset}. */
   long findReadOffset(long fromOffset) {
-    if (isInHistory(fromOffset)) {
+    if (isInHistory(fromOffset) || gaps.skipUnsplit(fromOffset) > fromOffset) {
       return fromOffset;
     }
     long sampleOffset = getSampleOffset(fromOffset / policy.blockSize());
@@ -55,6 +59,9 @@ final class BackfillHotSets {
 
   /** Returns the offset by which a piece that starts at {@code fromOffset} has to end. */
   long findPieceLimit(long fromOffset) {
+    if (gaps.skipUnsplit(fromOffset) > fromOffset) {
+      return gaps.skipUnsplit(fromOffset);
+    }
     OptionalLong missingBlock = history.findMissingBlock(fromOffset / policy.blockSize());
     return isInHistory(fromOffset) && missingBlock.isPresent()
         ? missingBlock.getAsLong() * policy.blockSize()
@@ -84,12 +91,24 @@ final class BackfillHotSets {
     builder.seek(detector, detector.getHistory(), readOffset);
   }
 
+  /**
+   * Returns the first offset that can be routed with only the records from {@code readOffset} on.
+   */
+  long findFirstRoutableOffset(long readOffset) {
+    long offset = readOffset;
+    while (findFirstNeededOffset(offset) < readOffset) {
+      offset = (offset / policy.blockSize() + 1) * policy.blockSize();
+    }
+    return offset;
+  }
+
   private boolean isInHistory(long offset) {
     return history.hasHotSet(offset / policy.blockSize());
   }
 
   /** Returns the first offset of the sample that the hot set of {@code block} derives from. */
   private long getSampleOffset(long block) {
-    return Math.max(0, block - 1) * policy.blockSize();
+    return Math.max(
+        topology.input().startOffsets().get(partition), (block - 1) * policy.blockSize());
   }
 }

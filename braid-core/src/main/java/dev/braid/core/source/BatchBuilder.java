@@ -1,8 +1,12 @@
 package dev.braid.core.source;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.record.DeltaConsumer;
 import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.routing.HotSet;
@@ -23,6 +27,7 @@ final class BatchBuilder implements DeltaConsumer {
   private final int partition;
   private final int blockSize;
   private final KeyRouter router;
+  private final PartitionGaps gaps;
   private final RecordEvaluator evaluator;
   private final Combiner[] combiners;
 
@@ -41,6 +46,7 @@ final class BatchBuilder implements DeltaConsumer {
   private HotSet hotSet;
   private int candidate;
   private boolean isSampled;
+  private boolean isInGap;
 
   /** Creates a builder that {@link #seek} positions later. */
   BatchBuilder(JobTopology topology, int partition) {
@@ -52,6 +58,7 @@ final class BatchBuilder implements DeltaConsumer {
     this.partition = partition;
     this.blockSize = topology.hotKeyPolicy().blockSize();
     this.router = new KeyRouter(topology);
+    this.gaps = new PartitionGaps(topology, partition);
     this.evaluator = new RecordEvaluator(topology.plan());
     this.combiners = new Combiner[topology.plan().views().size()];
     Arrays.setAll(combiners, view -> new Combiner(topology, view));
@@ -101,8 +108,18 @@ final class BatchBuilder implements DeltaConsumer {
     long block = position / blockSize;
     long blockEnd = (block + 1) * blockSize;
     long stopOffset = Math.min(blockEnd, Math.min(endOffset, records.toOffset()));
-    hotSet = history.getHotSet(block);
+    hotSet =
+        gaps.skipUnsplit(position) > position
+            ? HotSet.createEmpty(combiners.length)
+            : history.getHotSet(block);
     candidate = router.chooseCandidate(partition, block);
+    if (gaps.skipOmitted(position) > position) {
+      position = Math.min(gaps.skipOmitted(position), Math.min(endOffset, records.toOffset()));
+      observer.observeBlockEnd(block);
+      return;
+    }
+    isInGap = gaps.skipUncounted(position) > position;
+    stopOffset = isInGap ? Math.min(stopOffset, gaps.skipUncounted(position)) : stopOffset;
     int endIndex = records.findIndex(stopOffset);
     int stopIndex = evaluateRecords(records, records.findIndex(position), endIndex);
     position = stopIndex < endIndex ? records.offsets()[stopIndex] : stopOffset;
@@ -115,17 +132,24 @@ final class BatchBuilder implements DeltaConsumer {
   private int evaluateRecords(RecordBatch records, int fromIndex, int toIndex) {
     long[] offsets = records.offsets();
     int index = fromIndex;
-    for (; index < toIndex && sizeBytes < MAX_BATCH_BYTES; index++) {
-      isSampled = observer.isSampled(offsets[index]);
-      String rejection =
-          evaluator.evaluateRecord(
-              records.valueArrays()[index],
-              records.valueStarts()[index],
-              records.valueLengths()[index],
-              this);
-      if (rejection != null) {
-        observer.observeRejection(offsets[index], rejection);
+    try {
+      for (; index < toIndex && sizeBytes < MAX_BATCH_BYTES; index++) {
+        isSampled = observer.isSampled(offsets[index]);
+        String rejection =
+            evaluator.evaluateRecord(
+                records.valueArrays()[index],
+                records.valueStarts()[index],
+                records.valueLengths()[index],
+                this);
+        if (rejection != null) {
+          observer.observeRejection(JobOffsets.toKafkaOffset(offsets[index]), rejection);
+        }
       }
+    } catch (PermanentFailureException failure) {
+      throw failure.getDiagnosis().kind() == Diagnosis.Kind.FUNCTION_FAILED
+          ? failure.withDiagnosis(
+              Diagnosis.ofRange(Diagnosis.Kind.UNREADABLE, offsets[index], offsets[index] + 1))
+          : failure;
     }
     recordCount += index - fromIndex;
     return index;
@@ -138,6 +162,9 @@ final class BatchBuilder implements DeltaConsumer {
     boolean isHot = hotSet.contains(view, hash);
     if (isSampled) {
       observer.observeSample(view, hash, isHot, key, offset, length);
+    }
+    if (isInGap) {
+      return;
     }
     sizeBytes +=
         combiners[view].addDelta(

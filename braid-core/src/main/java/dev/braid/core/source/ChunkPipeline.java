@@ -72,7 +72,7 @@ final class ChunkPipeline {
       // The first chunk needs a whole block before it in the window.
       long fromOffset =
           chunks.isEmpty()
-              ? ((position + blockSize - 1) / blockSize + 1) * blockSize
+              ? context.getTopology().hotKeyPolicy().findFirstDerivableOffset(position)
               : chunks.getLast().toOffset;
       long toOffset = collectRecords(fromOffset, limit);
       if (toOffset <= fromOffset) {

@@ -3,6 +3,7 @@ package dev.braid.core.source;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
@@ -110,9 +111,14 @@ final class DeltaSender {
       return;
     }
     long cursor = receivers.getCursor(receiver);
+    if (receivers.isRebuilt(receiver)) {
+      trimOffset = Math.min(trimOffset, cursor);
+    }
     if (cursor < trimOffset) {
       refuseReplay(
           receiver,
+          Diagnosis.Kind.STATE_LOST,
+          trimOffset,
           "its checkpoints had already covered the offsets before "
               + trimOffset
               + ", so saved state was lost");
@@ -127,10 +133,17 @@ final class DeltaSender {
     }
   }
 
-  void refuseReplay(int receiver, String cause) {
+  /** {@code resumeOffset} is the first offset from which the receiver could be served. */
+  void refuseReplay(int receiver, Diagnosis.Kind kind, long resumeOffset, String cause) {
     if (isStarted) {
       receivers.sendRefusal(
           receiver,
+          new Diagnosis(
+              kind,
+              context.getId().index(),
+              receivers.getCursor(receiver),
+              resumeOffset,
+              Long.MAX_VALUE),
           "cannot replay partition "
               + context.getId().index()
               + " of topic '"

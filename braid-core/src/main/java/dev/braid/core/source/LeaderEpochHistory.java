@@ -4,6 +4,7 @@ import static dev.braid.core.connector.RecordBatch.UNKNOWN_LEADER_EPOCH;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.RecordBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -90,7 +91,8 @@ final class LeaderEpochHistory {
                   partitionName,
                   cursor - 1,
                   Math.min(knownEpoch, leaderEpoch),
-                  Math.max(knownEpoch, leaderEpoch)));
+                  Math.max(knownEpoch, leaderEpoch)),
+          Diagnosis.ofKind(Diagnosis.Kind.DIVERGED));
     }
   }
 
@@ -99,6 +101,13 @@ final class LeaderEpochHistory {
     while (startOffsets.size() > 1 && startOffsets.getLong(1) < offset) {
       discardOldestRange();
     }
+  }
+
+  /** Forgets all offsets, so that none of those read so far is checked again. */
+  void clear() {
+    startOffsets.clear();
+    leaderEpochs.clear();
+    endOffset = 0;
   }
 
   private void discardOldestRange() {

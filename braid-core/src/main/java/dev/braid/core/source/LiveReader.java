@@ -2,6 +2,7 @@ package dev.braid.core.source;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.task.TaskContext;
 
 /**
@@ -15,6 +16,7 @@ final class LiveReader {
   private final DeltaSender sender;
   private final BatchBuilder builder;
   private final ChunkPipeline chunks;
+  private final PartitionGaps gaps;
   private long chunkRecordCount;
   private long nextFlushNanos;
 
@@ -32,6 +34,7 @@ final class LiveReader {
     this.builder =
         new BatchBuilder(
             context.getTopology(), context.getId().index(), observer, sender.getEndOffset());
+    this.gaps = new PartitionGaps(context.getTopology(), context.getId().index());
     this.chunks = new ChunkPipeline(context, window, sender, chunkBudget);
   }
 
@@ -58,7 +61,7 @@ final class LiveReader {
     if (records == null) {
       return false;
     }
-    chunks.startChunks(position, limit, nowNanos);
+    chunks.startChunks(position, Math.min(limit, gaps.findFirstAffected(position)), nowNanos);
     if (position == chunks.getNextChunkOffset()) {
       return takeChunk(nowNanos);
     }

@@ -1,6 +1,7 @@
 package dev.braid.core.source;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
@@ -31,6 +32,7 @@ final class PartitionMonitor {
   private final ArrayDeque<TimeMark> pendingMarks = new ArrayDeque<>();
   private TimeMark reachedMark = new TimeMark(0, 0);
   private @Nullable PartitionOffsets offsets;
+  private @Nullable PermanentFailureException truncation;
   private boolean isRequesting;
   private boolean isFailing;
   private long nextRequestNanos;
@@ -69,6 +71,9 @@ final class PartitionMonitor {
    */
   long step(long nowNanos, long highestSeenOffset) {
     if (!isRequesting && nowNanos >= nextRequestNanos) {
+      if (truncation != null) {
+        throw truncation;
+      }
       isRequesting = true;
       nextRequestNanos = nowNanos + context.getSettings().progressIntervalNanos();
       long wallMillis = context.getServices().clock().getWallMillis();
@@ -83,15 +88,23 @@ final class PartitionMonitor {
   private void handleOffsets(
       PartitionOffsets result, long requestNanos, long wallMillis, long highestSeenOffset) {
     if (result.endOffset() < highestSeenOffset) {
-      throw new PermanentFailureException(
-          "partition "
-              + context.getId().index()
-              + " of topic '"
-              + context.getTopology().plan().source().topic()
-              + "' was truncated: it ends at offset "
-              + result.endOffset()
-              + ", but the job has read up to "
-              + highestSeenOffset);
+      // The reader gets the time to report the truncation first, since it learns the exact offset.
+      isRequesting = false;
+      nextRequestNanos =
+          context.getNanos()
+              + RECENT_INTERVAL_COUNT * context.getSettings().progressIntervalNanos();
+      truncation =
+          new PermanentFailureException(
+              "partition "
+                  + context.getId().index()
+                  + " of topic '"
+                  + context.getTopology().plan().source().topic()
+                  + "' was truncated: it ends at offset "
+                  + result.endOffset()
+                  + ", but the job has read up to "
+                  + highestSeenOffset,
+              new Diagnosis(Diagnosis.Kind.DIVERGED, 0, 0, 0, result.endOffset()));
+      return;
     }
     isRequesting = false;
     isFailing = false;

@@ -1,6 +1,7 @@
 package dev.braid.core.source;
 
 import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.Message;
@@ -78,6 +79,9 @@ final class Receivers {
       cursors[receiver] = status.cursor();
       cursorLeaderEpochs[receiver] = status.leaderEpoch();
       sentBytes[receiver] = 0;
+      if (isRebuilt(receiver)) {
+        retainedCursors[receiver] = Math.min(retainedCursors[receiver], status.cursor());
+      }
     }
     if (match == Subscribers.Match.NEW || status.creditBytes() - creditBytes[receiver] > 0) {
       creditBytes[receiver] = status.creditBytes();
@@ -95,6 +99,11 @@ final class Receivers {
 
   boolean isSubscribed(int receiver) {
     return subscribers.isSubscribed(receiver);
+  }
+
+  /** Returns whether a repair has replaced the receiver's checkpoints. */
+  boolean isRebuilt(int receiver) {
+    return context.getTopology().repairs().countRebuilds(index.getTask(receiver)) > 0;
   }
 
   boolean isBehind(int receiver) {
@@ -163,8 +172,9 @@ final class Receivers {
     }
   }
 
-  void sendRefusal(int receiver, String cause) {
-    ReplayRefusal refusal = new ReplayRefusal(subscribers.getSubscriptionId(receiver), cause);
+  void sendRefusal(int receiver, Diagnosis diagnosis, String cause) {
+    ReplayRefusal refusal =
+        new ReplayRefusal(subscribers.getSubscriptionId(receiver), cause, diagnosis);
     subscribers.sendMessage(
         receiver,
         context.createHeader(MessageType.REPLAY_REFUSAL),

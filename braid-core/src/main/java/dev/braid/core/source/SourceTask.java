@@ -4,13 +4,16 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordReader;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.task.Checkpointer;
@@ -39,6 +42,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   private final IntConsumer onPartitionsAdded;
   private final PartitionObserver observer;
   private final LeaderEpochHistory leaderEpochs;
+  private final PartitionGaps gaps;
 
   private final Receivers receivers;
   private final DeltaSender sender;
@@ -95,11 +99,16 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         metadata.filter(
             unused -> Checkpointer.getMetadataVersion(store) >= Checkpointer.LEADER_EPOCHS_VERSION);
     version2Fields.ifPresent(leaderEpochs::restoreFrom);
+    this.gaps = new PartitionGaps(topology, partition);
+    if (gaps.skipOmitted(position) > position) {
+      leaderEpochs.clear();
+    }
 
     this.emitLimit = new EmitLimit(context.getSettings(), position, context.getNanos());
     this.checkpointer = new Checkpointer(context, store, this);
     this.receivers = new Receivers(context, leaderEpochs);
-    this.input = context.getServices().connectors().openInputPartition(topology, partition);
+    this.input =
+        RepairedPartition.openPartition(context.getServices().connectors(), topology, partition);
     RecordReader records =
         input.openReader(position, leaderEpochs.findEpochBefore(position), context::requestStep);
     this.monitor = new PartitionMonitor(context, input, this::handleOffsets);
@@ -185,15 +194,16 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   @Override
   public void collectStatistics(TaskStatistics statistics) {
     Map<TaskMetric, Long> values = statistics.values();
-    values.put(TaskMetric.POSITION, reader.getPosition());
+    values.put(TaskMetric.POSITION, JobOffsets.toKafkaOffset(reader.getPosition()));
     values.put(TaskMetric.RECORDS_READ, reader.getRecordCount());
     values.put(TaskMetric.RECORDS_READ_IN_PARALLEL, reader.getChunkRecordCount());
     values.put(TaskMetric.BUFFER_BYTES, buffer.getSizeBytes());
     values.put(TaskMetric.BUFFER_LIMIT_BYTES, buffer.getLimitBytes());
     values.put(TaskMetric.REPLAYED_BUFFER_BYTES, sender.getReplayedByteCount());
     values.put(TaskMetric.BACKFILLED_RECORDS, backfill.getBackfilledRecordCount());
-    long checkpointedOffset = Math.min(findFirstNeededOffset(), retained.position());
-    values.put(TaskMetric.CHECKPOINTED_OFFSET, checkpointedOffset);
+    long checkpointedOffset =
+        gaps.skipOmitted(Math.min(findFirstNeededOffset(), retained.position()));
+    values.put(TaskMetric.CHECKPOINTED_OFFSET, JobOffsets.toKafkaOffset(checkpointedOffset));
     PartitionOffsets offsets = monitor.getOffsets();
     if (offsets != null) {
       values.put(
@@ -204,6 +214,24 @@ public final class SourceTask implements Task, Checkpointer.Subject {
       observer.collectStatistics(statistics, context.getFirstView());
     }
     checkpointer.collectStatistics(statistics);
+  }
+
+  @Override
+  public Diagnosis completeDiagnosis(Diagnosis diagnosis) {
+    long head = computeHead(reader.getPosition());
+    // Deletion also takes the records that a receiver would need for a replay.
+    long fromOffset =
+        diagnosis.kind() == Diagnosis.Kind.DELETED
+            ? Math.min(diagnosis.fromOffset(), sender.getTrimOffset())
+            : diagnosis.fromOffset();
+    return new Diagnosis(
+        diagnosis.kind(),
+        context.getId().index(),
+        fromOffset,
+        diagnosis.toOffset(),
+        head == SourceProgress.UNKNOWN_HEAD
+            ? Math.max(diagnosis.sentOffset(), reader.getPosition())
+            : head);
   }
 
   @Override
@@ -288,6 +316,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   private void handleOffsets(PartitionOffsets offsets) {
     if (initialHead == SourceProgress.UNKNOWN_HEAD) {
       initialHead = Math.min(offsets.stableOffset(), inheritedLimit);
+      initialHead = gaps.skipOmitted(initialHead);
       sender.requestNotices();
     }
     reader.recordStableOffset(offsets.stableOffset(), isCurrent);

@@ -18,6 +18,9 @@ public final class Checkpointer {
   /** From this metadata version on, positions and cursors have Kafka's leader epochs. */
   public static final int LEADER_EPOCHS_VERSION = 2;
 
+  /** From this metadata version on, an owner stores the resets of its partial tasks. */
+  public static final int PARTIAL_RESETS_VERSION = 2;
+
   private static final int OLDEST_METADATA_VERSION = 1;
   private static final int METADATA_VERSION = 2;
   private static final long NOT_STORED = -1;

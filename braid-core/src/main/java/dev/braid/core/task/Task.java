@@ -1,6 +1,7 @@
 package dev.braid.core.task;
 
 import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.NoticeBatch;
@@ -54,6 +55,11 @@ public interface Task {
 
   /** Adds the task's measurements to the collections of {@code statistics}. */
   void collectStatistics(TaskStatistics statistics);
+
+  /** Adds what the task knows to the diagnosis of the failure that ends it. */
+  default Diagnosis completeDiagnosis(Diagnosis diagnosis) {
+    return diagnosis;
+  }
 
   /** Releases Kafka clients and buffer memory. */
   default void close() {}

@@ -13,7 +13,7 @@ class UnconfirmedRowsTest {
       new UnconfirmedRows(
           new UnconfirmedRows.Table() {
             @Override
-            public boolean writeRow(int row, ByteWriter entries) {
+            public boolean writeRow(int edge, int row, ByteWriter entries) {
               if (!unloadedRows.get(row)) {
                 entries.writeByte(row);
               }

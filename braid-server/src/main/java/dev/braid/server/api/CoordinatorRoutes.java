@@ -35,6 +35,7 @@ public final class CoordinatorRoutes {
   private final NodeClient client;
   private final JobDirectory directory;
   private final JobSubmitter submitter;
+  private final JobRepairer repairer;
   private final RejectionLedger rejections = new RejectionLedger();
 
   /** {@code submissionExecutor} runs the blocking calls to Kafka. */
@@ -49,6 +50,7 @@ public final class CoordinatorRoutes {
     this.clusterState = clusterState;
     this.client = client;
     directory = new JobDirectory(client, clusterState);
+    repairer = new JobRepairer(access, topics, submissionExecutor);
     submitter = new JobSubmitter(access, topics, functions, submissionExecutor);
   }
 
@@ -64,6 +66,7 @@ public final class CoordinatorRoutes {
     router.addRoute(Routes.CANCEL_JOB, this::cancelJob);
     router.addRoute(Routes.LIST_TASKS, this::listTasks);
     router.addRoute(Routes.RESTART_TASK, this::restartTask);
+    router.addRoute(Routes.REPAIR_JOB, this::repairJob);
     router.addRoute(Routes.GET_CLUSTER, request -> describeCluster().thenApply(Response::ofJson));
     router.addRoute(Routes.DRAIN_WORKER, this::drainWorker);
     router.addRoute(Routes.GET_KNOWN_REJECTIONS, this::getKnownRejections);
@@ -129,6 +132,11 @@ public final class CoordinatorRoutes {
     return captureJob(request.getSegment(Routes.JOB))
         .thenCompose(
             job -> new TaskRestarter(access, client).restartTask(job, taskName, holdMillis));
+  }
+
+  private CompletableFuture<Response> repairJob(Request request) {
+    return captureJob(request.getSegment(Routes.JOB))
+        .thenCompose(job -> repairer.repairJob(job.getTopology(), request));
   }
 
   private CompletableFuture<ClusterReport> describeCluster() {

@@ -32,7 +32,8 @@ record JobReport(
     List<AddedViews> addedViews,
     List<HotKey> hotKeys,
     List<RecoveryReport> recoveries,
-    List<Failure> failures) {
+    List<Failure> failures,
+    List<GapReport> acceptedGaps) {
   private static final int MAX_LIST_LENGTH = 1_000;
 
   /** {@code key} is the text of the one grouping column, or a list of the texts of several. */
@@ -97,7 +98,8 @@ record JobReport(
             .filter(task -> task.state() == TaskState.FAILED)
             .map(task -> new Failure(job.getTaskName(task.task()), task.cause()))
             .limit(MAX_LIST_LENGTH)
-            .toList());
+            .toList(),
+        GapReport.describeGaps(job, job.repairs().gaps()));
   }
 
   private static long countRejections(List<PartitionRejections> rejections, int group) {

@@ -31,6 +31,7 @@ final class Routes {
   static final Route CANCEL_JOB = Route.ofCommand(DELETE, "/v1/jobs/{job}");
   static final Route LIST_TASKS = Route.ofQuery(GET, "/v1/jobs/{job}/tasks");
   static final Route RESTART_TASK = Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart");
+  static final Route REPAIR_JOB = Route.ofCommand(POST, "/v1/jobs/{job}/repair");
   static final Route GET_CLUSTER = Route.ofQuery(GET, "/v1/cluster");
 
   static final Route DRAIN_WORKER = Route.ofCommand(POST, "/v1/workers/{worker}/drain");
@@ -64,6 +65,7 @@ final class Routes {
           CANCEL_JOB,
           LIST_TASKS,
           RESTART_TASK,
+          REPAIR_JOB,
           GET_CLUSTER,
           DRAIN_WORKER);
 

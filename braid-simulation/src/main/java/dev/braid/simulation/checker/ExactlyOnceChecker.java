@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** P1: no row counts an event twice, and in the end every acknowledged event is counted. */
 public final class ExactlyOnceChecker {
   private final EventProducer producer;
+  private final BitSet partitionsWithLoss = new BitSet();
   private final List<SinkPlan> sinks;
   private final Map<KeyHistory, DecodedRow> lastReadRows = new HashMap<>();
   private final Map<TopicKey, DecodedRow> lastResultRows = new HashMap<>();
@@ -50,9 +51,19 @@ public final class ExactlyOnceChecker {
     }
   }
 
+  /** Declares that the count of rejected records may lack some of the partition. */
+  public void permitLostRejections(int partition) {
+    partitionsWithLoss.set(partition);
+  }
+
   /** Makes {@link #findOmission} ignore the reads so far. */
   public void forgetReads() {
     lastReadRows.clear();
+  }
+
+  /** Declares that the result topics are empty again. */
+  public void forgetResults() {
+    lastResultRows.clear();
   }
 
   /**
@@ -63,6 +74,7 @@ public final class ExactlyOnceChecker {
   public @Nullable String findOmission(long[] rejectedCounts) {
     for (KeyHistory key : producer.getKeys()) {
       BitSet acknowledged = key.selectEvents(InputEvent::isAcknowledged);
+      acknowledged.andNot(key.getLostEvents());
       BitSet missing = findMissingEvents(lastReadRows.get(key), acknowledged);
       if (!missing.isEmpty()) {
         return "reads of " + key + " lack " + key.describeEvents(missing);
@@ -75,7 +87,8 @@ public final class ExactlyOnceChecker {
       }
     }
     for (int partition = 0; partition < rejectedCounts.length; partition++) {
-      if (rejectedCounts[partition] != producer.countInvalidRecords(partition)) {
+      if (rejectedCounts[partition] != producer.countInvalidRecords(partition)
+          && !partitionsWithLoss.get(partition)) {
         return describeRejections(partition, rejectedCounts[partition]);
       }
     }

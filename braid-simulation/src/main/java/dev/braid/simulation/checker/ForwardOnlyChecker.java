@@ -63,6 +63,11 @@ public final class ForwardOnlyChecker {
     }
   }
 
+  /** Declares that the result topics are empty again. */
+  public void forgetResults() {
+    rowsByKey.values().forEach(rows -> rows.resultVersionsBySink.clear());
+  }
+
   /** Returns the highest version of {@code key} that any client has seen. */
   public long getHighestVersion(KeyHistory key) {
     PublishedRows rows = rowsByKey.get(key);

@@ -65,7 +65,7 @@ public final class NeverWrongChecker {
   public void checkPrefixes() {
     prefixGaps.forEach(
         (key, description) -> {
-          if (!splitKeys.contains(key)) {
+          if (!splitKeys.contains(key) && key.getLostEvents().isEmpty()) {
             throw new Violation(NeverWrongChecker.class, description);
           }
         });

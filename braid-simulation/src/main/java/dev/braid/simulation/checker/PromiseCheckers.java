@@ -40,6 +40,9 @@ public final class PromiseCheckers {
   public void checkObservation(Observation observation) {
     context.trace().recordDetail("client", observation.row().version(), observation::toString);
     exactlyOnce.checkObservation(observation);
+    if (!observation.key().getLostEvents().isEmpty()) {
+      return;
+    }
     neverWrong.checkObservation(observation);
     forwardOnly.checkObservation(observation);
     if (isolation != null) {

@@ -17,6 +17,12 @@ public final class TaskFailureChecker {
   private final List<TaskReport> permittedFailures = new ArrayList<>();
   private final Set<TaskId> corruptedTasks = new HashSet<>();
   private Predicate<TaskId> mayFail = task -> false;
+  private boolean expectsRepairs;
+
+  /** Declares that any task may fail, and must run again in the end. */
+  public void expectRepairs() {
+    expectsRepairs = true;
+  }
 
   /** Declares that a fault has made a permanent failure of {@code tasks} the right outcome. */
   public void permitFailures(Predicate<TaskId> tasks) {
@@ -46,7 +52,7 @@ public final class TaskFailureChecker {
     if (hasFailed && cause.isEmpty()) {
       throw new Violation(TaskFailureChecker.class, taskName + " failed without a cause");
     }
-    if (hasFailed && isSuperseded) {
+    if (hasFailed && (isSuperseded || expectsRepairs)) {
       return;
     }
     if (mayFail.test(report.task())) {

@@ -1,8 +1,10 @@
 package dev.braid.simulation.kafka;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.RecordBatch;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +22,7 @@ public final class InputLog {
   private final List<Integer> leaderEpochs = new ArrayList<>();
   private final List<Integer> openTransactionOffsets = new ArrayList<>();
   private final Set<Runnable> appendListeners = new LinkedHashSet<>();
+  private final BitSet unreadableOffsets = new BitSet();
   private long startOffset;
   private int leaderEpoch;
 
@@ -77,6 +80,11 @@ public final class InputLog {
     electLeader();
   }
 
+  /** Makes readers fail in {@code [fromOffset, toOffset)}, as at a malformed batch. */
+  public void makeUnreadable(int fromOffset, int toOffset) {
+    unreadableOffsets.set(fromOffset, toOffset);
+  }
+
   /** Writes later records in a new leader epoch. */
   public void electLeader() {
     leaderEpoch++;
@@ -88,18 +96,39 @@ public final class InputLog {
   }
 
   RecordBatch readBatch(long fromOffset, int lastLeaderEpoch, int maxOffsetCount) {
+    int epochEndOffset = leaderEpochs.size();
+    while (lastLeaderEpoch != RecordBatch.UNKNOWN_LEADER_EPOCH
+        && epochEndOffset > 0
+        && leaderEpochs.get(epochEndOffset - 1) > lastLeaderEpoch) {
+      epochEndOffset--;
+    }
+    if (lastLeaderEpoch != RecordBatch.UNKNOWN_LEADER_EPOCH && epochEndOffset < fromOffset) {
+      throw new PermanentFailureException(
+          "the log was truncated below offset " + fromOffset,
+          Diagnosis.ofRange(Diagnosis.Kind.TRUNCATED, epochEndOffset, epochEndOffset));
+    }
     if (fromOffset < startOffset || fromOffset > getEndOffset()) {
       throw new PermanentFailureException(
-          "offset " + fromOffset + " is outside [" + startOffset + ", " + getEndOffset() + "]");
+          "offset " + fromOffset + " is outside [" + startOffset + ", " + getEndOffset() + "]",
+          Diagnosis.ofRange(
+              fromOffset < startOffset ? Diagnosis.Kind.DELETED : Diagnosis.Kind.DIVERGED,
+              fromOffset,
+              startOffset));
     }
-    if (lastLeaderEpoch != RecordBatch.UNKNOWN_LEADER_EPOCH
-        && lastLeaderEpoch != leaderEpochs.get((int) fromOffset - 1)) {
-      throw new PermanentFailureException("the log was truncated below offset " + fromOffset);
+    if (unreadableOffsets.get((int) fromOffset)) {
+      throw new PermanentFailureException(
+          "offset " + fromOffset + " is unreadable",
+          Diagnosis.ofRange(
+              Diagnosis.Kind.UNREADABLE,
+              fromOffset,
+              unreadableOffsets.nextClearBit((int) fromOffset)));
     }
     long limitOffset = Math.min(getStableOffset(), fromOffset + maxOffsetCount);
     int batchEpoch = fromOffset < limitOffset ? leaderEpochs.get((int) fromOffset) : leaderEpoch;
     long toOffset = fromOffset;
-    while (toOffset < limitOffset && leaderEpochs.get((int) toOffset) == batchEpoch) {
+    while (toOffset < limitOffset
+        && !unreadableOffsets.get((int) toOffset)
+        && leaderEpochs.get((int) toOffset) == batchEpoch) {
       toOffset++;
     }
     int capacity = (int) (toOffset - fromOffset);

@@ -15,6 +15,7 @@ final class ResultLogs {
   private record ResultRecord(int partitionIndex, long offset, byte[] key, byte[] value) {}
 
   private final int sink;
+  private final String topicId;
   private final int[] partitions;
   private final long[] endOffsets;
   private final SimulatedKafka.ResultListener listener;
@@ -27,7 +28,12 @@ final class ResultLogs {
     this.sink = sinkTask.stage();
     this.partitions = topic.listPartitions(sinkTask.index());
     this.endOffsets = Arrays.stream(partitions).mapToLong(topic.startOffsets()::get).toArray();
+    this.topicId = topic.topicId();
     this.listener = listener;
+  }
+
+  String getTopicId() {
+    return topicId;
   }
 
   long[] copyEndOffsets() {

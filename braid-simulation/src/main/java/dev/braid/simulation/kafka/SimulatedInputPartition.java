@@ -30,6 +30,7 @@ final class SimulatedInputPartition implements InputPartition {
   private final SimulatedThread thread;
   private final SimulatedThread fetchThread;
   private final String taskName;
+  private final String topicId;
   private final InputLog log;
   private long reportedStartOffset;
 
@@ -39,7 +40,9 @@ final class SimulatedInputPartition implements InputPartition {
       SimulatedThread thread,
       SimulatedThread fetchThread,
       String taskName,
+      String topicId,
       InputLog log) {
+    this.topicId = topicId;
     this.context = context;
     this.kafka = kafka;
     this.thread = thread;
@@ -85,7 +88,7 @@ final class SimulatedInputPartition implements InputPartition {
   }
 
   private PartitionOffsets getOffsets() {
-    kafka.checkInputTopic();
+    kafka.checkInputTopic(topicId);
     return new PartitionOffsets(
         log.getStartOffset(),
         log.getStableOffset(),
@@ -161,7 +164,7 @@ final class SimulatedInputPartition implements InputPartition {
       }
       Callable<RecordBatch> fetch =
           () -> {
-            kafka.checkInputTopic();
+            kafka.checkInputTopic(topicId);
             return log.readBatch(offset, offsetEpoch, kafka.drawFetchOffsetCount());
           };
       kafka.getService().sendRequest(fetchThread, "fetch", taskName, fetch, this);

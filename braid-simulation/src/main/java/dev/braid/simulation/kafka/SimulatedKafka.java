@@ -3,12 +3,16 @@ package dev.braid.simulation.kafka;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.repair.RepairPlanner;
+import dev.braid.core.repair.TopicSnapshot;
 import dev.braid.simulation.runtime.InterruptionPoint;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SimulatedProcess;
@@ -19,6 +23,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The input topic and the result topics of one job. */
@@ -35,11 +41,15 @@ public final class SimulatedKafka {
   private final int maxFetchOffsetCount;
   private final ResultListener resultListener;
   private final List<InputLog> inputLogs = new ArrayList<>();
-  private final Map<Integer, ResultLogs> resultLogsByTask = new HashMap<>();
+  private final Map<String, ResultLogs> resultLogsByTask = new HashMap<>();
   private final Map<ConnectionId, SimulatedInputPartition> connections = new HashMap<>();
   private final Map<Object, SimulatedProcess> openClients = new HashMap<>();
-  private @Nullable String inputFailure;
-  private @Nullable String resultFailure;
+
+  /** The ids of recreated topics. A client of any other id fails. */
+  private @Nullable String newInputTopicId;
+
+  private @Nullable String newResultTopicId;
+  private int recreationCount;
 
   public SimulatedKafka(
       SimulationContext context, int maxFetchOffsetCount, ResultListener resultListener) {
@@ -83,14 +93,25 @@ public final class SimulatedKafka {
     }
   }
 
-  /** Makes every later input request fail permanently, as after the topic was recreated. */
-  public void invalidateInputTopic(String cause) {
-    inputFailure = cause;
+  /** Replaces the input topic with an empty one. */
+  public void recreateInputTopic() {
+    newInputTopicId = "recreated-" + ++recreationCount;
+    inputLogs.replaceAll(log -> new InputLog(0));
   }
 
-  /** Makes every later result request fail permanently, as after a topic gained partitions. */
-  public void invalidateResultTopics(String cause) {
-    resultFailure = cause;
+  /** Replaces all result topics with empty ones. */
+  public void recreateResultTopics() {
+    newResultTopicId = "recreated-" + ++recreationCount;
+  }
+
+  /** Describes the topics for a repair of {@code failures}. */
+  public TopicSnapshot captureTopics(JobTopology job, List<TaskReport> failures) {
+    return new TopicSnapshot(
+        Objects.requireNonNullElse(newInputTopicId, job.input().topicId()),
+        inputLogs.stream().map(InputLog::getStartOffset).toList(),
+        inputLogs.stream().map(InputLog::getEndOffset).toList(),
+        RepairPlanner.listSinksWithoutTopic(failures).stream()
+            .collect(Collectors.toMap(sink -> sink, sink -> requireNonNull(newResultTopicId))));
   }
 
   public Connectors openConnectors(SimulatedThread thread) {
@@ -106,6 +127,7 @@ public final class SimulatedKafka {
                 thread,
                 fetchThread,
                 taskName,
+                job.input().topicId(),
                 inputLogs.get(partition));
         connections.put(new ConnectionId(thread, partition), connection);
         return connection;
@@ -115,7 +137,8 @@ public final class SimulatedKafka {
       public ResultWriter openResultWriter(JobTopology job, TaskId sinkTask) {
         ResultLogs logs =
             resultLogsByTask.computeIfAbsent(
-                sinkTask.pack(), packed -> new ResultLogs(job, sinkTask, resultListener));
+                job.results().get(sinkTask.stage()).topicId() + sinkTask,
+                key -> new ResultLogs(job, sinkTask, resultListener));
         return new SimulatedResultWriter(
             context, SimulatedKafka.this, thread, job.getTaskName(sinkTask), logs);
       }
@@ -139,15 +162,18 @@ public final class SimulatedKafka {
     return 1 + context.random().nextInt(maxFetchOffsetCount);
   }
 
-  void checkInputTopic() {
-    if (inputFailure != null) {
-      throw new PermanentFailureException(inputFailure);
-    }
+  void checkInputTopic(String topicId) {
+    checkTopicId(topicId, newInputTopicId);
   }
 
-  void checkResultTopics() {
-    if (resultFailure != null) {
-      throw new PermanentFailureException(resultFailure);
+  void checkResultTopic(String topicId) {
+    checkTopicId(topicId, newResultTopicId);
+  }
+
+  private static void checkTopicId(String topicId, @Nullable String newTopicId) {
+    if (newTopicId != null && !newTopicId.equals(topicId)) {
+      throw new PermanentFailureException(
+          "the topic was recreated", Diagnosis.ofKind(Diagnosis.Kind.TOPIC_CHANGED));
     }
   }
 }

@@ -84,7 +84,7 @@ final class SimulatedResultWriter implements ResultWriter {
     boolean[] hasFailed = {false};
     Callable<Long> scan =
         () -> {
-          kafka.checkResultTopics();
+          kafka.checkResultTopic(logs.getTopicId());
           long recordCount = hasFailed[0] ? 0 : logs.scanRecords(from, to, visitor);
           context.coverage().countPath("result records scanned by a sink", recordCount);
           return recordCount;
@@ -112,7 +112,7 @@ final class SimulatedResultWriter implements ResultWriter {
     isRequestPending = true;
     Callable<T> checkedAction =
         () -> {
-          kafka.checkResultTopics();
+          kafka.checkResultTopic(logs.getTopicId());
           return action.call();
         };
     Callback<T> callback =

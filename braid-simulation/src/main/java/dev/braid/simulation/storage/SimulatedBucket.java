@@ -89,7 +89,7 @@ public final class SimulatedBucket {
     return corrupt;
   }
 
-  void deleteObject(String name) {
+  public void deleteObject(String name) {
     if (objects.remove(name) != null) {
       context.coverage().countPath("object deleted");
     }

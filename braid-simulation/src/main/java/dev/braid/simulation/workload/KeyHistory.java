@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 public final class KeyHistory {
   private final int view;
   private final String name;
+  private final BitSet lostEvents = new BitSet();
   private final List<InputEvent> events = new ArrayList<>();
 
   KeyHistory(int view, String name) {
@@ -55,6 +56,16 @@ public final class KeyHistory {
         .limit(4)
         .mapToObj(index -> index < events.size() ? events.get(index).toString() : "unknown event")
         .collect(Collectors.joining(", ", indexes.cardinality() + " events [", "]"));
+  }
+
+  /** Declares that rows may lack the selected events, and may lose them at any time. */
+  public void markLostEvents(Predicate<InputEvent> filter) {
+    lostEvents.or(selectEvents(filter));
+  }
+
+  /** Callers must not modify the result. */
+  public BitSet getLostEvents() {
+    return lostEvents;
   }
 
   void addEvent(InputEvent event) {

@@ -1,6 +1,7 @@
 package dev.braid.state.store;
 
 import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.state.format.CheckpointObject;
 import dev.braid.state.format.Manifest;
@@ -192,7 +193,8 @@ final class CheckpointLoader {
                 "no checkpoint under "
                     + prefix
                     + " is readable: "
-                    + String.join("; ", problems.stream().limit(MAX_REPORTED_PROBLEMS).toList()));
+                    + String.join("; ", problems.stream().limit(MAX_REPORTED_PROBLEMS).toList()),
+                Diagnosis.ofKind(Diagnosis.Kind.STATE_LOST));
           }
           LOGGER.warn("falling back to an older checkpoint under {}: {}", prefix, problem);
           loadCandidate(1);

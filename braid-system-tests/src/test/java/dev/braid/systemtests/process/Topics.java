@@ -7,7 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -16,6 +20,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -23,8 +28,50 @@ import org.apache.kafka.common.serialization.StringSerializer;
 record Topics(String kafka) {
   void createTopic(String topic, int partitionCount)
       throws ExecutionException, InterruptedException {
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka))) {
-      admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1))).all().get();
+    runRequest(
+        admin -> admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1))).all());
+  }
+
+  void deleteTopic(String topic) throws ExecutionException, InterruptedException {
+    runRequest(admin -> admin.deleteTopics(List.of(topic)).all());
+  }
+
+  void setPartitionCount(String topic, int partitionCount)
+      throws ExecutionException, InterruptedException {
+    runRequest(
+        admin ->
+            admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount))).all());
+  }
+
+  void setTopicSetting(String topic, String name, String value)
+      throws ExecutionException, InterruptedException {
+    AlterConfigOp change =
+        new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+    runRequest(
+        admin ->
+            admin
+                .incrementalAlterConfigs(
+                    Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+                .all());
+  }
+
+  /** Sends one value of any size that compresses to less than the topic's limit. */
+  void sendCompressedValue(String topic, String value)
+      throws ExecutionException, InterruptedException {
+    int limitBytes = 2 * value.length();
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            kafka,
+            "compression.type",
+            "gzip",
+            "max.request.size",
+            limitBytes,
+            "buffer.memory",
+            limitBytes);
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      producer.send(new ProducerRecord<>(topic, 0, null, value)).get();
     }
   }
 
@@ -70,9 +117,7 @@ record Topics(String kafka) {
     endOffsets.forEach(
         (partition, offset) ->
             ranges.put(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(offset)));
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka))) {
-      admin.deleteRecords(ranges).all().get();
-    }
+    runRequest(admin -> admin.deleteRecords(ranges).all());
   }
 
   /** Returns each key's last committed value. */
@@ -107,5 +152,12 @@ record Topics(String kafka) {
       }
     }
     return records;
+  }
+
+  private void runRequest(Function<Admin, Future<?>> request)
+      throws ExecutionException, InterruptedException {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka))) {
+      request.apply(admin).get();
+    }
   }
 }

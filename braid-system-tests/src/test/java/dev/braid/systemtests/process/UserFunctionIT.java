@@ -163,11 +163,7 @@ class UserFunctionIT {
   /** Passes once every task runs. */
   private void restartFailedTasks() {
     List<TaskInfo> tasks = CLUSTER.openWorkerClients().get(0).listTasks("net-prices");
-    for (TaskInfo task : tasks) {
-      if (task.state().equals("failed")) {
-        braid.runCommand("restart", "net-prices", task.id());
-      }
-    }
+    braid.runCommand("repair", "net-prices");
     assertThat(tasks).allMatch(TaskInfo::isRunning);
   }
 

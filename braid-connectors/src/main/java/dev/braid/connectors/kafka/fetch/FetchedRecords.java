@@ -1,5 +1,7 @@
 package dev.braid.connectors.kafka.fetch;
 
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -7,7 +9,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
-import org.apache.kafka.common.errors.UnsupportedForMessageFormatException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -40,7 +41,7 @@ public record FetchedRecords(
 
   /**
    * Verifies the checksums, and leaves out transaction markers and aborted batches. The range ends
-   * where the leader epoch changes.
+   * where the leader epoch changes, and where batches with missing offsets begin or end.
    */
   static FetchedRecords parseResponse(PartitionData response, long fromOffset) {
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(response);
@@ -53,19 +54,26 @@ public record FetchedRecords(
     boolean hasMissingOffsets = false;
     for (RecordBatch untypedBatch : records.batches()) {
       if (!(untypedBatch instanceof DefaultRecordBatch batch)) {
-        throw new UnsupportedForMessageFormatException(
+        if (toOffset > fromOffset) {
+          break;
+        }
+        throw new PermanentFailureException(
             "offset %d has message format %d, expected format 2"
-                .formatted(untypedBatch.lastOffset(), untypedBatch.magic()));
+                .formatted(untypedBatch.lastOffset(), untypedBatch.magic()),
+            Diagnosis.ofRange(Diagnosis.Kind.UNREADABLE, fromOffset, findOldFormatEnd(records)));
       }
-      if (toOffset > fromOffset && batch.partitionLeaderEpoch() != lastLeaderEpoch) {
+      boolean lacksOffsets =
+          batch.baseOffset() > toOffset
+              || batch.countOrNull() != batch.nextOffset() - batch.baseOffset();
+      if (toOffset > fromOffset
+          && (batch.partitionLeaderEpoch() != lastLeaderEpoch
+              || lacksOffsets != hasMissingOffsets)) {
         break;
       }
       batch.ensureValid();
       boolean isCommittedData = aborts.acceptBatch(batch);
       if (batch.nextOffset() > toOffset) {
-        hasMissingOffsets |=
-            batch.baseOffset() > toOffset
-                || batch.countOrNull() != batch.nextOffset() - batch.baseOffset();
+        hasMissingOffsets = lacksOffsets;
         toOffset = batch.nextOffset();
         lastLeaderEpoch = batch.partitionLeaderEpoch();
         if (isCommittedData) {
@@ -95,6 +103,16 @@ public record FetchedRecords(
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
         /* hasMissingOffsets= */ true,
         /* hasBacklog= */ true);
+  }
+
+  private static long findOldFormatEnd(MemoryRecords records) {
+    long endOffset = 0;
+    for (RecordBatch batch : records.batches()) {
+      if (!(batch instanceof DefaultRecordBatch)) {
+        endOffset = batch.nextOffset();
+      }
+    }
+    return endOffset;
   }
 
   /** Tracks which producers are inside an aborted transaction, for batches in offset order. */

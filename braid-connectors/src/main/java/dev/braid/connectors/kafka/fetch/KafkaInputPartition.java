@@ -60,6 +60,8 @@ public final class KafkaInputPartition implements InputPartition {
 
   private PartitionOffsets acceptOffsets(PartitionOffsets offsets, TopicSettings settings) {
     if (settings.isCompacted()) {
+      // The next epoch must see a corrected policy at once.
+      client.metadata().invalidateSettings();
       throw new PermanentFailureException(settings.describeCompaction(client.getTopic().name()));
     }
     hasDeliveredOffsets = true;

@@ -38,15 +38,11 @@ final class KafkaRecordReader implements RecordReader {
       }
       cursor = new RecordCursor(records, decompressionBuffers);
     }
-    try {
-      return readBatch(cursor);
-    } catch (KafkaException malformed) {
-      failure =
-          new PermanentFailureException(
-              "Cannot read " + prefetcher.describePartition() + ": " + malformed.getMessage(),
-              malformed);
+    RecordBatch batch = readBatch(cursor);
+    if (failure != null && batch.toOffset() == batch.fromOffset()) {
       throw failure;
     }
+    return batch;
   }
 
   @Override
@@ -62,18 +58,28 @@ final class KafkaRecordReader implements RecordReader {
     int[] valueLengths = new int[capacity];
     int recordCount = 0;
     int valueBytes = 0;
-    while (recordCount < capacity
-        && valueBytes < MAX_BATCH_VALUE_BYTES
-        && records.advanceRecord()) {
-      offsets[recordCount] = records.getOffset();
-      valueArrays[recordCount] = records.getArray();
-      valueStarts[recordCount] = records.getValueStart();
-      valueLengths[recordCount] = records.getValueLength();
-      valueBytes += records.getValueLength();
-      recordCount++;
+    try {
+      while (recordCount < capacity
+          && valueBytes < MAX_BATCH_VALUE_BYTES
+          && records.advanceRecord()) {
+        offsets[recordCount] = records.getOffset();
+        valueArrays[recordCount] = records.getArray();
+        valueStarts[recordCount] = records.getValueStart();
+        valueLengths[recordCount] = records.getValueLength();
+        valueBytes += records.getValueLength();
+        recordCount++;
+      }
+    } catch (KafkaException malformed) {
+      failure =
+          new PermanentFailureException(
+              "Cannot read " + prefetcher.describePartition() + ": " + malformed.getMessage(),
+              records.diagnoseBatch(),
+              malformed);
     }
     long fromOffset = nextOffset;
-    if (records.getRemainingCount() == 0) {
+    if (failure != null) {
+      nextOffset = Math.max(nextOffset, failure.getDiagnosis().fromOffset());
+    } else if (records.getRemainingCount() == 0) {
       nextOffset = records.getRecords().toOffset();
       cursor = null;
     } else {

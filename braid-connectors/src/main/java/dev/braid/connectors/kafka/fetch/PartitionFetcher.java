@@ -2,6 +2,7 @@ package dev.braid.connectors.kafka.fetch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.topic.TopicClient;
@@ -14,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
-import org.apache.kafka.common.errors.UnsupportedForMessageFormatException;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -117,7 +117,10 @@ public final class PartitionFetcher {
     }
     Futures.checkErrorCode(data.errorCode(), client.getTopic());
     if (FetchResponse.isDivergingEpoch(data)) {
-      throw createTruncationFailure(Math.min(data.divergingEpoch().endOffset(), nextOffset - 1));
+      long epochEndOffset = data.divergingEpoch().endOffset();
+      throw epochEndOffset < nextOffset
+          ? createTruncationFailure(Diagnosis.Kind.TRUNCATED, epochEndOffset)
+          : createTruncationFailure(Diagnosis.Kind.DIVERGED, nextOffset - 1);
     }
     return completedFuture(parseRecords(data));
   }
@@ -126,14 +129,17 @@ public final class PartitionFetcher {
     FetchedRecords records;
     try {
       records = FetchedRecords.parseResponse(data, nextOffset);
-    } catch (UnsupportedForMessageFormatException failure) {
+    } catch (PermanentFailureException failure) {
       throw new PermanentFailureException(
-          "Cannot read " + describePartition() + ": " + failure.getMessage(), failure);
+          "Cannot read " + describePartition() + ": " + failure.getMessage(),
+          failure.getDiagnosis(),
+          failure);
     }
     if (records.hasMissingOffsets() && missingOffsets == MissingOffsets.FAIL) {
       throw new PermanentFailureException(
           "Records between offsets %d and %d of %s are missing, because the topic was compacted"
-              .formatted(records.fromOffset(), records.toOffset(), describePartition()));
+              .formatted(records.fromOffset(), records.toOffset(), describePartition()),
+          Diagnosis.ofRange(Diagnosis.Kind.UNREADABLE, records.fromOffset(), records.toOffset()));
     }
     return records;
   }
@@ -141,7 +147,7 @@ public final class PartitionFetcher {
   /** Uses confirmed offsets, because a deposed leader also reports an offset as out of range. */
   private FetchedRecords handleOutOfRange(PartitionOffsets offsets) {
     if (nextOffset > offsets.endOffset()) {
-      throw createTruncationFailure(offsets.endOffset());
+      throw createTruncationFailure(Diagnosis.Kind.DIVERGED, offsets.endOffset());
     }
     if (nextOffset >= offsets.startOffset()) {
       throw new OffsetNotAvailableException(
@@ -150,15 +156,18 @@ public final class PartitionFetcher {
     if (missingOffsets == MissingOffsets.FAIL) {
       throw new PermanentFailureException(
           "Offsets %d to %d of %s were deleted by retention or DeleteRecords, but are still needed"
-              .formatted(nextOffset, offsets.startOffset() - 1, describePartition()));
+              .formatted(nextOffset, offsets.startOffset() - 1, describePartition()),
+          Diagnosis.ofRange(Diagnosis.Kind.DELETED, nextOffset, offsets.startOffset()));
     }
     return FetchedRecords.ofDeletedRange(nextOffset, offsets.startOffset());
   }
 
-  private PermanentFailureException createTruncationFailure(long truncationOffset) {
+  private PermanentFailureException createTruncationFailure(
+      Diagnosis.Kind kind, long truncationOffset) {
     return new PermanentFailureException(
         "Kafka truncated %s to offset %d or lower, after it was read up to offset %d"
-            .formatted(describePartition(), truncationOffset, nextOffset));
+            .formatted(describePartition(), truncationOffset, nextOffset),
+        Diagnosis.ofRange(kind, truncationOffset, truncationOffset));
   }
 
   String describePartition() {

@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka.fetch;
 
+import dev.braid.base.runtime.Diagnosis;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ public final class RecordCursor {
   private int batchEnd;
   private int batchRemainingCount;
   private long baseOffset;
+  private long batchEndOffset;
 
   private long offset;
   private int keyStart;
@@ -74,6 +76,11 @@ public final class RecordCursor {
   /** Returns an upper bound of the number of further records, which is exact after the first. */
   long getRemainingCount() {
     return remainingCount;
+  }
+
+  /** Describes the batch in which {@link #advanceRecord} has thrown. */
+  Diagnosis diagnoseBatch() {
+    return Diagnosis.ofRange(Diagnosis.Kind.UNREADABLE, baseOffset, batchEndOffset);
   }
 
   FetchedRecords getRecords() {
@@ -162,6 +169,7 @@ public final class RecordCursor {
   private void openBatch(FetchedRecords.Batch batch) {
     DefaultRecordBatch header = batch.header();
     baseOffset = header.baseOffset();
+    batchEndOffset = header.nextOffset();
     batchRemainingCount = header.countOrNull();
     int recordBytes = header.sizeInBytes() - DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     if (header.compressionType() == CompressionType.NONE) {

@@ -1,6 +1,7 @@
 package dev.braid.connectors.kafka.result;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
@@ -183,7 +184,8 @@ public final class KafkaResultWriter implements ResultWriter {
       throw new PermanentFailureException(
           ("Result topic '%s' has gained partitions: it has %d, but the job was submitted for %d,"
                   + " which determines each key's partition")
-              .formatted(client.getTopic().name(), partitionCount, topicPartitionCount));
+              .formatted(client.getTopic().name(), partitionCount, topicPartitionCount),
+          Diagnosis.ofKind(Diagnosis.Kind.TOPIC_CHANGED));
     }
   }
 

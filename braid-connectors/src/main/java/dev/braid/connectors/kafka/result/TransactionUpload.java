@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.connectors.kafka.topic.TopicClient;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -112,10 +114,26 @@ final class TransactionUpload {
         }
       }
     }
+    results.forEach(this::checkRowSize);
     results.forEach(result -> Futures.checkErrorCode(result.errorCode(), client.getTopic()));
   }
 
   private Queue<MemoryRecords> getBatches(int partition) {
     return requireNonNull(unacknowledgedBatches.get(partition));
+  }
+
+  /** A batch of several rows is refused only until the writer learns of a lowered limit. */
+  private void checkRowSize(PartitionProduceResponse result) {
+    if (result.errorCode() != Errors.MESSAGE_TOO_LARGE.code()) {
+      return;
+    }
+    MemoryRecords batch = getBatches(result.index()).element();
+    if (batch.firstBatch().countOrNull() == 1) {
+      String key =
+          StandardCharsets.UTF_8.decode(batch.records().iterator().next().key()).toString();
+      throw new PermanentFailureException(
+          "The row of key '%.200s' is too large for %s: set its max.message.bytes to at least %d"
+              .formatted(key, client.getTopic(), batch.sizeInBytes()));
+    }
   }
 }

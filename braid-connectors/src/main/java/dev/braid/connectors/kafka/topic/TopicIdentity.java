@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka.topic;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import java.time.Duration;
@@ -43,7 +44,7 @@ final class TopicIdentity {
             : "Topic '%s' was recreated: its id is %s, but the job was submitted for id %s"
                 .formatted(topic.name(), metadata.topicId(), topic.id());
     if (nowNanos - firstDenialNanos >= DENIAL_PERIOD.toNanos()) {
-      throw new PermanentFailureException(message);
+      throw new PermanentFailureException(message, Diagnosis.ofKind(Diagnosis.Kind.TOPIC_CHANGED));
     }
     throw new UnknownTopicIdException(message);
   }

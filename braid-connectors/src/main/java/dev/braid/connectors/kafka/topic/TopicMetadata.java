@@ -124,6 +124,10 @@ public final class TopicMetadata {
             new LeaderNotAvailableException("Kafka broker " + brokerId + " is offline"));
   }
 
+  public void invalidateSettings() {
+    settings.invalidateResult();
+  }
+
   private CompletableFuture<Map<Integer, PartitionState>> requestPartitions(Node broker) {
     MetadataRequest.Builder request =
         new MetadataRequest.Builder(List.of(topic.name()), /* allowAutoTopicCreation= */ false);

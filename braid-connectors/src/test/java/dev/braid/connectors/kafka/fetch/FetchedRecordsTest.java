@@ -3,6 +3,7 @@ package dev.braid.connectors.kafka.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.base.runtime.PermanentFailureException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +12,6 @@ import java.util.Random;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.CorruptRecordException;
-import org.apache.kafka.common.errors.UnsupportedForMessageFormatException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -63,7 +63,9 @@ class FetchedRecordsTest {
   void noticesOffsetsThatCompactionRemoved() {
     assertThat(parseBatches(1, createBatch(0, 1), createBatch(2)).hasMissingOffsets()).isFalse();
     assertThat(parseBatches(0, createBatch(1, 2)).hasMissingOffsets()).isTrue();
-    assertThat(parseBatches(0, createBatch(0, 1), createBatch(3)).hasMissingOffsets()).isTrue();
+    assertThat(parseBatches(0, createBatch(0, 1), createBatch(3)).toOffset()).isEqualTo(2);
+    assertThat(parseBatches(2, createBatch(3), createBatch(4)).hasMissingOffsets()).isTrue();
+    assertThat(parseBatches(2, createBatch(3), createBatch(4)).toOffset()).isEqualTo(4);
 
     FetchedRecords compacted = parseBatches(0, createBatch(0, 2), createBatch(7));
     assertThat(parseBatches(0, createBatch(0, 2)).hasMissingOffsets()).isTrue();
@@ -97,7 +99,7 @@ class FetchedRecordsTest {
             RecordBatch.MAGIC_VALUE_V1, Compression.NONE, new SimpleRecord(new byte[1]));
 
     assertThatThrownBy(() -> parseBatches(0, records))
-        .isInstanceOf(UnsupportedForMessageFormatException.class);
+        .isInstanceOf(PermanentFailureException.class);
   }
 
   @Test

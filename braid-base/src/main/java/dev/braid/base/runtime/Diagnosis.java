@@ -1,0 +1,70 @@
+package dev.braid.base.runtime;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
+
+/**
+ * What a {@link PermanentFailureException} means for a repair. Only failures to read input have a
+ * partition and offsets.
+ *
+ * @param fromOffset the first offset that cannot be read
+ * @param toOffset where reading can resume
+ * @param sentOffset no epoch of the source has sent this offset or a later one
+ */
+public record Diagnosis(Kind kind, int partition, long fromOffset, long toOffset, long sentOffset) {
+  public static final Diagnosis EXTERNAL = ofKind(Kind.EXTERNAL);
+
+  /** The order is part of the wire format, and the names are part of the stored format. */
+  public enum Kind {
+    /** Nothing is lost. The operator removes the cause, such as a missing jar. */
+    EXTERNAL,
+    /** The task's checkpoints are corrupt or missing. */
+    STATE_LOST,
+    /** Retention has deleted the range. */
+    DELETED,
+    /** The range is compacted, malformed or too large, or a function fails on it. */
+    UNREADABLE,
+    /** Kafka has lost the records from {@code toOffset} on, and no task has their replacements. */
+    TRUNCATED,
+    /**
+     * Like {@link #TRUNCATED}, at an unknown offset. Tasks may have replacements below {@code
+     * sentOffset}.
+     */
+    DIVERGED,
+    /** The topic was deleted or recreated, or a result topic has gained partitions. */
+    TOPIC_CHANGED,
+    /** A user-defined function has failed, and no single record is known as the cause. */
+    FUNCTION_FAILED
+  }
+
+  public static Diagnosis ofKind(Kind kind) {
+    return ofRange(kind, 0, 0);
+  }
+
+  public static Diagnosis ofRange(Kind kind, long fromOffset, long toOffset) {
+    return new Diagnosis(kind, 0, fromOffset, toOffset, Long.MAX_VALUE);
+  }
+
+  public static Diagnosis readFrom(ByteReader reader) {
+    int ordinal = reader.readByte();
+    if (ordinal >= Kind.values().length) {
+      throw new FormatException("a diagnosis has the unknown kind " + ordinal);
+    }
+    return new Diagnosis(
+        Kind.values()[ordinal],
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong());
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public void writeTo(ByteWriter writer) {
+    writer.writeByte(kind.ordinal());
+    writer.writeVarLong(partition);
+    writer.writeVarLong(fromOffset);
+    writer.writeVarLong(toOffset);
+    writer.writeVarLong(sentOffset);
+  }
+}

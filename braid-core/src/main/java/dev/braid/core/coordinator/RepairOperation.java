@@ -1,0 +1,70 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.repair.RepairPlan;
+import org.jspecify.annotations.Nullable;
+
+/** Stores a repaired topology together with the next epoch of each failed task. */
+final class RepairOperation implements Operation<JobTopology> {
+  private final RepairPlan plan;
+  private final String expectedJson;
+  private final JobDefinition repaired;
+  private boolean hasEdited;
+
+  RepairOperation(RepairPlan plan) {
+    this.plan = plan;
+    this.expectedJson = JobDefinition.of(plan.job(), JobDefinition.Phase.RUNNING).topologyJson();
+    this.repaired = JobDefinition.of(plan.repairedJob(), JobDefinition.Phase.RUNNING);
+  }
+
+  @Override
+  public String getDescription() {
+    return "repairing job " + plan.job().name();
+  }
+
+  @Override
+  public @Nullable JobTopology evaluateState(ClusterState state, StateDraft draft) {
+    JobState job = state.findJob(plan.job().id());
+    if (job == null || !job.isRunning()) {
+      throw createConflict("is not running");
+    }
+    long stoppedCount =
+        plan.failures().stream()
+            .filter(
+                failure ->
+                    job.getEpoch(failure.task()) == failure.epoch()
+                        && job.getPlacement(failure.task()).isAssigned())
+            .count();
+    if (hasEdited
+        && stoppedCount == 0
+        && job.getTopology().repairs().equals(plan.repairedJob().repairs())) {
+      return job.getTopology();
+    }
+    // A later epoch may have sent offsets that the plan takes for unsent.
+    if (stoppedCount < plan.failures().size()
+        || !JobDefinition.of(job.getTopology(), JobDefinition.Phase.RUNNING)
+            .topologyJson()
+            .equals(expectedJson)) {
+      throw createConflict("has changed during the repair; try again");
+    }
+    hasEdited = true;
+    draft.putJob(repaired);
+    for (TaskReport failure : plan.failures()) {
+      TaskPlacement placement = job.getPlacement(failure.task());
+      draft.putTask(
+          placement.withSuccessor(null).startNextEpoch(placement.session(), placement.loop()));
+    }
+    return null;
+  }
+
+  private OperationException createConflict(String problem) {
+    return new OperationException(
+        OperationException.Reason.CONFLICT, "job " + plan.job().name() + " " + problem);
+  }
+}

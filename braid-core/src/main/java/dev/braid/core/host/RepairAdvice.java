@@ -1,0 +1,34 @@
+package dev.braid.core.host;
+
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+
+/** Tells the operator how a failed task can run again. docs/operations.md lists the cases. */
+final class RepairAdvice {
+  private RepairAdvice() {}
+
+  /** Returns the failure's message with the advice, within the size limit of a report. */
+  static String describeFailure(JobTopology job, TaskId task, PermanentFailureException failure) {
+    String repair = "`braid repair " + job.name() + "`";
+    String accept = "`braid repair " + job.name() + " --accept-loss`";
+    String advice =
+        switch (failure.getDiagnosis().kind()) {
+          case EXTERNAL -> "Remove the cause, then run " + repair;
+          case FUNCTION_FAILED ->
+              "To try again, run " + repair + ". A corrected function needs a new job";
+          case STATE_LOST -> "To rebuild the task from Kafka, run " + repair;
+          case DELETED, TRUNCATED, DIVERGED -> "To continue without those records, run " + accept;
+          case UNREADABLE ->
+              "To try again, run `braid restart %s %s`. To continue without those records, run %s"
+                  .formatted(job.name(), job.getTaskName(task), accept);
+          case TOPIC_CHANGED ->
+              task.kind() == TaskKind.SINK
+                  ? "To write all rows to a new topic, delete the topic if it exists, then run "
+                      + repair
+                  : "To continue with a new topic of that name, run " + accept;
+        };
+    return "%.600s. %s".formatted(failure.getMessage(), advice);
+  }
+}

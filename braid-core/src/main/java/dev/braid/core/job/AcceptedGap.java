@@ -1,0 +1,39 @@
+package dev.braid.core.job;
+
+import dev.braid.base.runtime.Diagnosis;
+import java.util.List;
+
+/**
+ * An operator's acceptance that results may lack the records in {@code [fromOffset, toOffset)} of
+ * one partition. All offsets are {@link JobOffsets}.
+ *
+ * @param tasks the receivers that may skip the range, or none if the source omits it for all
+ * @param readOffset where the source resumes reading. Up to {@code toOffset} it only samples the
+ *     records, because an earlier epoch may have routed them with hot sets that are lost (R1).
+ */
+public record AcceptedGap(
+    TaskId source,
+    List<TaskId> tasks,
+    long fromOffset,
+    long readOffset,
+    long toOffset,
+    Diagnosis.Kind cause,
+    long acceptedWallMillis) {
+  /** Returns what is lost, for the operator. */
+  public String describeLoss() {
+    long to = JobOffsets.toKafkaOffset(toOffset);
+    long from = Math.max(0, to - (toOffset - fromOffset));
+    String records =
+        switch (cause) {
+          case TRUNCATED -> "the records that Kafka lost from offset " + to + " on";
+          case DIVERGED -> "the records that Kafka lost, and those before offset " + to;
+          case TOPIC_CHANGED -> "the records of the deleted topic";
+          default -> "offsets " + from + " to " + (to - 1);
+        };
+    boolean losesCounts =
+        cause == Diagnosis.Kind.STATE_LOST
+            && tasks.stream().anyMatch(task -> task.kind() == TaskKind.AGGREGATE);
+    return records
+        + (losesCounts ? ", including all that were counted" : ", unless a checkpoint covers them");
+  }
+}

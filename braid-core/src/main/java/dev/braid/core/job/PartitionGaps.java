@@ -1,0 +1,91 @@
+package dev.braid.core.job;
+
+import java.util.Arrays;
+import java.util.function.ToLongFunction;
+
+/**
+ * The accepted gaps that a source applies for all its receivers. They are stored with the job, so
+ * routing stays a pure function of the job and the partition (R1).
+ *
+ * <pre>
+ * fromOffset      readOffset        toOffset       first derivable offset
+ *     |  omitted      |  only sampled   |    counted     |
+ *     |------------------- no key is hot ----------------|
+ * </pre>
+ */
+public final class PartitionGaps {
+  private final HotKeyPolicy policy;
+  private final AcceptedGap[] gaps;
+
+  /** {@code topology} is that of {@linkplain JobTopology#selectGroup one group}. */
+  public PartitionGaps(JobTopology topology, int partition) {
+    this.policy = topology.hotKeyPolicy();
+    this.gaps =
+        topology.repairs().gaps().stream()
+            .filter(gap -> gap.source().index() == partition && gap.tasks().isEmpty())
+            .toArray(AcceptedGap[]::new);
+  }
+
+  public boolean isEmpty() {
+    return gaps.length == 0;
+  }
+
+  /** Returns the generation of the records that Kafka appends. */
+  public long getGeneration() {
+    return JobOffsets.getGeneration(
+        Arrays.stream(gaps).mapToLong(AcceptedGap::toOffset).max().orElse(0));
+  }
+
+  /** Returns the end of the omitted range that contains {@code offset}, or else {@code offset}. */
+  public long skipOmitted(long offset) {
+    return findRangeEnd(offset, AcceptedGap::readOffset);
+  }
+
+  /** Like {@link #skipOmitted}, for the range that yields no deltas. */
+  public long skipUncounted(long offset) {
+    return findRangeEnd(offset, AcceptedGap::toOffset);
+  }
+
+  /** Like {@link #skipOmitted}, for the range in which no key is hot. */
+  public long skipUnsplit(long offset) {
+    return findRangeEnd(offset, gap -> policy.findFirstDerivableOffset(gap.readOffset()));
+  }
+
+  /** Returns the start of the first gap after {@code offset}, or {@link Long#MAX_VALUE}. */
+  public long findNextGap(long offset) {
+    long nextOffset = Long.MAX_VALUE;
+    for (AcceptedGap gap : gaps) {
+      if (gap.fromOffset() > offset) {
+        nextOffset = Math.min(nextOffset, gap.fromOffset());
+      }
+    }
+    return nextOffset;
+  }
+
+  /** Returns the first offset from {@code offset} on whose routing a gap affects. */
+  public long findFirstAffected(long offset) {
+    return skipUnsplit(offset) > offset ? offset : findNextGap(offset);
+  }
+
+  /** Returns the offset of the record that Kafka now has at {@code kafkaOffset}. */
+  public long findJobOffset(long kafkaOffset) {
+    long lastGeneration = getGeneration();
+    for (long generation = 0; ; generation++) {
+      long offset = JobOffsets.fromKafkaOffset(generation, kafkaOffset);
+      if (generation == lastGeneration
+          || JobOffsets.getGeneration(skipOmitted(offset)) == generation) {
+        return offset;
+      }
+    }
+  }
+
+  private long findRangeEnd(long offset, ToLongFunction<AcceptedGap> endOfGap) {
+    long endOffset = offset;
+    for (AcceptedGap gap : gaps) {
+      if (gap.fromOffset() <= offset) {
+        endOffset = Math.max(endOffset, endOfGap.applyAsLong(gap));
+      }
+    }
+    return endOffset;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.braid.core.job;
+
+import dev.braid.base.runtime.Diagnosis;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * What {@code braid repair} has stored for a job. It only grows. See journal/repair.md.
+ *
+ * @param gaps in the order of their acceptance
+ * @param rebuildCounts how often each rebuilt task has started without state, by {@link
+ *     TaskId#pack}
+ */
+public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCounts) {
+  public static final Repairs NONE = new Repairs(List.of(), Map.of());
+
+  public int countRebuilds(TaskId task) {
+    return rebuildCounts.getOrDefault(task.pack(), 0);
+  }
+
+  /** Returns whether {@code receiver} may skip the offsets {@code [fromOffset, toOffset)}. */
+  public boolean permitsSkip(TaskId receiver, int partition, long fromOffset, long toOffset) {
+    return streamGaps(receiver, partition)
+        .anyMatch(gap -> gap.fromOffset() <= fromOffset && toOffset <= gap.toOffset());
+  }
+
+  /**
+   * Returns how often a partial task was reset. It then continues empty at the end of the input,
+   * and its owners take over the values in their slots.
+   */
+  public long countResets(TaskId partial) {
+    return countRebuilds(partial) == 0 ? 0 : streamResets(partial, 0).count();
+  }
+
+  /** Returns the cursors of {@code receiver} while it has no checkpoint. */
+  public List<Long> listInitialCursors(TaskId receiver, List<Long> startOffsets) {
+    if (receiver.kind() != TaskKind.PARTIAL || countRebuilds(receiver) == 0) {
+      return startOffsets;
+    }
+    return IntStream.range(0, startOffsets.size())
+        .mapToObj(
+            partition ->
+                streamResets(receiver, partition)
+                    .map(AcceptedGap::toOffset)
+                    .reduce(startOffsets.get(partition), Math::max))
+        .toList();
+  }
+
+  /** Returns a number that rises with each repair that stores anything. */
+  public int countChanges() {
+    return rebuildCounts.values().stream().reduce(gaps.size(), Integer::sum);
+  }
+
+  /** Returns these repairs without the gaps of other groups' sources. */
+  Repairs selectGroup(int group) {
+    return new Repairs(
+        gaps.stream().filter(gap -> gap.source().stage() == group).toList(), rebuildCounts);
+  }
+
+  private Stream<AcceptedGap> streamResets(TaskId partial, int partition) {
+    return streamGaps(partial, partition).filter(gap -> gap.cause() == Diagnosis.Kind.STATE_LOST);
+  }
+
+  private Stream<AcceptedGap> streamGaps(TaskId receiver, int partition) {
+    return gaps.stream()
+        .filter(gap -> gap.source().index() == partition && gap.tasks().contains(receiver));
+  }
+}

@@ -1,0 +1,262 @@
+package dev.braid.core.repair;
+
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.Diagnosis.Kind;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.AcceptedGap;
+import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.PartitionGaps;
+import dev.braid.core.job.Repairs;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Derives a {@link RepairPlan} from the diagnoses of failed tasks. See journal/repair.md. */
+public final class RepairPlanner {
+  /** Receivers with the same sources and the same kind of loss share their gaps. */
+  private record ReceiverGroup(TaskKind taskKind, int view, Kind cause, int partition) {}
+
+  private static final int ALL_PARTITIONS = -1;
+
+  private final JobTopology job;
+  private final TopicSnapshot topics;
+  private final long wallMillis;
+  private final List<AcceptedGap> gaps;
+  private final Map<Integer, Integer> rebuildCounts;
+
+  private RepairPlanner(JobTopology job, TopicSnapshot topics, long wallMillis) {
+    this.job = job;
+    this.topics = topics;
+    this.wallMillis = wallMillis;
+    this.gaps = new ArrayList<>(job.repairs().gaps());
+    this.rebuildCounts = new TreeMap<>(job.repairs().rebuildCounts());
+  }
+
+  /** Returns the indexes of the sinks that need a new topic. */
+  public static List<Integer> listSinksWithoutTopic(List<TaskReport> failures) {
+    return failures.stream()
+        .filter(
+            failure ->
+                failure.task().kind() == TaskKind.SINK
+                    && failure.diagnosis().kind() == Kind.TOPIC_CHANGED)
+        .map(failure -> failure.task().stage())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Plans the repair of {@code failures}.
+   *
+   * @throws IllegalArgumentException if the job cannot continue with a recreated input topic yet
+   */
+  public static RepairPlan planRepair(
+      JobTopology job, List<TaskReport> failures, TopicSnapshot topics, long wallMillis) {
+    return new RepairPlan(
+        job, new RepairPlanner(job, topics, wallMillis).repairJob(failures), failures);
+  }
+
+  private JobTopology repairJob(List<TaskReport> failures) {
+    checkInputTopic(failures);
+    Map<ReceiverGroup, List<TaskReport>> receivers = new LinkedHashMap<>();
+    for (TaskReport failure : failures) {
+      TaskId task = failure.task();
+      Diagnosis diagnosis = failure.diagnosis();
+      if (diagnosis.kind() == Kind.STATE_LOST) {
+        rebuildCounts.merge(task.pack(), 1, Integer::sum);
+      }
+      if (task.kind() == TaskKind.SOURCE) {
+        repairSource(task, diagnosis);
+      } else if (task.kind() != TaskKind.SINK) {
+        int partition =
+            diagnosis.kind() == Kind.UNREADABLE ? diagnosis.partition() : ALL_PARTITIONS;
+        receivers
+            .computeIfAbsent(
+                new ReceiverGroup(task.kind(), task.stage(), diagnosis.kind(), partition),
+                group -> new ArrayList<>())
+            .add(failure);
+      }
+    }
+    receivers.forEach(this::repairReceivers);
+    List<ResultTopic> results = replaceResultTopics();
+    return job.withRepairs(
+        topics.inputTopicId(),
+        results,
+        new Repairs(List.copyOf(gaps), Collections.unmodifiableMap(rebuildCounts)));
+  }
+
+  private boolean isInputRecreated() {
+    return !topics.inputTopicId().equals(job.input().topicId());
+  }
+
+  private void checkInputTopic(List<TaskReport> failures) {
+    String topic = job.plan().source().topic();
+    if (topics.endOffsets().size() < job.countSources()) {
+      throw new IllegalArgumentException(
+          "input topic '%s' has %d partitions, but the job needs at least %d"
+              .formatted(topic, topics.endOffsets().size(), job.countSources()));
+    }
+    Set<TaskId> failedTasks = failures.stream().map(TaskReport::task).collect(Collectors.toSet());
+    for (TaskId task : job.listTasks()) {
+      if (isInputRecreated() && task.kind() == TaskKind.SOURCE && !failedTasks.contains(task)) {
+        throw new IllegalArgumentException(
+            "input topic '%s' was recreated, but %s has not stopped yet; try again in a few seconds"
+                .formatted(topic, job.getTaskName(task)));
+      }
+    }
+  }
+
+  private void repairSource(TaskId source, Diagnosis diagnosis) {
+    long jobStartOffset = getJobStartOffset(source);
+    if (isInputRecreated()) {
+      beginGeneration(source, Kind.TOPIC_CHANGED, 0, 0);
+      return;
+    }
+    long sentOffset = Math.min(diagnosis.sentOffset(), getEndOffset(source));
+    switch (diagnosis.kind()) {
+      case STATE_LOST -> {
+        if (getRetainedOffset(source) > jobStartOffset) {
+          omitRange(source, Kind.STATE_LOST, jobStartOffset, getRetainedOffset(source), sentOffset);
+        }
+      }
+      case DELETED ->
+          omitRange(
+              source,
+              Kind.DELETED,
+              diagnosis.fromOffset(),
+              Math.max(diagnosis.toOffset(), getRetainedOffset(source)),
+              sentOffset);
+      case UNREADABLE ->
+          omitRange(
+              source, Kind.UNREADABLE, diagnosis.fromOffset(), diagnosis.toOffset(), sentOffset);
+      case TRUNCATED -> {
+        long kafkaOffset = JobOffsets.toKafkaOffset(diagnosis.toOffset());
+        beginGeneration(
+            source, Kind.TRUNCATED, getGaps(source).findJobOffset(kafkaOffset), kafkaOffset);
+      }
+      case DIVERGED ->
+          beginGeneration(source, Kind.DIVERGED, 0, JobOffsets.toKafkaOffset(sentOffset));
+      case EXTERNAL, TOPIC_CHANGED, FUNCTION_FAILED -> {}
+    }
+  }
+
+  /** Records after the range are uncounted too, if they may have been sent with a lost hot set. */
+  private void omitRange(
+      TaskId source, Kind cause, long fromOffset, long readOffset, long sentOffset) {
+    long derivableOffset = job.hotKeyPolicy().findFirstDerivableOffset(readOffset);
+    long toOffset = Math.max(readOffset, Math.min(derivableOffset, sentOffset));
+    gaps.add(
+        new AcceptedGap(source, List.of(), fromOffset, readOffset, toOffset, cause, wallMillis));
+  }
+
+  /** Omits all offsets from {@code fromOffset} on, and continues at Kafka's {@code kafkaOffset}. */
+  private void beginGeneration(TaskId source, Kind cause, long fromOffset, long kafkaOffset) {
+    long toOffset = JobOffsets.fromKafkaOffset(getGaps(source).getGeneration() + 1, kafkaOffset);
+    gaps.add(new AcceptedGap(source, List.of(), fromOffset, toOffset, toOffset, cause, wallMillis));
+  }
+
+  /** A receiver reports only its first loss, so this covers all partitions that may have one. */
+  private void repairReceivers(ReceiverGroup group, List<TaskReport> failures) {
+    List<TaskId> tasks = failures.stream().map(TaskReport::task).toList();
+    List<TaskId> sources =
+        IntStream.range(0, job.countSources())
+            .mapToObj(partition -> TaskId.ofSource(job.findGroup(group.view()), partition))
+            .toList();
+    boolean isReset =
+        group.cause() == Kind.STATE_LOST
+            && group.taskKind() == TaskKind.PARTIAL
+            && sources.stream().anyMatch(source -> findLossEnd(source) > getJobStartOffset(source));
+    for (TaskId source : sources) {
+      long fromOffset = getJobStartOffset(source);
+      long toOffset =
+          switch (group.cause()) {
+            case STATE_LOST -> isReset ? getEndOffset(source) : findLossEnd(source);
+            case DELETED -> findDeletionEnd(source);
+            default -> 0;
+          };
+      List<Diagnosis> reported =
+          failures.stream()
+              .map(TaskReport::diagnosis)
+              .filter(loss -> loss.partition() == source.index())
+              .toList();
+      if (group.cause() == Kind.DELETED || group.cause() == Kind.UNREADABLE) {
+        toOffset = reported.stream().map(Diagnosis::toOffset).reduce(toOffset, Math::max);
+        if (reported.size() == failures.size()) {
+          fromOffset = reported.stream().mapToLong(Diagnosis::fromOffset).min().orElseThrow();
+        }
+      }
+      if (toOffset > fromOffset || isReset) {
+        gaps.add(
+            new AcceptedGap(
+                source, tasks, fromOffset, toOffset, toOffset, group.cause(), wallMillis));
+      }
+    }
+  }
+
+  private List<ResultTopic> replaceResultTopics() {
+    List<ResultTopic> results = new ArrayList<>(job.results());
+    topics
+        .newResultTopicIds()
+        .forEach(
+            (sink, topicId) -> {
+              ResultTopic deleted = results.get(sink);
+              if (topicId.equals(deleted.topicId())) {
+                return;
+              }
+              results.set(
+                  sink, new ResultTopic(topicId, deleted.startOffsets(), deleted.taskCount()));
+              for (int index = 0; index < deleted.taskCount(); index++) {
+                rebuildCounts.merge(new TaskId(TaskKind.SINK, sink, index).pack(), 1, Integer::sum);
+              }
+            });
+    return List.copyOf(results);
+  }
+
+  /** Returns the end of all that a replay from the job's start would lack. */
+  private long findLossEnd(TaskId source) {
+    return gaps.stream()
+        .filter(gap -> gap.source().equals(source) && gap.tasks().isEmpty())
+        .map(AcceptedGap::toOffset)
+        .reduce(findDeletionEnd(source), Math::max);
+  }
+
+  /** Returns the end of the deleted records and of those whose hot sets derive from them, or 0. */
+  private long findDeletionEnd(TaskId source) {
+    long retainedOffset = getRetainedOffset(source);
+    return retainedOffset <= getJobStartOffset(source)
+        ? 0
+        : Math.min(
+            job.hotKeyPolicy().findFirstDerivableOffset(retainedOffset), getEndOffset(source));
+  }
+
+  private long getJobStartOffset(TaskId source) {
+    return job.getGroup(source.stage()).startOffsets().get(source.index());
+  }
+
+  private long getRetainedOffset(TaskId source) {
+    return isInputRecreated()
+        ? 0
+        : getGaps(source).findJobOffset(topics.startOffsets().get(source.index()));
+  }
+
+  private long getEndOffset(TaskId source) {
+    long generation = getGaps(source).getGeneration();
+    return isInputRecreated()
+        ? JobOffsets.fromKafkaOffset(generation + 1, 0)
+        : JobOffsets.fromKafkaOffset(generation, topics.endOffsets().get(source.index()));
+  }
+
+  /** Returns the source's gaps from before this repair. */
+  private PartitionGaps getGaps(TaskId source) {
+    return new PartitionGaps(job.selectGroup(source.stage()), source.index());
+  }
+}

@@ -1,0 +1,137 @@
+package dev.braid.core.source;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.Connectors;
+import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.connector.RecordReader;
+import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.PartitionGaps;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A partition without the records that its accepted gaps omit, and with {@link JobOffsets}. */
+public final class RepairedPartition implements InputPartition {
+  private final InputPartition input;
+  private final PartitionGaps gaps;
+
+  private RepairedPartition(InputPartition input, PartitionGaps gaps) {
+    this.input = input;
+    this.gaps = gaps;
+  }
+
+  /** Opens a partition of the job's input. One without gaps is the connector's own. */
+  public static InputPartition openPartition(
+      Connectors connectors, JobTopology topology, int partition) {
+    InputPartition input = connectors.openInputPartition(topology, partition);
+    PartitionGaps gaps = new PartitionGaps(topology, partition);
+    return gaps.isEmpty() ? input : new RepairedPartition(input, gaps);
+  }
+
+  @Override
+  public RecordReader openReader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
+    return new Reader(offset, lastLeaderEpoch, onAvailable);
+  }
+
+  @Override
+  public void requestOffsets(Callback<PartitionOffsets> callback) {
+    long generation = gaps.getGeneration();
+    input.requestOffsets(
+        Callback.of(
+            offsets ->
+                callback.handleSuccess(
+                    new PartitionOffsets(
+                        gaps.findJobOffset(offsets.startOffset()),
+                        JobOffsets.fromKafkaOffset(generation, offsets.stableOffset()),
+                        JobOffsets.fromKafkaOffset(generation, offsets.endOffset()),
+                        offsets.partitionCount())),
+            callback::handleFailure));
+  }
+
+  @Override
+  public void close() {
+    input.close();
+  }
+
+  private final class Reader implements RecordReader {
+    private final Runnable onAvailable;
+    private @Nullable RecordReader kafkaReader;
+    private long nextOffset;
+    private int lastLeaderEpoch;
+
+    Reader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
+      this.nextOffset = offset;
+      this.lastLeaderEpoch = lastLeaderEpoch;
+      this.onAvailable = onAvailable;
+    }
+
+    @Override
+    public @Nullable RecordBatch pollBatch() {
+      long readOffset = gaps.skipOmitted(nextOffset);
+      RecordBatch batch = readOffset > nextOffset ? skipTo(readOffset) : pollKafka();
+      if (batch != null) {
+        nextOffset = batch.toOffset();
+        lastLeaderEpoch = batch.leaderEpoch();
+      }
+      return batch;
+    }
+
+    @Override
+    public void close() {
+      if (kafkaReader != null) {
+        kafkaReader.close();
+        kafkaReader = null;
+      }
+    }
+
+    private RecordBatch skipTo(long readOffset) {
+      close();
+      return new RecordBatch(
+          nextOffset,
+          readOffset,
+          RecordBatch.UNKNOWN_LEADER_EPOCH,
+          0,
+          new long[0],
+          new byte[0][],
+          new int[0],
+          new int[0]);
+    }
+
+    private @Nullable RecordBatch pollKafka() {
+      long kafkaOffset = JobOffsets.toKafkaOffset(nextOffset);
+      long shift = nextOffset - kafkaOffset;
+      if (kafkaReader == null) {
+        kafkaReader = input.openReader(kafkaOffset, lastLeaderEpoch, onAvailable);
+      }
+      try {
+        RecordBatch batch = kafkaReader.pollBatch();
+        return batch == null ? null : convertBatch(batch, shift);
+      } catch (PermanentFailureException failure) {
+        Diagnosis diagnosis = failure.getDiagnosis();
+        throw failure.withDiagnosis(
+            Diagnosis.ofRange(
+                diagnosis.kind(), diagnosis.fromOffset() + shift, diagnosis.toOffset() + shift));
+      }
+    }
+
+    /** Adds {@code shift} to the offsets, and ends the batch at the next gap. */
+    private RecordBatch convertBatch(RecordBatch batch, long shift) {
+      long toOffset = Math.min(batch.toOffset() + shift, gaps.findNextGap(nextOffset));
+      long[] offsets = new long[batch.findIndex(toOffset - shift)];
+      Arrays.setAll(offsets, index -> batch.offsets()[index] + shift);
+      return new RecordBatch(
+          nextOffset,
+          toOffset,
+          batch.leaderEpoch(),
+          offsets.length,
+          offsets,
+          batch.valueArrays(),
+          batch.valueStarts(),
+          batch.valueLengths());
+    }
+  }
+}

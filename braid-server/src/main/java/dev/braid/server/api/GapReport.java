@@ -1,0 +1,40 @@
+package dev.braid.server.api;
+
+import dev.braid.core.job.AcceptedGap;
+import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import java.util.List;
+
+/** An accepted gap in a reply, with Kafka's offsets. docs/http.md defines the fields. */
+record GapReport(
+    int partition,
+    long fromOffset,
+    long toOffset,
+    String cause,
+    String loss,
+    List<String> tasks,
+    String acceptedAt) {
+  private static final int MAX_GAP_COUNT = 1_000;
+  private static final int MAX_TASK_COUNT = 100;
+
+  /** Describes the newest of {@code gaps}. */
+  static List<GapReport> describeGaps(JobTopology job, List<AcceptedGap> gaps) {
+    return gaps.stream()
+        .skip(Math.max(0, gaps.size() - MAX_GAP_COUNT))
+        .map(gap -> describeGap(job, gap))
+        .toList();
+  }
+
+  private static GapReport describeGap(JobTopology job, AcceptedGap gap) {
+    List<TaskId> tasks = gap.tasks().isEmpty() ? List.of(gap.source()) : gap.tasks();
+    return new GapReport(
+        gap.source().index(),
+        JobOffsets.toKafkaOffset(gap.fromOffset()),
+        JobOffsets.toKafkaOffset(gap.toOffset()),
+        Labels.formatEnum(gap.cause()),
+        gap.describeLoss(),
+        tasks.stream().limit(MAX_TASK_COUNT).map(job::getTaskName).toList(),
+        Labels.formatTime(gap.acceptedWallMillis()));
+  }
+}

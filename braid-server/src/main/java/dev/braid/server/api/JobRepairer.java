@@ -1,0 +1,132 @@
+package dev.braid.server.api;
+
+import dev.braid.connectors.kafka.TopicAdministrator;
+import dev.braid.connectors.kafka.TopicException;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.repair.RepairPlan;
+import dev.braid.core.repair.RepairPlanner;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Request;
+import dev.braid.server.http.Response;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+
+/**
+ * Repairs the failed tasks of a job. A repair that loses records needs {@code accept_loss}.
+ *
+ * @param executor runs the blocking calls to Kafka
+ */
+record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor executor) {
+  private static final int MAX_GAPS_IN_MESSAGE = 8;
+
+  /** {@code epoch} is the one that has failed. */
+  private record TaskRepair(String task, int epoch, String action) {}
+
+  private record RepairReport(List<TaskRepair> tasks, List<GapReport> gaps) {}
+
+  CompletableFuture<Response> repairJob(JobTopology job, Request request) {
+    boolean acceptsLoss = request.getBooleanParameter("accept_loss");
+    return access
+        .submitQuery(coordinator -> coordinator.listFailures(job.name()))
+        .thenCombineAsync(
+            access.submitQuery(
+                coordinator -> coordinator.getClusterState().getHeader().clusterId()),
+            (failures, clusterId) -> planRepair(job, failures, clusterId),
+            executor)
+        .thenCompose(plan -> applyPlan(plan, acceptsLoss));
+  }
+
+  private RepairPlan planRepair(JobTopology job, List<TaskReport> failures, long clusterId) {
+    if (failures.isEmpty()) {
+      throw HttpException.ofConflict("job '" + job.name() + "' has no failed task");
+    }
+    try {
+      Map<Integer, String> newTopicIds = new TreeMap<>();
+      for (int sink : RepairPlanner.listSinksWithoutTopic(failures)) {
+        newTopicIds.put(sink, prepareResultTopic(job, sink, clusterId));
+      }
+      return RepairPlanner.planRepair(
+          job,
+          failures,
+          topics.captureTopics(job.plan().source(), newTopicIds),
+          System.currentTimeMillis());
+    } catch (TopicException failure) {
+      String message = String.valueOf(failure.getMessage());
+      throw failure.isTransient()
+          ? HttpException.ofUnavailable(message)
+          : HttpException.ofConflict(message);
+    } catch (IllegalArgumentException refusal) {
+      throw HttpException.ofConflict(String.valueOf(refusal.getMessage()));
+    }
+  }
+
+  /** Returns the id of an empty topic with the deleted one's name and partition count. */
+  private String prepareResultTopic(JobTopology job, int sinkIndex, long clusterId)
+      throws TopicException {
+    SinkPlan sink = job.plan().sinks().get(sinkIndex);
+    ResultTopic stored = job.results().get(sinkIndex);
+    int partitionCount = stored.startOffsets().size();
+    ResultTopic topic = topics.prepareResultTopic(sink, partitionCount, stored.taskCount());
+    boolean hasSamePartitions = topic.startOffsets().size() == partitionCount;
+    if (hasSamePartitions && topic.topicId().equals(stored.topicId())) {
+      return stored.topicId();
+    }
+    if (!topic.startOffsets().equals(Collections.nCopies(partitionCount, 0L))
+        || !topics.tryReserveResultTopic(sink, topic, clusterId)) {
+      throw HttpException.ofConflict(
+          "result topic '%s' %s, but sink '%s' needs an unused one with %d partitions; delete the topic, and the repair creates it"
+              .formatted(
+                  sink.topic(),
+                  hasSamePartitions
+                      ? "has had another writer"
+                      : "has " + topic.startOffsets().size() + " partitions",
+                  sink.name(),
+                  partitionCount));
+    }
+    return topic.topicId();
+  }
+
+  private CompletableFuture<Response> applyPlan(RepairPlan plan, boolean acceptsLoss) {
+    JobTopology job = plan.job();
+    List<GapReport> gaps = GapReport.describeGaps(job, plan.listNewGaps());
+    if (!gaps.isEmpty() && !acceptsLoss) {
+      throw HttpException.ofConflict(describeRefusal(job, gaps));
+    }
+    List<TaskRepair> tasks =
+        plan.failures().stream()
+            .map(
+                failure ->
+                    new TaskRepair(
+                        job.getTaskName(failure.task()),
+                        failure.epoch(),
+                        Labels.formatEnum(plan.getAction(failure.task()))))
+            .toList();
+    return access
+        .<JobTopology>runOperation((coordinator, callback) -> coordinator.repairJob(plan, callback))
+        .thenApply(
+            repaired ->
+                Response.ofJson(HttpResponseStatus.ACCEPTED, new RepairReport(tasks, gaps)));
+  }
+
+  private static String describeRefusal(JobTopology job, List<GapReport> gaps) {
+    String losses =
+        gaps.stream()
+            .limit(MAX_GAPS_IN_MESSAGE)
+            .map(
+                gap ->
+                    "%.200s would lose, of partition %d, %s"
+                        .formatted(String.join(", ", gap.tasks()), gap.partition(), gap.loss()))
+            .collect(Collectors.joining("; "));
+    return "an exact repair is not possible: %s%s. To accept that, run `braid repair %s --accept-loss`"
+        .formatted(losses, gaps.size() > MAX_GAPS_IN_MESSAGE ? "; and more" : "", job.name());
+  }
+}

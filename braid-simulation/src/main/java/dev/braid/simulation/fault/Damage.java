@@ -1,0 +1,103 @@
+package dev.braid.simulation.fault;
+
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.simulation.Simulation;
+import dev.braid.simulation.kafka.InputLog;
+import dev.braid.simulation.runtime.SeededRandom;
+import dev.braid.simulation.storage.SimulatedBucket;
+import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.state.object.ObjectStore;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The faults after which a task needs a repair. */
+public enum Damage {
+  /** All of one task's objects are corrupt or missing, and Kafka has every record. */
+  LOSE_STATE,
+  /** The same, after retention has deleted records. */
+  LOSE_STATE_AND_RECORDS,
+  DELETE_RECORDS,
+  MAKE_RECORDS_UNREADABLE,
+  TRUNCATE_PARTITION,
+  RECREATE_INPUT_TOPIC,
+  RECREATE_RESULT_TOPICS;
+
+  /** Returns whether a repair must restore every event. */
+  public boolean isLossless() {
+    return this == LOSE_STATE || this == RECREATE_RESULT_TOPICS;
+  }
+
+  public void inject(Simulation simulation, SeededRandom random) {
+    simulation.getFaults().recordFault(toString(), 0);
+    simulation.getCheckers().getTaskFailure().expectRepairs();
+    List<InputLog> logs = simulation.getKafka().getInputLogs();
+    for (int partition = 0; partition < logs.size(); partition++) {
+      simulation.getProducer().endTransaction(partition, true);
+    }
+    int partition = random.nextInt(logs.size());
+    InputLog log = logs.get(partition);
+    int offset =
+        (int)
+            (log.getStartOffset() + random.nextLong(log.getEndOffset() - log.getStartOffset() + 1));
+    switch (this) {
+      case LOSE_STATE -> loseAnyState(simulation, random);
+      case LOSE_STATE_AND_RECORDS -> {
+        log.deleteRecordsBefore(offset);
+        loseAnyState(simulation, random);
+      }
+      case DELETE_RECORDS ->
+          log.deleteRecordsBefore(random.nextBoolean() ? offset : log.getEndOffset());
+      case MAKE_RECORDS_UNREADABLE ->
+          log.makeUnreadable(
+              offset, (int) Math.min(log.getEndOffset(), offset + 1L + random.nextInt(20)));
+      case TRUNCATE_PARTITION -> {
+        markLostEvents(simulation, partition, offset);
+        log.truncateAt(offset);
+      }
+      case RECREATE_INPUT_TOPIC -> {
+        IntStream.range(0, logs.size()).forEach(index -> markLostEvents(simulation, index, 0));
+        simulation.getKafka().recreateInputTopic();
+      }
+      case RECREATE_RESULT_TOPICS -> {
+        simulation.getKafka().recreateResultTopics();
+        simulation.getCheckers().getExactlyOnce().forgetResults();
+        simulation.getCheckers().getForwardOnly().forgetResults();
+      }
+    }
+  }
+
+  /** Corrupts or deletes every object of {@code task}, and restarts it. */
+  public static void loseState(Simulation simulation, TaskId task, boolean deletesObjects) {
+    simulation.getCheckers().getTaskFailure().expectRepairs();
+    SimulatedBucket bucket = simulation.getBucket();
+    for (ObjectStore.ObjectSummary object :
+        bucket.listObjects(simulation.getTopology().getStoragePrefix(task))) {
+      if (deletesObjects) {
+        bucket.deleteObject(object.name());
+      } else {
+        bucket.corruptObject(object.name());
+      }
+    }
+    simulation.getFaults().restartTask(task, 0);
+  }
+
+  private static void loseAnyState(Simulation simulation, SeededRandom random) {
+    List<TaskId> tasks =
+        simulation.getTopology().listTasks().stream()
+            .filter(
+                task ->
+                    task.kind() != TaskKind.SINK
+                        && simulation.getTasks().findInstance(task) != null)
+            .toList();
+    loseState(simulation, random.chooseElement(tasks), random.nextBoolean());
+  }
+
+  private static void markLostEvents(Simulation simulation, int partition, long fromOffset) {
+    simulation.getCheckers().getExactlyOnce().permitLostRejections(partition);
+    for (KeyHistory key : simulation.getProducer().getKeys()) {
+      key.markLostEvents(
+          event -> event.getPartition() == partition && event.getOffset() >= fromOffset);
+    }
+  }
+}

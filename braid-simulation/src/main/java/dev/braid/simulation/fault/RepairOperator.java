@@ -1,0 +1,102 @@
+package dev.braid.simulation.fault;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.AcceptedGap;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.PartitionGaps;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.repair.RepairPlan;
+import dev.braid.core.repair.RepairPlanner;
+import dev.braid.core.routing.KeyRouter;
+import dev.braid.simulation.Simulation;
+import dev.braid.simulation.runtime.SeededRandom;
+import dev.braid.simulation.runtime.Violation;
+import dev.braid.simulation.workload.KeyHistory;
+import java.util.Collections;
+import java.util.List;
+
+/** An operator who runs {@code braid repair}, and tells the checkers what its gaps lose. */
+public record RepairOperator(Simulation simulation, SeededRandom random, boolean acceptsLoss) {
+  private static final long INTERVAL_NANOS = 700 * MILLISECOND;
+
+  /** Repairs the job through any coordinator, now and whenever a task has failed. */
+  public void startRepairing() {
+    random
+        .chooseElement(simulation.getCluster().listCoordinators())
+        .callCoordinator(this::repairJob);
+    simulation.getContext().scheduler().schedule(INTERVAL_NANOS, this::startRepairing);
+  }
+
+  private void repairJob(Coordinator coordinator) {
+    String name = simulation.getTopology().name();
+    JobStatus status = coordinator.findJob(name);
+    List<TaskReport> failures = coordinator.listFailures(name);
+    if (status == null || failures.isEmpty()) {
+      return;
+    }
+    JobTopology job = status.topology();
+    RepairPlan plan;
+    try {
+      plan =
+          RepairPlanner.planRepair(
+              job, failures, simulation.getKafka().captureTopics(job, failures), 0);
+    } catch (IllegalArgumentException refusal) {
+      recordEvent("repair refused: " + refusal.getMessage());
+      return;
+    }
+    plan.listNewGaps().forEach(gap -> acceptGap(plan.repairedJob(), gap));
+    coordinator.repairJob(
+        plan,
+        Callback.of(
+            repaired -> countRepairs(plan),
+            failure -> recordEvent("repair failed: " + failure.getMessage())));
+  }
+
+  private void countRepairs(RepairPlan plan) {
+    for (TaskReport failure : plan.failures()) {
+      String path =
+          "%s of %s after %s"
+              .formatted(
+                  plan.getAction(failure.task()),
+                  failure.task().kind(),
+                  failure.diagnosis().kind());
+      recordEvent(path);
+      simulation.getContext().coverage().countPath(path);
+    }
+  }
+
+  private void acceptGap(JobTopology job, AcceptedGap gap) {
+    if (!acceptsLoss) {
+      throw new Violation(
+          RepairOperator.class, "Kafka has every record, but the repair needs " + gap);
+    }
+    recordEvent("accepts " + gap);
+    int partition = gap.source().index();
+    PartitionGaps gaps = new PartitionGaps(job.selectGroup(gap.source().stage()), partition);
+    KeyRouter router = new KeyRouter(job);
+    simulation.getCheckers().getExactlyOnce().permitLostRejections(partition);
+    for (KeyHistory key : simulation.getProducer().getKeys()) {
+      TaskId owner = router.getOwner(key.getView(), key.encodeKey());
+      if (gap.tasks().isEmpty()
+          || gap.tasks().contains(owner)
+          || !Collections.disjoint(gap.tasks(), router.listCandidates(owner))) {
+        key.markLostEvents(
+            event -> {
+              long offset = gaps.findJobOffset(event.getOffset());
+              return event.getPartition() == partition
+                  && offset >= gap.fromOffset()
+                  && offset < gap.toOffset();
+            });
+      }
+    }
+  }
+
+  private void recordEvent(String description) {
+    simulation.getContext().trace().recordEvent("operator", description);
+  }
+}

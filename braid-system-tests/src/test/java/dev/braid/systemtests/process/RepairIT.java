@@ -1,0 +1,248 @@
+package dev.braid.systemtests.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cli.Deadline;
+import dev.braid.cli.Json;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.client.KeyPath;
+import dev.braid.cli.client.TaskInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Stops tasks in the ways that one broker allows, and follows the advice of their messages. */
+class RepairIT {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster("--workers 2 --coordinators 1 --worker-memory 512m --worker-threads 1");
+
+  private static final String JOB_SQL =
+      """
+      CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = '${kafka}', topic = '%1$s');
+      CREATE MATERIALIZED VIEW v AS SELECT k, COUNT(*) AS n FROM s GROUP BY k;
+      CREATE SINK r FROM v WITH (bootstrap_servers = '${kafka}', topic = '%1$s-results');""";
+
+  private final BraidScript braid = CLUSTER.getScript();
+  private final Topics topics = new Topics(CLUSTER.readManifest().kafka());
+  private final BraidClient client = CLUSTER.openWorkerClients().get(0);
+
+  /** Also the name of the input topic. */
+  private String job;
+
+  private String resultTopic;
+
+  @BeforeEach
+  void submitJob(TestInfo test) throws Exception {
+    job = "job-" + Integer.toHexString(test.getDisplayName().hashCode());
+    resultTopic = job + "-results";
+    topics.createTopic(job, 1);
+    topics.createTopic(resultTopic, 2);
+    Files.writeString(braid.directory().resolve(job + ".sql"), JOB_SQL.formatted(job));
+    braid.runCommand("submit", job + ".sql", "--parallelism", "2").expectSuccess();
+  }
+
+  @AfterEach
+  void deleteJob() {
+    client.cancelJob(job, true);
+  }
+
+  @Test
+  void rebuildIsExactUntilKafkaHasDeletedRecords() throws Exception {
+    List<String> keys =
+        IntStream.range(0, 150_000)
+            .mapToObj(index -> index % 2 == 0 ? "hot" : "k" + index % 1000)
+            .toList();
+    sendKeys(keys);
+    waitForCount("k1", 150);
+    KeyPath path = client.getPath(job, "v", "hot");
+    for (String task : List.of(path.owner(), path.partials().get(0), "source-0")) {
+      corruptObjects(task);
+      waitForFailure("is readable", "run `braid repair " + job + "`");
+
+      assertThat(braid.runCommand("repair", job).expectSuccess())
+          .containsPattern(task + " +rebuild");
+    }
+    sendKeys(keys);
+    waitForCount("hot", 150_000);
+    waitForCount("k1", 300);
+    assertThat(client.listTasks(job)).filteredOn(task -> task.epoch() > 1).hasSize(3);
+    assertVersionsIncrease();
+
+    topics.deleteRecords(job, Map.of(0, 300_000L));
+    corruptObjects(client.getPath(job, "v", "k1").owner());
+    waitForFailure("is readable");
+    acceptLoss("offsets 0 to 299999, including all that were counted");
+    sendKeys(List.of("k1"));
+    waitForCount("k1", 1);
+  }
+
+  @Test
+  void gapOfDeletedRecordsIsStoredAndSurvivesRestarts() throws Exception {
+    client.cancelJob(job, false);
+    sendKeys(Collections.nCopies(10_000, "a"));
+    topics.deleteRecords(job, Map.of(0, 100L));
+    braid.runCommand("submit", job + ".sql");
+    waitForFailure("Offsets 0 to 99", "--accept-loss");
+
+    acceptLoss("offsets 0 to 4095");
+
+    waitForCount("a", 10_000 - 4096);
+    client.cancelJob(job, false);
+    braid.runCommand("submit", job + ".sql").expectSuccess();
+    sendKeys(List.of("a"));
+    waitForCount("a", 10_001 - 4096);
+    assertVersionsIncrease();
+    assertThat(braid.runCommand("repair", job).expectFailure()).contains("has no failed task");
+  }
+
+  @Test
+  void gapOfAnUnreadableBatchCoversOnlyThatBatch() throws Exception {
+    sendKeys(List.of("a", "a"));
+    topics.sendCompressedValue(job, " ".repeat(40 << 20));
+    sendKeys(List.of("a"));
+    waitForFailure("when decompressed", "--accept-loss");
+
+    acceptLoss("offsets 2 to 2");
+
+    waitForCount("a", 3);
+  }
+
+  @Test
+  void recreatedInputTopicAddsToTheCounts() throws Exception {
+    sendKeys(Collections.nCopies(5, "a"));
+    waitForCount("a", 5);
+    topics.deleteTopic(job);
+    waitForFailure("was deleted", "--accept-loss");
+    assertThat(braid.runCommand("repair", job, "--accept-loss").expectFailure())
+        .contains("does not exist");
+    topics.createTopic(job, 1);
+    sendKeys(Collections.nCopies(3, "a"));
+
+    acceptLoss("the records of the deleted topic");
+
+    waitForCount("a", 8);
+    assertVersionsIncrease();
+  }
+
+  @Test
+  void compactedInputTopicResumesOnceItsPolicyIsRestored() throws Exception {
+    topics.setTopicSetting(job, "cleanup.policy", "compact");
+    waitForFailure("is compacted", "Remove the cause");
+    assertThat(braid.runCommand("repair", job).expectFailure()).contains("cleanup.policy=delete");
+    topics.setTopicSetting(job, "cleanup.policy", "delete");
+
+    braid.runCommand("repair", job).expectSuccess();
+
+    sendKeys(List.of("a"));
+    waitForCount("a", 1);
+  }
+
+  @Test
+  void resultTopicWithAddedPartitionsIsReplacedAndFilled() throws Exception {
+    sendKeys(IntStream.range(0, 1000).mapToObj(index -> "k" + index).toList());
+    Polling.waitUntilAsserted(() -> assertThat(topics.readLastValues(resultTopic)).hasSize(1000));
+    topics.setPartitionCount(resultTopic, 3);
+    // A sink checks its topic when it commits.
+    for (Deadline deadline = new Deadline(Polling.TIMEOUT);
+        client.getJob(job).path("failures").isEmpty() && deadline.waitForRetry(); ) {
+      sendKeys(List.of("k0"));
+    }
+    waitForFailure("has gained partitions", "delete the topic");
+    assertThat(braid.runCommand("repair", job).expectFailure()).contains("has 3 partitions");
+    topics.deleteTopic(resultTopic);
+
+    braid.runCommand("repair", job).expectSuccess();
+
+    Polling.waitUntilAsserted(() -> assertThat(topics.readLastValues(resultTopic)).hasSize(1000));
+    assertVersionsIncrease();
+    assertThat(client.listTasks(job))
+        .allMatch(task -> task.epoch() == 1 || task.id().startsWith("sink-"));
+  }
+
+  @Test
+  void rowAboveTheMessageSizeStopsItsSinkUntilTheLimitIsRaised() throws Exception {
+    String key = "x".repeat(1000);
+    topics.setTopicSetting(resultTopic, "max.message.bytes", "1000");
+    sendKeys(List.of(key));
+    waitForFailure("The row of key 'xxx", "set its max.message.bytes to at least 2");
+    topics.setTopicSetting(resultTopic, "max.message.bytes", "3000");
+
+    braid.runCommand("repair", job).expectSuccess();
+
+    waitForCount(key, 1);
+  }
+
+  private void sendKeys(List<String> keys) throws Exception {
+    topics.sendValues(job, 0, keys.stream().map(key -> "{\"k\":\"" + key + "\"}").toList());
+  }
+
+  /** Overwrites the task's objects while it is held, once it has a checkpoint. */
+  private void corruptObjects(String task) throws IOException {
+    TaskInfo running = findTask(task);
+    Path directory = CLUSTER.getDirectory().resolve("storage").resolve(running.storagePrefix());
+    Polling.waitUntilAsserted(
+        () -> assertThat(directory).isDirectoryContaining("glob:**.checkpoint"));
+    client.restartTask(job, task, Polling.TIMEOUT);
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        Files.write(file, new byte[100]);
+      }
+    }
+    client.restartTask(job, task, Duration.ZERO);
+  }
+
+  private TaskInfo findTask(String id) {
+    return client.listTasks(job).stream()
+        .filter(task -> task.id().equals(id))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void waitForFailure(String... messageParts) {
+    Polling.waitUntilAsserted(
+        () -> assertThat(client.getJob(job).path("failures").toString()).contains(messageParts));
+  }
+
+  /** Asserts that the refusal, the repair and the status all name the {@code loss}. */
+  private void acceptLoss(String loss) {
+    assertThat(braid.runCommand("repair", job).expectFailure()).contains(loss, "--accept-loss");
+    assertThat(client.getJob(job).path("accepted_gaps")).isEmpty();
+    assertThat(braid.runCommand("repair", job, "--accept-loss").expectSuccess()).contains(loss);
+    assertThat(braid.runCommand("status", job).expectSuccess()).contains("Accepted gaps", loss);
+  }
+
+  private void waitForCount(String key, int count) {
+    String expected = "\"n\":" + count + ",";
+    Polling.waitUntilAsserted(
+        () -> {
+          assertThat(
+                  String.valueOf(
+                      client.getRows(job, "v", List.of(key), Duration.ofSeconds(1)).get(0).row()))
+              .contains(expected);
+          assertThat(topics.readLastValues(resultTopic).get(key)).contains(expected);
+        });
+  }
+
+  private void assertVersionsIncrease() throws IOException {
+    Map<String, Long> versions = new HashMap<>();
+    for (ConsumerRecord<String, String> record : topics.readRecords(resultTopic)) {
+      long version = Json.MAPPER.readTree(record.value()).path("version").asLong();
+      assertThat(version).as(record.value()).isGreaterThan(versions.getOrDefault(record.key(), 0L));
+      versions.put(record.key(), version);
+    }
+  }
+}
