@@ -43,7 +43,8 @@ final class LoadedTask {
             : environment
                 .stores()
                 .openStore(
-                    specifyStore(context.getTopology(), context.getId(), context.getEpoch()),
+                    specifyStore(
+                        context.getPlacement().getTopology(), context.getId(), context.getEpoch()),
                     context::requestStep);
   }
 

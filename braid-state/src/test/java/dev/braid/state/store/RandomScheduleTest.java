@@ -23,6 +23,7 @@ class RandomScheduleTest {
   private TestLoop loop;
   private int keyCount;
   private TestTask task;
+  private final TestScan scan = new TestScan(100);
   private final Map<Integer, Integer> pinnedRows = new TreeMap<>();
 
   /** The checkpoint that the current epoch has begun and not confirmed, or -1. */
@@ -86,6 +87,7 @@ class RandomScheduleTest {
 
   private void runRound() {
     LazyTable table = task.store.getLazyTable();
+    scan.pollPage(task);
     for (int count = loop.random.nextInt(drawOne(4, 300)); count > 0; count--) {
       int key = (int) (keyCount * Math.pow(loop.random.nextDouble(), 2));
       switch (loop.random.nextInt(8)) {
