@@ -33,6 +33,9 @@ public interface BlockingObjectStore extends AutoCloseable {
   /** Does the work that would otherwise delay the first request. */
   default void warmUp() {}
 
+  /** Lowers the CPU time of later reads, without sending a request. It may take seconds. */
+  default void compileReads() {}
+
   /** Releases the client's connections and threads. */
   @Override
   default void close() {}

@@ -69,6 +69,11 @@ public final class ObjectStorePool implements AutoCloseable {
     getPool(RequestClass.READ).execute(store::warmUp);
   }
 
+  /** Runs {@link BlockingObjectStore#compileReads} in the background. */
+  public void compileReads() {
+    getPool(RequestClass.DOWNLOAD).execute(store::compileReads);
+  }
+
   /** Returns a view of the store whose callbacks run on {@code loop}. */
   public ObjectStore bindToLoop(Executor loop) {
     return new LoopView(loop);

@@ -37,7 +37,7 @@ final class S3Clients {
 
   /** Completes {@code builder}, which supplies the endpoint, the region and the credentials. */
   static S3Client buildClient(S3ClientBuilder builder, Timeouts timeouts) {
-    return builder
+    return configureRequests(builder, timeouts)
         .httpClientBuilder(
             Apache5HttpClient.builder()
                 .maxConnections(MAX_CONNECTIONS)
@@ -45,6 +45,12 @@ final class S3Clients {
                 .socketTimeout(timeouts.idle())
                 // Waiting for "100 Continue" would add a round trip to every write.
                 .expectContinueEnabled(false))
+        .build();
+  }
+
+  /** Sets all that does not depend on the HTTP client. */
+  static S3ClientBuilder configureRequests(S3ClientBuilder builder, Timeouts timeouts) {
+    return builder
         .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
         .endpointProvider(createEndpointProvider())
         // S3Uploader sends its own checksums, and every stored format verifies what it reads.
@@ -55,8 +61,7 @@ final class S3Clients {
                 overrides
                     .addExecutionInterceptor(new S3ConflictInterceptor())
                     .apiCallTimeout(timeouts.total())
-                    .retryStrategy(createRetryStrategy()))
-        .build();
+                    .retryStrategy(createRetryStrategy()));
   }
 
   static boolean hasErrorCode(Throwable failure, String errorCode) {

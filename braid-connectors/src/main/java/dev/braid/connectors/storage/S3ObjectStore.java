@@ -166,6 +166,15 @@ final class S3ObjectStore implements BlockingObjectStore {
   }
 
   @Override
+  public void compileReads() {
+    try {
+      S3WarmUp.runRequests(S3WarmUp.REQUEST_COUNT);
+    } catch (IOException | SdkException failure) {
+      LOG.info("The warm-up of the S3 client has ended early: {}", failure.getMessage());
+    }
+  }
+
+  @Override
   public void close() {
     client.close();
   }

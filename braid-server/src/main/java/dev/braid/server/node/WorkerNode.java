@@ -144,6 +144,7 @@ public final class WorkerNode {
   }
 
   private Node startServing() {
+    runtime.objectStore.compileReads();
     taskTransport.acceptConnections(runtime.nodeAcceptor);
     heartbeatLoop.setStateMachine(agent::step);
     runtime.metrics.addSource(
