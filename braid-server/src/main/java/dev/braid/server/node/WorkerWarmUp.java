@@ -40,6 +40,9 @@ final class WorkerWarmUp {
   /** A worker that has seen the job start waits until the partition has this many offsets. */
   private static final long MIN_OFFSET_COUNT = 100_000;
 
+  /** This many suffice at the second attempt that finds them, since the input is then slow. */
+  private static final long MIN_SLOW_INPUT_OFFSET_COUNT = 25_000;
+
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
@@ -50,6 +53,7 @@ final class WorkerWarmUp {
   private @Nullable JobTopology topology;
   private @Nullable WarmUpJob job;
   private boolean hasJoinedBeforeJob;
+  private long minOffsetCount = MIN_OFFSET_COUNT;
   private int workerCount;
   private long nextAttemptNanos = Clock.NEVER;
   private long startNanos;
@@ -130,9 +134,11 @@ final class WorkerWarmUp {
   private void maybeStartJob(
       JobTopology runningJob, InputPartition input, PartitionOffsets offsets) {
     long offsetCount = offsets.stableOffset() - offsets.startOffset();
-    if (job == null && offsetCount >= (hasJoinedBeforeJob ? MIN_OFFSET_COUNT : 1)) {
+    if (job == null && offsetCount >= (hasJoinedBeforeJob ? minOffsetCount : 1)) {
       startNanos = environment.clock().getNanos();
       job = new WarmUpJob(environment, runningJob, input, offsets);
+    } else if (offsetCount >= MIN_SLOW_INPUT_OFFSET_COUNT) {
+      minOffsetCount = MIN_SLOW_INPUT_OFFSET_COUNT;
     }
   }
 
