@@ -33,6 +33,9 @@ public final class DirectoryDiskCache implements DiskCache {
   /** Every file is charged whole file system blocks, which also bounds the number of files. */
   private static final long FILE_BLOCK_BYTES = 4096;
 
+  /** The JDK copies each write to new native memory, whose page faults cost more than the write. */
+  private static final int WRITE_CHUNK_BYTES = 64 << 10;
+
   private final Path directory;
   private final long budgetBytes;
   private final AtomicLong writeCount = new AtomicLong();
@@ -56,14 +59,20 @@ public final class DirectoryDiskCache implements DiskCache {
 
   @Override
   public void write(String name, byte[] content) throws IOException {
-    long chargedBytes = computeChargedBytes(content.length);
+    write(name, content, new byte[0]);
+  }
+
+  @Override
+  public void write(String name, byte[] head, byte[] tail) throws IOException {
+    long chargedBytes = computeChargedBytes((long) head.length + tail.length);
     String stem = hashName(name);
     Path temporary =
         directory.resolve(stem + "-" + writeCount.incrementAndGet() + TEMPORARY_SUFFIX);
     reserveBytes(chargedBytes);
     try {
       try (FileOutputStream output = new FileOutputStream(temporary.toFile())) {
-        output.write(content);
+        writeInChunks(output, head);
+        writeInChunks(output, tail);
       }
       commitFile(temporary, stem + ENTRY_SUFFIX, chargedBytes);
     } catch (IOException failure) {
@@ -142,6 +151,12 @@ public final class DirectoryDiskCache implements DiskCache {
     if (chargedBytes != null) {
       usedBytes -= chargedBytes;
       Files.deleteIfExists(directory.resolve(fileName));
+    }
+  }
+
+  private static void writeInChunks(FileOutputStream output, byte[] bytes) throws IOException {
+    for (int offset = 0; offset < bytes.length; offset += WRITE_CHUNK_BYTES) {
+      output.write(bytes, offset, Math.min(WRITE_CHUNK_BYTES, bytes.length - offset));
     }
   }
 

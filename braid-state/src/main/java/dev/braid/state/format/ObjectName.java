@@ -4,7 +4,6 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.CheckpointId;
 import java.util.Comparator;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -67,7 +66,12 @@ public record ObjectName(int epoch, long sequence, long part) implements Compara
 
   @Override
   public String toString() {
-    String stem = String.format(Locale.ROOT, "%010d-%012d", epoch, sequence);
+    String stem = padNumber(epoch, 10) + "-" + padNumber(sequence, 12);
     return isCheckpoint() ? stem + ".checkpoint" : stem + "-" + part + ".run";
+  }
+
+  private static String padNumber(long number, int digitCount) {
+    String digits = Long.toString(number);
+    return "0".repeat(Math.max(0, digitCount - digits.length())) + digits;
   }
 }

@@ -149,7 +149,7 @@ final class CheckpointWrite {
       byte[] content = Objects.requireNonNull(segment.getData());
       cache.writeSegment(
           segment,
-          () -> content,
+          content,
           () -> {
             segment.setData(null);
             Objects.requireNonNull(run).isCompactable = --unfinishedCount == 0;

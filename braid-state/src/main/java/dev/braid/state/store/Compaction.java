@@ -83,7 +83,7 @@ final class Compaction {
     outputSegments.add(segment);
     pendingOperationCount += 2;
     context.putObject(segment.descriptor.getObject(), encoded.content(), this::finishOperation);
-    cache.writeSegment(segment, encoded::content, this::finishOperation);
+    cache.writeSegment(segment, encoded.content(), this::finishOperation);
   }
 
   private void readNextSegment(int input) {

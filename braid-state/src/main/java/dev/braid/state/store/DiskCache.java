@@ -1,6 +1,7 @@
 package dev.braid.state.store;
 
 import java.io.IOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,13 @@ public interface DiskCache {
 
   /** Adds or replaces an entry. Neither side modifies {@code content} afterwards. */
   void write(String name, byte[] content) throws IOException;
+
+  /** Adds or replaces an entry whose content is {@code head} followed by {@code tail}. */
+  default void write(String name, byte[] head, byte[] tail) throws IOException {
+    byte[] content = Arrays.copyOf(head, head.length + tail.length);
+    System.arraycopy(tail, 0, content, head.length, tail.length);
+    write(name, content);
+  }
 
   /** Returns up to {@code length} bytes from {@code offset}, or null if there is no such entry. */
   byte @Nullable [] read(String name, int offset, int length) throws IOException;

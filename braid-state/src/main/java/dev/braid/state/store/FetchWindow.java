@@ -30,7 +30,7 @@ final class FetchWindow {
     /** Segments, which count once for each eighth of the full size. */
     DOWNLOAD(1),
     READER_LOOKUP(8),
-    LOOKUP(1),
+    LOOKUP(4),
     /** Lookups that only anticipate a download, and that no reader or active key waits for. */
     OPTIONAL_LOOKUP(1.0 / 16);
 

@@ -165,12 +165,15 @@ final class RowLoader {
   }
 
   /**
-   * An urgent lookup would otherwise spend one round trip on each run's index. While it waits for a
-   * recent run, which holds most keys that are asked for, it fetches no older run's.
+   * A reader would otherwise spend one round trip on each run's index. While it waits for a recent
+   * run, which holds most keys that are asked for, it fetches no older run's. An active key is
+   * mostly in the next run, and a few hundred such keys would fetch every index of the store.
    */
   private void prefetchIndexes(Lookup lookup) {
     if (lookup.priority != LookupPriority.BACKGROUND && lookup.runs != null) {
-      for (Run run : lookup.runs.subList(lookup.runIndex, lookup.runs.size())) {
+      int endIndex =
+          lookup.priority == LookupPriority.READER ? lookup.runs.size() : lookup.runIndex + 1;
+      for (Run run : lookup.runs.subList(lookup.runIndex, endIndex)) {
         Segment segment = run.findSegment(lookup.hash);
         if (segment.isLeftToDownload(lookup.priority)) {
           return;

@@ -2,6 +2,7 @@ package dev.braid.state.store;
 
 import dev.braid.state.format.EntryCursor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ final class RunDownloader {
   /** The started downloads, in order. All but one hold a permit of the worker. */
   private final ArrayDeque<Download> window = new ArrayDeque<>(0);
 
+  /** The runs that are complete, but not yet compactable. */
+  private final List<Run> downloadedRuns = new ArrayList<>(0);
+
   private boolean isPreloading;
 
   private static final class Download {
@@ -59,7 +63,9 @@ final class RunDownloader {
     this.blocks = blocks;
     long stateBytes = Run.sumBytes(restoredRuns);
     // A part of the rows would save few lookups, and loading it would delay the replay.
-    this.isPreloading = stateBytes * MEMORY_BYTES_PER_STORED_BYTE <= context.memory.getShareBytes();
+    this.isPreloading =
+        context.resources.isPreloadEnabled()
+            && stateBytes * MEMORY_BYTES_PER_STORED_BYTE <= context.memory.getShareBytes();
     long maxRecentBytes =
         Math.min(
             stateBytes / RECENT_STATE_DIVISOR,
@@ -142,7 +148,14 @@ final class RunDownloader {
       segment.setData(null);
     }
     List<Segment> runSegments = download.run.segments;
-    download.run.isCompactable = runSegments.get(runSegments.size() - 1).equals(download.segment);
+    if (runSegments.get(runSegments.size() - 1).equals(segment)) {
+      downloadedRuns.add(download.run);
+    }
+    // Merging old runs would take CPU time and background threads from the download and lookups.
+    if (segment.isInRecentRun || isFinished()) {
+      downloadedRuns.forEach(run -> run.isCompactable = true);
+      downloadedRuns.clear();
+    }
     if (isFinished() && isPreloading) {
       table.finishPreload();
     }

@@ -127,13 +127,18 @@ final class SegmentCache {
     }
   }
 
-  /** Writes the segment that {@code content} supplies in the background, if the disk takes it. */
-  void writeSegment(Segment segment, Supplier<byte[]> content, Runnable onFinished) {
+  /** Writes the segment in the background, if the disk takes it. */
+  void writeSegment(Segment segment, byte[] content, Runnable onFinished) {
+    writeSegment(segment, content, new byte[0], onFinished);
+  }
+
+  /** Writes a segment whose content is {@code head} followed by {@code tail}. */
+  void writeSegment(Segment segment, byte[] head, byte[] tail, Runnable onFinished) {
     String name = segment.cacheEntryName;
     context.runInBackground(
         () -> {
           try {
-            disk.write(name, content.get());
+            disk.write(name, head, tail);
             return true;
           } catch (IOException exception) {
             LOGGER.debug("disk cache cannot write {}", name, exception);

@@ -6,7 +6,6 @@ import dev.braid.state.format.SegmentDescriptor;
 import dev.braid.state.format.SegmentIndex;
 import dev.braid.state.store.SegmentRange.Content;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +95,7 @@ final class SegmentReader {
   void readData(Segment segment, Consumer<byte[]> onRead) {
     byte[] content = segment.getData();
     if (content != null) {
-      cache.writeSegment(segment, () -> content, () -> onRead.accept(content));
+      cache.writeSegment(segment, content, () -> onRead.accept(content));
       return;
     }
     SegmentRange<Content> range = SegmentRange.ofContent(segment.descriptor);
@@ -237,7 +236,7 @@ final class SegmentReader {
           content -> {
             segment.isIndexFetchRunning = false;
             completeIndexRead(segment, content.index());
-            cache.writeSegment(segment, content::bytes, () -> onRead.accept(content.bytes()));
+            cache.writeSegment(segment, content.bytes(), () -> onRead.accept(content.bytes()));
           },
           onArrived);
       return;
@@ -252,8 +251,7 @@ final class SegmentReader {
                 segment,
                 SegmentRange.ofData(segment.descriptor, index),
                 data ->
-                    cache.writeSegment(
-                        segment, () -> joinContent(data, index), () -> onRead.accept(data)),
+                    cache.writeSegment(segment, data, index.getBytes(), () -> onRead.accept(data)),
                 onArrived));
   }
 
@@ -308,11 +306,5 @@ final class SegmentReader {
   private IllegalStateException describeFailure(Segment segment, String problem) {
     return new IllegalStateException(
         "object " + context.getFullName(segment.descriptor.getObject()) + " " + problem);
-  }
-
-  private static byte[] joinContent(byte[] data, SegmentIndex index) {
-    byte[] content = Arrays.copyOf(data, data.length + index.getBytes().length);
-    System.arraycopy(index.getBytes(), 0, content, data.length, index.getBytes().length);
-    return content;
   }
 }

@@ -3,6 +3,7 @@ package dev.braid.state.store;
 import dev.braid.state.format.Section;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,6 +40,8 @@ public final class StoreResources {
   private final AtomicReference<List<CorruptSection>> corruptSections =
       new AtomicReference<>(List.of());
 
+  private final AtomicBoolean isPreloadEnabled = new AtomicBoolean(true);
+
   private record CorruptSection(String prefix, Section section) {}
 
   public StoreResources(StoreSettings settings, DiskCache diskCache) {
@@ -58,6 +61,15 @@ public final class StoreResources {
     StoreSettings.checkMinimum("requestsPerSecond", requestsPerSecond, 1);
     restoreBytes.setRate(Math.min(bytesPerSecond, MAX_RESTORE_BYTES_PER_SECOND));
     lookupRequests.setRate(Math.min(requestsPerSecond, MAX_RESTORE_REQUESTS_PER_SECOND));
+  }
+
+  /** Without preloading, a restore needs lookups even if its state fits in memory. */
+  public void setPreloadEnabled(boolean isEnabled) {
+    isPreloadEnabled.set(isEnabled);
+  }
+
+  boolean isPreloadEnabled() {
+    return isPreloadEnabled.get();
   }
 
   /** Returns the bytes that this worker's restores have not downloaded yet. */
