@@ -92,6 +92,7 @@ public final class WarmUpJob {
   private final long offsetCount;
   private final WarmUpConnectors connectors;
   private final MemoryObjectStore store;
+  private final StoreResources resources;
   private final TaskHost host;
   private final Map<TaskId, TaskState> states = new LinkedHashMap<>();
   private int completedRoundCount;
@@ -111,7 +112,7 @@ public final class WarmUpJob {
     this.topology = copyTopology(job.selectGroup(0), startOffset);
     this.connectors = new WarmUpConnectors(input, environment.loop(), startOffset);
     this.store = new MemoryObjectStore(environment.loop());
-    StoreResources resources =
+    this.resources =
         new StoreResources(
             StoreSettings.forMemoryBudget(environment.memoryBytes()), DiskCache.NONE);
     this.host =
@@ -172,6 +173,8 @@ public final class WarmUpJob {
   }
 
   private void startRound() {
+    // Half of the rounds restore by lookups, as a task does whose state exceeds its memory.
+    resources.setPreloadEnabled(completedRoundCount / 2 % 2 == 0);
     connectors.setEndOffset(
         startOffset + offsetCount * Math.min(ROUND_COUNT, completedRoundCount + 1) / ROUND_COUNT);
     assignTasks(Phase.LOADING);

@@ -25,6 +25,7 @@ final class RowLoader {
   private static final int SHARE_BYTES_PER_LOOKUP = 8192;
 
   private static final int MIN_LOOKUP_LIMIT = 128;
+  private static final int MAX_SPECULATIVE_INDEX_READS = 16;
 
   /** A loaded row is safe from eviction until it is polled, for one to two of these periods. */
   private static final long AWAIT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -166,20 +167,26 @@ final class RowLoader {
 
   /**
    * A reader would otherwise spend one round trip on each run's index. While it waits for a recent
-   * run, which holds most keys that are asked for, it fetches no older run's. An active key is
+   * run, which holds most keys that are asked for, it fetches few older runs'. An active key is
    * mostly in the next run, and a few hundred such keys would fetch every index of the store.
    */
   private void prefetchIndexes(Lookup lookup) {
-    if (lookup.priority != LookupPriority.BACKGROUND && lookup.runs != null) {
-      int endIndex =
-          lookup.priority == LookupPriority.READER ? lookup.runs.size() : lookup.runIndex + 1;
-      for (Run run : lookup.runs.subList(lookup.runIndex, endIndex)) {
-        Segment segment = run.findSegment(lookup.hash);
-        if (segment.isLeftToDownload(lookup.priority)) {
-          return;
-        }
-        segments.prefetchIndex(segment, lookup.priority);
+    if (lookup.priority == LookupPriority.BACKGROUND || lookup.runs == null) {
+      return;
+    }
+    int endIndex =
+        lookup.priority == LookupPriority.READER ? lookup.runs.size() : lookup.runIndex + 1;
+    boolean awaitsRecentRun = false;
+    for (Run run : lookup.runs.subList(lookup.runIndex, endIndex)) {
+      Segment segment = run.findSegment(lookup.hash);
+      if (segment.isLeftToDownload(lookup.priority)
+          || (awaitsRecentRun
+              && !segment.isInRecentRun
+              && segments.countIndexReads() >= MAX_SPECULATIVE_INDEX_READS)) {
+        return;
       }
+      awaitsRecentRun |= segment.isInRecentRun && segment.isDownloadPending;
+      segments.prefetchIndex(segment, lookup.priority);
     }
   }
 

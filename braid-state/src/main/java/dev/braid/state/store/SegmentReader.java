@@ -65,6 +65,10 @@ final class SegmentReader {
     }
   }
 
+  int countIndexReads() {
+    return indexWaiters.size();
+  }
+
   /** Loads an index that has never been in memory, ahead of those with a lower priority. */
   void prefetchIndex(Segment segment, LookupPriority priority) {
     if (segment.hasLoadedIndex() || segment.isRetired || !priority.isAbove(segment.indexPriority)) {

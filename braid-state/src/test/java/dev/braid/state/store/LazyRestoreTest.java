@@ -120,6 +120,30 @@ class LazyRestoreTest {
   }
 
   @Test
+  void activeKeysFetchNoIndexBeyondTheRunThatHoldsThem() {
+    TestTask first = worker.restoreTask();
+    first.verifyAllRows();
+    first.repeatCheckpoints(1, 1000, 10_000);
+    first.repeatCheckpoints(1, 0, 1);
+    first.close();
+    worker.replaceMachine(SETTINGS);
+    worker.resources.setRestoreBudget(1, 1000);
+    TestTask task = worker.restoreTask();
+    objects.requests.clear();
+
+    task.mergeKeys(1000, 1100);
+    int[] rows = IntStream.range(1000, 1100).map(task::mergeKey).toArray();
+    IntStream.range(0, rows.length).forEach(index -> task.pollRow(1000 + index, rows[index]));
+    loop.runFor(500 * TestLoop.MILLISECOND);
+
+    assertThat(IntStream.range(0, rows.length))
+        .allMatch(index -> task.pollRow(1000 + index, rows[index]));
+    assertThat(objects.listRequests("GET"))
+        .noneMatch(
+            request -> request.name().startsWith(TestWorker.PREFIX + "0000000001-000000000001"));
+  }
+
+  @Test
   void runsBeyondTheMemoryShareAreDownloadedButNotPreloaded() {
     worker.replaceMachine(new StoreSettings(2 * stateBytes, 32 << 10, 256, TestLoop.SECOND));
     TestTask task = worker.restoreTask();
