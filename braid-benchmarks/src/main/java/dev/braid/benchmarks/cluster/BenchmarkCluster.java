@@ -2,6 +2,7 @@ package dev.braid.benchmarks.cluster;
 
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClusterManifest;
+import dev.braid.cli.cluster.ClusterSettings;
 import dev.braid.cli.cluster.LocalCluster;
 import dev.braid.cli.cluster.NodeEntry;
 import dev.braid.cli.cluster.NodeRole;
@@ -41,12 +42,17 @@ public final class BenchmarkCluster implements Closeable {
       ClusterOptions options, long neededBytes, PrintWriter output)
       throws IOException, InterruptedException {
     options.checkFreeSpace(neededBytes);
-    // The nodes then choose their default thread counts for the engine's cores.
+    ClusterSettings settings = options.settings();
+    if (options.cores().isPinned() && settings.workerThreadCount() == null) {
+      // The JVM caches its processor count, which may be that of a thread that is not pinned.
+      settings =
+          settings.withWorkerThreadCount(
+              Math.max(1, options.cores().engineCores().size() / settings.workerCount()));
+    }
     options.cores().pinThreadToEngineCores();
     BenchmarkCluster cluster =
         new BenchmarkCluster(
-            options.cores(),
-            new TemporaryCluster(options.parentDirectory(), options.settings(), output));
+            options.cores(), new TemporaryCluster(options.parentDirectory(), settings, output));
     try {
       cluster.separateCores();
       return cluster;
