@@ -16,6 +16,18 @@ import picocli.CommandLine;
 class SeedRunTest {
   private static final int SEED_COUNT = 500;
 
+  private static final int DAMAGE_SEED_COUNT = 100;
+
+  private static final List<String> REQUIRED_REPAIRS =
+      List.of(
+          "REBUILD of AGGREGATE after STATE_LOST",
+          "REBUILD of SINK after TOPIC_CHANGED",
+          "SKIP_GAP of AGGREGATE after DELETED",
+          "SKIP_GAP of SOURCE after DELETED",
+          "SKIP_GAP of SOURCE after TOPIC_CHANGED",
+          "SKIP_GAP of SOURCE after TRUNCATED",
+          "SKIP_GAP of SOURCE after UNREADABLE");
+
   /** The paths that the fixed seeds must reach, or else they would pass without testing much. */
   private static final List<String> REQUIRED_PATHS =
       List.of(
@@ -38,14 +50,22 @@ class SeedRunTest {
 
   @Test
   void fixedSeedsKeepEveryPromiseAndReachEveryPath() {
-    List<SeedRun> runs =
-        LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(SeedRun::runSeed).toList();
+    assertSeedsPass(LongStream.rangeClosed(1, SEED_COUNT), REQUIRED_PATHS);
+  }
+
+  @Test
+  void repairsLoseOnlyTheAcceptedRecordsAndCountNoneTwice() {
+    assertSeedsPass(LongStream.range(-DAMAGE_SEED_COUNT, 0), REQUIRED_REPAIRS);
+  }
+
+  private static void assertSeedsPass(LongStream seeds, List<String> requiredPaths) {
+    List<SeedRun> runs = seeds.parallel().mapToObj(SeedRun::runSeed).toList();
     assertThat(runs.stream().filter(run -> run.violation() != null))
         .map(run -> "bin/braid-simulate --replay " + run.seed() + ": " + run.violation())
         .isEmpty();
     assertThat(
             runs.stream().flatMap(run -> run.coverage().getCounts().keySet().stream()).distinct())
-        .containsAll(REQUIRED_PATHS);
+        .containsAll(requiredPaths);
   }
 
   /** A spill that drained too slowly, and a retention margin that a successor could not keep. */

@@ -35,7 +35,9 @@ public record Diagnosis(Kind kind, int partition, long fromOffset, long toOffset
     /** The topic was deleted or recreated, or a result topic has gained partitions. */
     TOPIC_CHANGED,
     /** A user-defined function has failed, and no single record is known as the cause. */
-    FUNCTION_FAILED
+    FUNCTION_FAILED,
+    /** The restored checkpoint is older than one that the task had acknowledged, as a backup is. */
+    STATE_OUTDATED
   }
 
   public static Diagnosis ofKind(Kind kind) {

@@ -37,8 +37,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One coordinator. It keeps no local state, and any coordinator may write the stored one.
@@ -48,7 +46,6 @@ import org.slf4j.LoggerFactory;
  * OperationException}.
  */
 public final class Coordinator {
-  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
   private final ControlEnvironment environment;
   private final Clock clock;
@@ -418,9 +415,7 @@ public final class Coordinator {
     public void handleOwnWrite(StateChange change, String tag) {
       messenger.broadcastMessage(listPeerAddresses(), new StoredChange(change, tag));
       publisher.publishChange(change);
-      change.sessions().stream()
-          .filter(WorkerSession::isRevoked)
-          .forEach(each -> LOG.info("Revoked session {} of {}", each.id(), each.getNode().id()));
+      planner.logRevocations(change);
     }
 
     @Override

@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,6 +175,22 @@ final class FailureDetector {
   /** Returns whether every healthy worker has had the time to send a heartbeat. */
   boolean hasObservedAllWorkers() {
     return clock.getNanos() >= getWarmUpEndNanos();
+  }
+
+  /** Returns why an active session {@link #isUnreachable(int)}. */
+  String describeSuspicion(int sessionId) {
+    Liveness liveness = Objects.requireNonNull(sessions.get(sessionId));
+    if (liveness.isSuperseded) {
+      return "a new session has asked to join in its place";
+    }
+    if (liveness.isDisconnected) {
+      return "its connection has closed";
+    }
+    return isObserved(liveness)
+        ? "it has sent no heartbeat for "
+            + TimeUnit.NANOSECONDS.toMillis(clock.getNanos() - liveness.lastHeartbeatNanos)
+            + " ms"
+        : "it has sent no heartbeat since this coordinator began to watch it";
   }
 
   private boolean isUnreachable(Liveness liveness, long now) {

@@ -91,4 +91,8 @@ final class Planner {
     }
     return hasOwnEdits || scheduler.shouldWrite(rank, draft, state.getVersion());
   }
+
+  void logRevocations(StateChange storedChange) {
+    sessions.logRevocations(storedChange);
+  }
 }

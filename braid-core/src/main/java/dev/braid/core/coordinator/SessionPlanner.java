@@ -14,9 +14,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Decides which sessions to fence, revoke and admit. Planning changes nothing but the draft. */
+/** Decides which sessions to fence, revoke and admit. Only a stored draft has an effect. */
 final class SessionPlanner {
+  private static final Logger LOG = LoggerFactory.getLogger(SessionPlanner.class);
+
   private final Clock clock;
   private final ControlSettings settings;
   private final FailureDetector detector;
@@ -25,6 +30,9 @@ final class SessionPlanner {
   private final ServiceReachability services;
   private final RevocationThrottle throttle;
   private final Map<String, JoinAttempt> joinsByAddress = new LinkedHashMap<>();
+
+  /** Why a draft revokes each session. Its write may be pending, or may have failed. */
+  private final Map<Integer, String> revocationCauses = new TreeMap<>();
 
   private record JoinAttempt(WorkerRegistration registration, long arrivalNanos) {}
 
@@ -46,6 +54,7 @@ final class SessionPlanner {
 
   void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
     throttle.handleStateChange(previous, current);
+    revocationCauses.keySet().removeIf(id -> current.findSession(id) == null);
     for (WorkerSession session : change.sessions()) {
       JoinAttempt attempt = joinsByAddress.get(session.getNode().address());
       if (attempt != null && attempt.registration().equals(session.registration())) {
@@ -70,6 +79,18 @@ final class SessionPlanner {
     addJoins(draft);
   }
 
+  void logRevocations(StateChange storedChange) {
+    for (WorkerSession session : storedChange.sessions()) {
+      if (session.isRevoked()) {
+        LOG.info(
+            "Revoked session {} of {}: {}",
+            session.id(),
+            session.getNode().id(),
+            revocationCauses.get(session.id()));
+      }
+    }
+  }
+
   private List<WorkerSession> selectRevocations(ClusterState state) {
     List<WorkerSession> revoked = new ArrayList<>();
     int tokenCount = throttle.countAvailableTokens();
@@ -78,6 +99,7 @@ final class SessionPlanner {
       if (detector.isSuperseded(session.id())
           || (detector.isUnreachable(session.id()) && tokenCount-- > 0)) {
         revoked.add(session);
+        revocationCauses.put(session.id(), detector.describeSuspicion(session.id()));
       }
     }
     if (revoked.isEmpty() && tokenCount > 0) {
@@ -85,6 +107,11 @@ final class SessionPlanner {
       WorkerSession moved = cutOff != null ? cutOff : brokenLinks.selectWorkerToMove(state);
       if (moved != null) {
         revoked.add(moved);
+        revocationCauses.put(
+            moved.id(),
+            cutOff != null
+                ? "it cannot reach " + services.findCutOffSessions(state).get(moved.id())
+                : "it has the most broken links to other workers");
       }
     }
     return revoked;

@@ -261,14 +261,18 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     Repairs repairs = context.getTopology().repairs();
     Diagnosis loss = refusal.diagnosis();
     int partition = loss.partition();
-    // The next status repeats the subscription, and the source may know of the rebuild by then.
-    boolean isRebuildUnknown =
-        loss.kind() == Diagnosis.Kind.STATE_LOST && repairs.countRebuilds(context.getId()) > 0;
-    if (isRebuildUnknown) {
-      return;
+    if (loss.kind() == Diagnosis.Kind.STATE_LOST) {
+      if (repairs.permitsRewind(context.getId())) {
+        // The next status repeats the subscription, and the source may know of the repair by then.
+        return;
+      }
+      throw new PermanentFailureException(
+          refusal.cause(),
+          store.getRestoredCheckpoint().isPresent()
+              ? Diagnosis.ofKind(Diagnosis.Kind.STATE_OUTDATED)
+              : loss);
     }
-    if (loss.kind() == Diagnosis.Kind.STATE_LOST
-        || loss.toOffset() <= loss.fromOffset()
+    if (loss.toOffset() <= loss.fromOffset()
         || !repairs.permitsSkip(context.getId(), partition, loss.fromOffset(), loss.toOffset())) {
       throw new PermanentFailureException(refusal.cause(), loss);
     }

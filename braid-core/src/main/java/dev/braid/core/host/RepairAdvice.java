@@ -18,6 +18,7 @@ final class RepairAdvice {
           case EXTERNAL -> "Remove the cause, then run " + repair;
           case FUNCTION_FAILED ->
               "To try again, run " + repair + ". A corrected function needs a new job";
+          case STATE_OUTDATED -> "To replay from this older checkpoint, run " + repair;
           case STATE_LOST -> "To rebuild the task from Kafka, run " + repair;
           case DELETED, TRUNCATED, DIVERGED -> "To continue without those records, run " + accept;
           case UNREADABLE ->

@@ -11,13 +11,18 @@ import java.util.stream.Stream;
  *
  * @param gaps in the order of their acceptance
  * @param rebuildCounts how often each rebuilt task has started without state, by {@link
- *     TaskId#pack}
+ *     TaskId#pack}. It is 0 for a task that has only resumed from an outdated checkpoint.
  */
 public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCounts) {
   public static final Repairs NONE = new Repairs(List.of(), Map.of());
 
   public int countRebuilds(TaskId task) {
     return rebuildCounts.getOrDefault(task.pack(), 0);
+  }
+
+  /** Returns whether {@code receiver} may ask for offsets that its checkpoints had covered. */
+  public boolean permitsRewind(TaskId receiver) {
+    return rebuildCounts.containsKey(receiver.pack());
   }
 
   /** Returns whether {@code receiver} may skip the offsets {@code [fromOffset, toOffset)}. */
@@ -50,7 +55,7 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
 
   /** Returns a number that rises with each repair that stores anything. */
   public int countChanges() {
-    return rebuildCounts.values().stream().reduce(gaps.size(), Integer::sum);
+    return rebuildCounts.values().stream().reduce(gaps.size() + rebuildCounts.size(), Integer::sum);
   }
 
   /** Returns these repairs without the gaps of other groups' sources. */

@@ -73,6 +73,8 @@ public final class RepairPlanner {
       Diagnosis diagnosis = failure.diagnosis();
       if (diagnosis.kind() == Kind.STATE_LOST) {
         rebuildCounts.merge(task.pack(), 1, Integer::sum);
+      } else if (diagnosis.kind() == Kind.STATE_OUTDATED) {
+        rebuildCounts.putIfAbsent(task.pack(), 0);
       }
       if (task.kind() == TaskKind.SOURCE) {
         repairSource(task, diagnosis);
@@ -145,7 +147,7 @@ public final class RepairPlanner {
       }
       case DIVERGED ->
           beginGeneration(source, Kind.DIVERGED, 0, JobOffsets.toKafkaOffset(sentOffset));
-      case EXTERNAL, TOPIC_CHANGED, FUNCTION_FAILED -> {}
+      case EXTERNAL, TOPIC_CHANGED, FUNCTION_FAILED, STATE_OUTDATED -> {}
     }
   }
 

@@ -103,7 +103,7 @@ final class Receivers {
 
   /** Returns whether a repair has replaced the receiver's checkpoints. */
   boolean isRebuilt(int receiver) {
-    return context.getTopology().repairs().countRebuilds(index.getTask(receiver)) > 0;
+    return context.getTopology().repairs().permitsRewind(index.getTask(receiver));
   }
 
   boolean isBehind(int receiver) {

@@ -61,6 +61,9 @@ public enum Damage {
       }
       case RECREATE_RESULT_TOPICS -> {
         simulation.getKafka().recreateResultTopics();
+        simulation.getTopology().listTasks().stream()
+            .filter(task -> task.kind() == TaskKind.SINK)
+            .forEach(simulation.getCheckers().getScope()::addTask);
         simulation.getCheckers().getExactlyOnce().forgetResults();
         simulation.getCheckers().getForwardOnly().forgetResults();
       }

@@ -72,7 +72,7 @@ public final class SimulatedBucket {
   }
 
   /** As in S3, the tag depends on the content alone, so writing old content restores its tag. */
-  String putObject(String name, byte[] content) {
+  public String putObject(String name, byte[] content) {
     String tag = Long.toHexString(KeyHash.hashKey(content, 0, content.length));
     objects.put(name, new ObjectStore.StoredObject(content, tag));
     putListener.accept(name);

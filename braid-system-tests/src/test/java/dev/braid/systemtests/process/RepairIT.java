@@ -8,8 +8,10 @@ import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.client.KeyPath;
 import dev.braid.cli.client.TaskInfo;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -83,11 +85,11 @@ class RepairIT {
     assertVersionsIncrease();
 
     topics.deleteRecords(job, Map.of(0, 300_000L));
-    corruptObjects(client.getPath(job, "v", "k1").owner());
+    corruptObjects(client.getPath(job, "v", "new").owner());
     waitForFailure("is readable");
     acceptLoss("offsets 0 to 299999, including all that were counted");
-    sendKeys(List.of("k1"));
-    waitForCount("k1", 1);
+    sendKeys(List.of("new"));
+    waitForCount("new", 1);
   }
 
   @Test
@@ -119,6 +121,28 @@ class RepairIT {
     acceptLoss("offsets 2 to 2");
 
     waitForCount("a", 3);
+  }
+
+  @Test
+  void truncatedPartitionResumesAtItsFirstNewRecord() throws Exception {
+    Path segment =
+        CLUSTER.getDirectory().resolve("kafka-0/data/" + job + "-0/" + "0".repeat(20) + ".log");
+    sendKeys(List.of("a", "a"));
+    long keptBytes = Files.size(segment);
+    sendKeys(List.of("a", "a", "a"));
+    waitForCount("a", 5);
+    CLUSTER.openNodes().killNode("kafka-0");
+    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.truncate(keptBytes);
+    }
+    CLUSTER.runClusterCommand("start-node", "kafka-0").expectSuccess();
+    waitForFailure("truncated", "--accept-loss");
+    sendKeys(Collections.nCopies(10, "a"));
+
+    acceptLoss("the records that Kafka lost");
+
+    waitForCount("a", 15);
+    assertVersionsIncrease();
   }
 
   @Test

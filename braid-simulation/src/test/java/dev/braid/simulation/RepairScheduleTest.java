@@ -1,0 +1,154 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.storage.SimulatedBucket;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a repair preserves. Random seeds check that it loses no more than was accepted. */
+class RepairScheduleTest {
+  private final ScriptedJob job = new ScriptedJob();
+
+  @ParameterizedTest
+  @CsvSource({
+    "SOURCE, false",
+    "PARTIAL, false",
+    "AGGREGATE, false",
+    "PARTIAL, true",
+    "AGGREGATE, true"
+  })
+  void rebuildUnderLoadKeepsEveryPromise(TaskKind kind, boolean deletesObjects) {
+    TaskId task =
+        switch (kind) {
+          case SOURCE -> ScriptedJob.SOURCE;
+          case PARTIAL -> job.partials.get(0);
+          default -> job.owner;
+        };
+    splitKeyAndCheckpoint();
+    job.startCheckingIsolation();
+    loseState(task, deletesObjects);
+
+    startRepairing(false);
+    job.runWithLoad(5 * SECOND);
+
+    job.assertConverges();
+    assertThat(job.countPath("REBUILD of " + kind + " after STATE_LOST")).isOne();
+    assertThat(job.simulation.getTopology().listTasks())
+        .filteredOn(each -> job.getEpoch(each) > 1)
+        .containsExactly(task);
+  }
+
+  @Test
+  void taskResumesExactlyFromABackupWhileKafkaHasTheLaterRecords() {
+    SimulatedBucket bucket = job.simulation.getBucket();
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(2 * ScriptedJob.BLOCK_SIZE);
+    Map<String, byte[]> backup = new TreeMap<>();
+    bucket
+        .listObjects(job.simulation.getTopology().getStoragePrefix(job.owner))
+        .forEach(
+            object ->
+                backup.put(
+                    object.name(), bucket.findObject(object.name()).orElseThrow().content()));
+    splitKeyAndCheckpoint();
+    loseState(job.owner, true);
+    backup.forEach(bucket::putObject);
+    job.restartTasks(job.owner);
+
+    startRepairing(false);
+
+    job.assertConverges();
+    assertThat(job.countPath("RESTART of AGGREGATE after STATE_OUTDATED")).isOne();
+  }
+
+  @Test
+  void ownerKeepsTheEventsOfAPartialTaskThatKafkaCannotRebuild() {
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    loseState(job.partials.get(0), false);
+
+    startRepairing(true);
+    job.runUntilRunning(job.partials.get(0));
+
+    // The first restart repeats the takeover of the slots, and the second must not.
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      job.restartTasks(job.owner);
+      splitKeyAndCheckpoint();
+      job.readUntilKeyIsCurrent();
+    }
+    job.assertConverges();
+  }
+
+  @Test
+  void sourceThatKafkaCannotRebuildLosesNoCountedEvent() {
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset() - 3);
+    loseState(ScriptedJob.SOURCE, false);
+
+    startRepairing(true);
+    job.runUntilRunning(ScriptedJob.SOURCE);
+    splitKeyAndCheckpoint();
+
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+  }
+
+  /** Without their hot set, the replay would give the owner what the partial tasks have (R1). */
+  @Test
+  void recordsAfterAGapAreNotRoutedAgainWithAnotherHotSet() {
+    job.holdStoreRequests(ScriptedJob.SOURCE, "put", "");
+    job.holdStoreRequests(job.owner, "put", "");
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(ScriptedJob.BLOCK_SIZE + 1);
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
+    job.restartTasks(ScriptedJob.SOURCE, job.owner);
+
+    startRepairing(true);
+
+    job.assertConverges();
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version())
+        .isEqualTo(4L * ScriptedJob.BLOCK_SIZE);
+  }
+
+  @Test
+  void newResultTopicGetsEachRowOnceAlsoIfItsOwnerRestarts() {
+    job.produceColdEvents(1, 150);
+    splitKeyAndCheckpoint();
+    Damage.RECREATE_RESULT_TOPICS.inject(job.simulation, job.simulation.getContext().random());
+    job.produceKeyEvents(1);
+
+    startRepairing(false);
+    job.runUntilEpoch(job.sink, 2);
+    job.runUntilCheckpoint(job.owner);
+    job.simulation.runFor(200 * MILLISECOND);
+    job.restartTasks(job.owner);
+
+    job.assertConverges();
+  }
+
+  private void splitKeyAndCheckpoint() {
+    job.produceKeyEvents(5 * ScriptedJob.BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+  }
+
+  private void loseState(TaskId task, boolean deletesObjects) {
+    Damage.loseState(job.simulation, task, deletesObjects);
+    job.simulation.runUntil(task + " fails", () -> job.getState(task) == TaskState.FAILED);
+  }
+
+  private void startRepairing(boolean acceptsLoss) {
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), acceptsLoss)
+        .startRepairing();
+  }
+}
