@@ -28,7 +28,7 @@ final class ResultPartitions implements AutoCloseable {
     consumer = ResultConsumers.createConsumer(kafka, "earliest", MAX_POLL_RECORDS);
   }
 
-  int findPartition(String key) {
+  synchronized int findPartition(String key) {
     if (consumer.assignment().isEmpty()) {
       consumer.assign(
           Arrays.stream(View.values())

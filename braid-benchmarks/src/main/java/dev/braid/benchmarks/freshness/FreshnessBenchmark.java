@@ -40,6 +40,9 @@ public final class FreshnessBenchmark {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration LAST_PROBE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** About half of what one stock producer can send, so that the load recovers from a stall. */
+  private static final int EVENTS_PER_SECOND_PER_WRITER = 350_000;
+
   /** Allows for the time between two windows, in which the celebrity goes on changing. */
   private static final Duration REPAIR_TIME = Duration.ofSeconds(10);
 
@@ -145,15 +148,17 @@ public final class FreshnessBenchmark {
             this::generateEvent,
             workload.eventsPerSecond(),
             Long.MAX_VALUE,
-            openWriters(KafkaEventWriter.getDefaultWriterCount()));
+            openWriters(Math.max(KafkaEventWriter.getDefaultWriterCount(), workload.eventsPerSecond() / EVENTS_PER_SECOND_PER_WRITER)));
     LoadRunner probeLoad = probeWriter.startProbes();
     PathIndex paths;
     List<Window> windows;
     try {
       output.println("warming up");
       waitUntilSourcesRun(probeOutput.getPartitionCount());
-      Thread.sleep(options.warmUp().toMillis());
+      long warmUpEndNanos = System.nanoTime() + options.warmUp().toNanos();
+      Thread.sleep(options.warmUp().toMillis() * 3 / 4);
       paths = new PathIndex(engine, keys, generator);
+      TimeUnit.NANOSECONDS.sleep(warmUpEndNanos - System.nanoTime());
       // The lags of the warm-up do not count.
       load.takeMaxLagNanos();
       verifier.takeMaxReaderLagRows();

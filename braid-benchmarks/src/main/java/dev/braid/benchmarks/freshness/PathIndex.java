@@ -1,5 +1,13 @@
 package dev.braid.benchmarks.freshness;
 
+import java.util.concurrent.Executors;
+
+import java.util.concurrent.ExecutorService;
+
+import java.util.concurrent.CompletableFuture;
+
+import java.util.HashSet;
+
 import dev.braid.benchmarks.engine.Engine;
 import dev.braid.benchmarks.probe.Inclusion;
 import dev.braid.benchmarks.probe.ProbeKeys;
@@ -20,6 +28,9 @@ import java.util.Set;
 final class PathIndex {
   private static final int SAMPLE_EVENT_COUNT = 1_000;
 
+  /** Each request waits for busy event loops, while the load goes on filling the disk. */
+  private static final int CONCURRENT_REQUEST_COUNT = 16;
+
   private final Engine engine;
   private final List<String> sourcesByPartition;
   private final Map<ViewKey, KeyPath> keyPaths = new HashMap<>();
@@ -34,7 +45,12 @@ final class PathIndex {
             .map(TaskInfo::id)
             .toList();
     for (View view : View.values()) {
-      probeKeys.listKeys(view).forEach(key -> getKeyPath(view, key));
+      Set<Integer> keys = new HashSet<>();
+      probeKeys.listKeys(view).forEach(keys::add);
+      for (int index = 0; index < SAMPLE_EVENT_COUNT; index++) {
+        keys.add(view.getKey(generator.generateEvent(index)));
+      }
+      readKeyPaths(view, keys);
       for (int index = 0; index < SAMPLE_EVENT_COUNT; index++) {
         int partition = index % sourcesByPartition.size();
         samplePaths.add(getEventPath(generator.generateEvent(index), partition, view));
@@ -60,6 +76,21 @@ final class PathIndex {
         .mapToDouble(path -> path.getProbabilityOfPassing(affectedTasks, channel))
         .average()
         .orElse(0);
+  }
+
+  private void readKeyPaths(View view, Set<Integer> keys) {
+    ExecutorService threads = Executors.newFixedThreadPool(CONCURRENT_REQUEST_COUNT);
+    try {
+      Map<ViewKey, CompletableFuture<KeyPath>> requests = new HashMap<>();
+      for (int key : keys) {
+        requests.put(
+            new ViewKey(view, key),
+            CompletableFuture.supplyAsync(() -> engine.findKeyPath(view, key), threads));
+      }
+      requests.forEach((key, request) -> keyPaths.put(key, request.join()));
+    } finally {
+      threads.shutdownNow();
+    }
   }
 
   private EventPath getEventPath(Event event, int partition, View view) {
