@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -193,8 +194,17 @@ final class BenchmarkOptions {
       description = "The heap of each worker, such as 2g. Default: a share of the machine.")
   private @Nullable Integer workerMemoryMebibytes;
 
+  @Option(
+      names = "--compress",
+      description = "Freshness: the broker compresses all topics with zstd, for long runs.")
+  private boolean compressesTopics;
+
   @Option(names = "--keep-logs", description = "Keeps the engines' logs even if a run is exact.")
   private boolean keepsLogs;
+
+  boolean compressesTopics() {
+    return compressesTopics;
+  }
 
   boolean keepsLogs() {
     return keepsLogs;
@@ -295,10 +305,22 @@ final class BenchmarkOptions {
       return isQuick ? QUICK_FAULTS : DEFAULT_FAULTS;
     }
     return switch (String.join(",", faultNames)) {
-      case "all" -> List.of(Fault.values());
+      case "all" -> Stream.of(Fault.values()).filter(this::isPossible).toList();
       case "none" -> List.of();
-      default -> faultNames.stream().map(Fault::parseName).toList();
+      default -> faultNames.stream().map(this::parseFault).toList();
     };
+  }
+
+  private Fault parseFault(String name) {
+    Fault fault = Fault.parseName(name);
+    if (!isPossible(fault)) {
+      throw new CommandException("the fault " + name + " needs --store-latency");
+    }
+    return fault;
+  }
+
+  private boolean isPossible(Fault fault) {
+    return fault != Fault.STORE_OUTAGE || storeLatency != null;
   }
 
   static final class WorkloadConverter extends EnumConverter<WorkloadKind> {

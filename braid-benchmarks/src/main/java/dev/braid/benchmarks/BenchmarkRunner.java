@@ -46,7 +46,9 @@ final class BenchmarkRunner {
             * WorkloadKind.CELEBRITY.getDiskBytesPerEvent();
     for (EngineKind kind : engines.listKinds(Goal.FRESHNESS)) {
       try (BenchmarkBroker broker =
-          BenchmarkBroker.startBroker(clusterOptions, diskBytes, output)) {
+          options.compressesTopics()
+              ? BenchmarkBroker.startCompressingBroker(clusterOptions, diskBytes, output)
+              : BenchmarkBroker.startBroker(clusterOptions, diskBytes, output)) {
         runEngine(
             kind,
             Goal.FRESHNESS,

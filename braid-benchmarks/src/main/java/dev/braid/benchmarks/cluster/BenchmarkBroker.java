@@ -11,6 +11,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -29,6 +30,8 @@ public final class BenchmarkBroker implements Closeable {
           // The open transaction of a failed instance blocks readers until it is aborted.
           "transaction.abort.timed.out.transaction.cleanup.interval.ms", "250");
 
+  private static final int COMPRESSION_RATIO = 6;
+
   private final TemporaryDirectory directory;
   private final KafkaBroker broker;
   private final LocalKafka kafka;
@@ -44,12 +47,27 @@ public final class BenchmarkBroker implements Closeable {
   public static BenchmarkBroker startBroker(
       ClusterOptions options, long neededBytes, PrintWriter output)
       throws IOException, InterruptedException {
+    return startBroker(options, neededBytes, SETTINGS, output);
+  }
+
+  /** Starts a broker that stores every topic with zstd, which its readers then decompress. */
+  public static BenchmarkBroker startCompressingBroker(
+      ClusterOptions options, long uncompressedBytes, PrintWriter output)
+      throws IOException, InterruptedException {
+    Map<String, String> settings = new HashMap<>(SETTINGS);
+    settings.put("compression.type", "zstd");
+    return startBroker(options, uncompressedBytes / COMPRESSION_RATIO, settings, output);
+  }
+
+  private static BenchmarkBroker startBroker(
+      ClusterOptions options, long neededBytes, Map<String, String> settings, PrintWriter output)
+      throws IOException, InterruptedException {
     options.checkFreeSpace(neededBytes);
     options.cores().pinProcessToOtherCores(ProcessHandle.current().pid());
     BenchmarkBroker started =
         new BenchmarkBroker(new TemporaryDirectory(options.parentDirectory(), output));
     try {
-      started.broker.start(SETTINGS);
+      started.broker.start(settings);
       started.broker.waitUntilReady();
       started.pid = started.broker.findPid().orElseThrow();
       started.kafka.createTopic(PollenfeedJob.INPUT_TOPIC, options.settings().partitionCount());

@@ -1,5 +1,6 @@
 package dev.braid.benchmarks.cluster;
 
+import dev.braid.benchmarks.storage.StoreProxy;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClusterManifest;
 import dev.braid.cli.cluster.ClusterSettings;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A fresh cluster of processes on their own cores, which knows the nodes that a fault has hit. */
 public final class BenchmarkCluster implements Closeable {
@@ -25,13 +27,15 @@ public final class BenchmarkCluster implements Closeable {
   public static final long DISK_BYTES_PER_EVENT = 260;
 
   private final CpuAllocation cores;
+  private final @Nullable StoreProxy storeProxy;
   private final TemporaryCluster temporaryCluster;
   private final LocalCluster cluster;
   private final Set<String> failedNodes = ConcurrentHashMap.newKeySet();
   private volatile ClusterManifest manifest;
 
-  private BenchmarkCluster(CpuAllocation cores, TemporaryCluster temporaryCluster) {
-    this.cores = cores;
+  private BenchmarkCluster(ClusterOptions options, TemporaryCluster temporaryCluster) {
+    cores = options.cores();
+    storeProxy = options.storeProxy();
     this.temporaryCluster = temporaryCluster;
     cluster = temporaryCluster.getCluster();
     manifest = cluster.readManifest();
@@ -52,7 +56,7 @@ public final class BenchmarkCluster implements Closeable {
     options.cores().pinThreadToEngineCores();
     BenchmarkCluster cluster =
         new BenchmarkCluster(
-            options.cores(), new TemporaryCluster(options.parentDirectory(), settings, output));
+            options, new TemporaryCluster(options.parentDirectory(), settings, output));
     try {
       cluster.separateCores();
       return cluster;
@@ -60,6 +64,11 @@ public final class BenchmarkCluster implements Closeable {
       cluster.close();
       throw e;
     }
+  }
+
+  /** Returns null if the object store is a directory. */
+  public @Nullable StoreProxy getStoreProxy() {
+    return storeProxy;
   }
 
   public String getKafka() {

@@ -2,6 +2,7 @@ package dev.braid.benchmarks.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.benchmarks.engine.BraidEngine;
+import dev.braid.benchmarks.storage.StoreProxy;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.NodeRole;
@@ -18,16 +19,18 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The faults by name. Each one hits the path of the hottest key, or a coordinator. */
+/** The faults by name. Each one hits the path of the hottest key, a coordinator or the store. */
 public enum Fault {
   RESTART_SOURCE,
   RESTART_PARTIAL,
   RESTART_AGGREGATE,
+  RESTART_AGGREGATE_AND_PARTIAL,
   RESTART_SINK,
   HOLD_AGGREGATE,
   HOLD_PARTIAL,
   HOLD_SINK,
   SLOW_WORKER,
+  STORE_OUTAGE,
   KILL_COORDINATOR,
   KILL_WORKER,
   PAUSE_WORKER,
@@ -58,7 +61,8 @@ public enum Fault {
   /** Returns {@code window}, extended if the fault is a hold that would not end within it. */
   public Duration getWindow(Duration window, Duration hold) {
     Duration holdWindow = hold.plus(MIN_CATCH_UP_WINDOW);
-    boolean isHold = Set.of(HOLD_AGGREGATE, HOLD_PARTIAL, HOLD_SINK, SLOW_WORKER).contains(this);
+    boolean isHold =
+        Set.of(HOLD_AGGREGATE, HOLD_PARTIAL, HOLD_SINK, SLOW_WORKER, STORE_OUTAGE).contains(this);
     return isHold && holdWindow.compareTo(window) > 0 ? holdWindow : window;
   }
 
@@ -66,14 +70,16 @@ public enum Fault {
   public FaultOutcome injectFault(FaultContext context) throws IOException, InterruptedException {
     String owner = context.hotPath().owner();
     return switch (this) {
-      case RESTART_SOURCE -> restartTask(context, context.tasks().listSources().get(0).id());
-      case RESTART_PARTIAL -> restartTask(context, getHotPartial(context));
-      case RESTART_AGGREGATE -> restartTask(context, owner);
-      case RESTART_SINK -> restartTask(context, getHotSink(context));
+      case RESTART_SOURCE -> restartTasks(context, context.tasks().listSources().get(0).id());
+      case RESTART_PARTIAL -> restartTasks(context, getHotPartial(context));
+      case RESTART_AGGREGATE -> restartTasks(context, owner);
+      case RESTART_AGGREGATE_AND_PARTIAL -> restartTasks(context, owner, getHotPartial(context));
+      case RESTART_SINK -> restartTasks(context, getHotSink(context));
       case HOLD_AGGREGATE -> new Outage(context).holdTask(owner);
       case HOLD_PARTIAL -> new Outage(context).holdTask(getHotPartial(context));
       case HOLD_SINK -> new Outage(context).holdTask(getHotSink(context));
       case SLOW_WORKER -> new Outage(context).slowWorker(context.tasks().getWorker(owner));
+      case STORE_OUTAGE -> disconnectStore(context);
       case KILL_COORDINATOR ->
           killNode(context, context.cluster().listNodes(NodeRole.COORDINATOR).get(0).id());
       case KILL_WORKER -> killNode(context, context.tasks().getWorker(owner));
@@ -82,11 +88,26 @@ public enum Fault {
     };
   }
 
-  private static FaultOutcome restartTask(FaultContext context, String task)
+  private static FaultOutcome restartTasks(FaultContext context, String... tasks)
       throws InterruptedException {
-    context.cluster().openClient().restartTask(PollenfeedJob.NAME, task, Duration.ZERO);
+    BraidClient client = context.cluster().openClient();
+    Stream.of(tasks)
+        .parallel()
+        .forEach(task -> client.restartTask(PollenfeedJob.NAME, task, Duration.ZERO));
     context.waitUntilWindowEnds();
-    return FaultOutcome.ofFailure(Set.of(task), "");
+    return FaultOutcome.ofFailure(Set.of(tasks), "");
+  }
+
+  private static FaultOutcome disconnectStore(FaultContext context) throws InterruptedException {
+    StoreProxy proxy = Objects.requireNonNull(context.cluster().getStoreProxy());
+    proxy.setOutage(true);
+    try {
+      Thread.sleep(context.hold().toMillis());
+    } finally {
+      proxy.setOutage(false);
+    }
+    context.waitUntilWindowEnds();
+    return FaultOutcome.ofFailure(Set.of(), "");
   }
 
   private static FaultOutcome killNode(FaultContext context, String node)

@@ -1,9 +1,12 @@
 package dev.braid.benchmarks.freshness;
 
+import dev.braid.benchmarks.engine.BraidEngine;
 import dev.braid.benchmarks.engine.Engine;
 import dev.braid.benchmarks.fault.Fault;
 import dev.braid.benchmarks.fault.FaultContext;
 import dev.braid.benchmarks.fault.FaultOutcome;
+import dev.braid.benchmarks.storage.StoreProxy;
+import dev.braid.benchmarks.storage.StoreRequest;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
 import dev.braid.cli.client.KeyPath;
@@ -15,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -72,7 +76,28 @@ record FaultSequence(
         Set.of(),
         countOtherRestarts(Set.of(), before),
         String.format(
-            Locale.ROOT, "engine_cores_used=%.2f tasks=%d", coreCount, before.tasks().size()));
+                Locale.ROOT, "engine_cores_used=%.2f tasks=%d", coreCount, before.tasks().size())
+            + describeStoreWrites(startNanos, endNanos));
+  }
+
+  private String describeStoreWrites(long startNanos, long endNanos) {
+    StoreProxy proxy =
+        engine instanceof BraidEngine braid ? braid.getCluster().getStoreProxy() : null;
+    if (proxy == null) {
+      return "";
+    }
+    LongSummaryStatistics writes =
+        proxy.listRequests().stream()
+            .filter(request -> request.method().equals("PUT"))
+            .filter(put -> put.endNanos() - startNanos >= 0 && put.endNanos() - endNanos < 0)
+            .mapToLong(StoreRequest::requestBytes)
+            .summaryStatistics();
+    double seconds = (endNanos - startNanos) / 1e9;
+    return String.format(
+        Locale.ROOT,
+        " puts_per_s=%.1f put_mb_per_s=%.1f",
+        writes.getCount() / seconds,
+        writes.getSum() / 1e6 / seconds);
   }
 
   private Window runFault(Fault fault) throws IOException, InterruptedException {

@@ -40,8 +40,8 @@ public final class FreshnessBenchmark {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration LAST_PROBE_TIMEOUT = Duration.ofSeconds(30);
 
-  /** About half of what one stock producer can send, so that the load recovers from a stall. */
-  private static final int EVENTS_PER_SECOND_PER_WRITER = 350_000;
+  /** Under half of what one stock producer can send, so that the load recovers from a stall. */
+  private static final int EVENTS_PER_SECOND_PER_WRITER = 250_000;
 
   /** Allows for the time between two windows, in which the celebrity goes on changing. */
   private static final Duration REPAIR_TIME = Duration.ofSeconds(10);
@@ -148,7 +148,10 @@ public final class FreshnessBenchmark {
             this::generateEvent,
             workload.eventsPerSecond(),
             Long.MAX_VALUE,
-            openWriters(Math.max(KafkaEventWriter.getDefaultWriterCount(), workload.eventsPerSecond() / EVENTS_PER_SECOND_PER_WRITER)));
+            openWriters(
+                Math.max(
+                    KafkaEventWriter.getDefaultWriterCount(),
+                    workload.eventsPerSecond() / EVENTS_PER_SECOND_PER_WRITER)));
     LoadRunner probeLoad = probeWriter.startProbes();
     PathIndex paths;
     List<Window> windows;

@@ -1,13 +1,5 @@
 package dev.braid.benchmarks.freshness;
 
-import java.util.concurrent.Executors;
-
-import java.util.concurrent.ExecutorService;
-
-import java.util.concurrent.CompletableFuture;
-
-import java.util.HashSet;
-
 import dev.braid.benchmarks.engine.Engine;
 import dev.braid.benchmarks.probe.Inclusion;
 import dev.braid.benchmarks.probe.ProbeKeys;
@@ -19,10 +11,14 @@ import dev.braid.cli.pollenfeed.View;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** The paths of the probes, and of a sample of the workload, as the engine reports them. */
 final class PathIndex {
