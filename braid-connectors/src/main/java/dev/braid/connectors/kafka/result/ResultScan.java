@@ -51,19 +51,24 @@ final class ResultScan {
 
   /** Returns the number of visited records. */
   CompletableFuture<Long> startScan() {
-    scanNextRange();
+    scanNextRange(CompletableFuture.completedFuture(null));
     return result;
   }
 
-  private void scanNextRange() {
+  /** Fetches one range ahead of the visitor. */
+  private void scanNextRange(CompletableFuture<?> previousVisit) {
     if (nextOffset >= toOffset) {
-      result.complete(recordCount);
+      Futures.handleOutcome(
+          previousVisit, ignored -> result.complete(recordCount), result::completeExceptionally);
       return;
     }
-    Futures.handleOutcome(
+    CompletableFuture<FetchedRecords> fetch =
         Retry.repeatAttempt(client.thread(), KafkaResultWriter.TIMEOUT, this::attemptFetch)
-            .thenAcceptAsync(this::visitRecords, visitorThread),
-        ignored -> client.thread().execute(this::scanNextRange),
+            .thenCombine(previousVisit, (records, ignored) -> records);
+    CompletableFuture<?> visit = fetch.thenAcceptAsync(this::visitRecords, visitorThread);
+    Futures.handleOutcome(
+        fetch,
+        ignored -> client.thread().execute(() -> scanNextRange(visit)),
         result::completeExceptionally);
   }
 
@@ -78,6 +83,7 @@ final class ResultScan {
                     "An open transaction blocks offset %d of %s"
                         .formatted(nextOffset, client.getTopic().describePartition(partition)));
               }
+              nextOffset = records.toOffset();
               return records;
             });
   }
@@ -88,6 +94,5 @@ final class ResultScan {
       visitor.visitRecord(cursor.copyKey(), cursor.copyValue());
       recordCount++;
     }
-    nextOffset = records.toOffset();
   }
 }
