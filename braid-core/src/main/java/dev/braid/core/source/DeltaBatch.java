@@ -1,14 +1,17 @@
 package dev.braid.core.source;
 
 import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * The combined deltas of the offsets {@code [fromOffset, toOffset)}, with one section for each
  * receiver that has any. It is immutable.
  *
  * @param receivers the receiver of each section, ascending
- * @param sectionStarts where each section starts in {@code bytes}, and where the last one ends
+ * @param sectionStarts where each section starts in {@code bytes}, and where the last one ends. An
+ *     empty section was discarded.
  */
 public record DeltaBatch(
     long fromOffset, long toOffset, int[] receivers, int[] sectionStarts, byte[] bytes) {
@@ -29,11 +32,31 @@ public record DeltaBatch(
    * none.
    */
   boolean canServe(int receiver, long cursor) {
-    return cursor == fromOffset
-        || (cursor > fromOffset && cursor < toOffset && findSection(receiver) < 0);
+    if (cursor != fromOffset) {
+      return cursor > fromOffset && cursor < toOffset && findSection(receiver) < 0;
+    }
+    int section = findSection(receiver);
+    return section < 0 || getSectionBytes(section) > 0;
+  }
+
+  /** Returns a copy in which the sections of the receivers outside {@code isKept} are discarded. */
+  DeltaBatch retainSections(IntPredicate isKept) {
+    int[] keptStarts = new int[sectionStarts.length];
+    ByteWriter keptBytes = new ByteWriter();
+    for (int section = 0; section < receivers.length; section++) {
+      if (isKept.test(receivers[section])) {
+        keptBytes.writeBytes(bytes, sectionStarts[section], getSectionBytes(section));
+      }
+      keptStarts[section + 1] = keptBytes.size();
+    }
+    return new DeltaBatch(fromOffset, toOffset, receivers, keptStarts, keptBytes.toByteArray());
   }
 
   public long getMemoryBytes() {
     return OVERHEAD_BYTES + bytes.length + 2L * Integer.BYTES * receivers.length;
+  }
+
+  private int getSectionBytes(int section) {
+    return sectionStarts[section + 1] - sectionStarts[section];
   }
 }

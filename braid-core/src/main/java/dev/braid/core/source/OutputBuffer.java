@@ -5,6 +5,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,9 @@ final class OutputBuffer {
   private boolean hasEvicted;
   private long pinnedFromOffset;
   private long pinnedToOffset;
+
+  /** Where {@link #discardCoveredSections} continues. */
+  private long nextUncheckedOffset;
 
   OutputBuffer(BufferBudget budget) {
     this.budget = budget;
@@ -67,6 +73,31 @@ final class OutputBuffer {
     while (!batchesByOffset.isEmpty()
         && batchesByOffset.firstEntry().getValue().toOffset() <= offset) {
       addBytes(-batchesByOffset.pollFirstEntry().getValue().getMemoryBytes());
+    }
+  }
+
+  /**
+   * While the worker is over its budget, drops the sections that their receivers' checkpoints
+   * cover, oldest first. A long outage of one receiver then costs only that receiver's deltas. Each
+   * batch is copied once, after at least half of the receivers have covered it. See
+   * journal/output-buffer.md.
+   *
+   * @param getNeededOffset returns the lowest offset that a receiver may still ask for
+   */
+  void discardCoveredSections(int receiverCount, IntToLongFunction getNeededOffset) {
+    while (budget.isExceeded(sizeBytes)) {
+      Map.Entry<Long, DeltaBatch> entry = batchesByOffset.ceilingEntry(nextUncheckedOffset);
+      if (entry == null) {
+        return;
+      }
+      DeltaBatch batch = entry.getValue();
+      IntPredicate needsBatch =
+          receiver -> getNeededOffset.applyAsLong(receiver) < batch.toOffset();
+      if (2 * IntStream.range(0, receiverCount).filter(needsBatch).count() > receiverCount) {
+        return;
+      }
+      addBatch(batch.retainSections(needsBatch));
+      nextUncheckedOffset = batch.fromOffset() + 1;
     }
   }
 

@@ -186,12 +186,15 @@ final class Receivers {
   long findLowestNeededOffset() {
     long lowest = Long.MAX_VALUE;
     for (int receiver = 0; receiver < size(); receiver++) {
-      lowest = Math.min(lowest, retainedCursors[receiver]);
-      if (isSubscribed(receiver)) {
-        lowest = Math.min(lowest, cursors[receiver]);
-      }
+      lowest = Math.min(lowest, getNeededOffset(receiver));
     }
     return lowest;
+  }
+
+  long getNeededOffset(int receiver) {
+    return isSubscribed(receiver)
+        ? Math.min(retainedCursors[receiver], cursors[receiver])
+        : retainedCursors[receiver];
   }
 
   /**

@@ -2,6 +2,8 @@ package dev.braid.core.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.bytes.ByteReader;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class OutputBufferTest {
@@ -54,6 +56,52 @@ class OutputBufferTest {
     buffer.close();
 
     assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void fullBufferKeepsTheSectionsOfAReceiverThatIsDown() {
+    int batchCount = 50;
+    for (int index = 0; index < batchCount; index++) {
+      long coveredOffset = 10L * index;
+      buffer.addBatch(createTwoSectionBatch(index));
+      buffer.discardCoveredSections(3, receiver -> receiver == 1 ? 0 : coveredOffset);
+      buffer.evictOverBudget();
+    }
+
+    assertThat(batchCount * createTwoSectionBatch(0).getMemoryBytes())
+        .isGreaterThan(2 * budget.getLimitBytes());
+    assertThat(budget.getUsedBytes()).isLessThanOrEqualTo(budget.getLimitBytes());
+    for (int index = 0; index < batchCount; index++) {
+      DeltaBatch batch = Objects.requireNonNull(buffer.findBatch(1, 10L * index));
+      ByteReader section = batch.openSection(batch.findSection(1));
+      assertThat(section.readByte()).isEqualTo(index);
+      assertThat(section.hasRemaining()).isFalse();
+    }
+    // A discarded section must be derived again, and must not count as a range without deltas.
+    assertThat(buffer.findBatch(0, 0)).isNull();
+    assertThat(buffer.findBatch(0, 5)).isNull();
+    assertThat(buffer.findBatch(2, 5)).isNotNull();
+  }
+
+  @Test
+  void batchesThatMostReceiversNeedAreCheckedAgainLater() {
+    for (int index = 0; index < 20; index++) {
+      buffer.addBatch(createTwoSectionBatch(index));
+    }
+
+    buffer.discardCoveredSections(3, receiver -> 0);
+    assertThat(buffer.findBatch(0, 0)).isNotNull();
+    buffer.discardCoveredSections(3, receiver -> receiver == 1 ? 0 : 15);
+    assertThat(buffer.findBatch(0, 0)).isNull();
+    assertThat(buffer.findBatch(0, 10)).isNotNull();
+  }
+
+  /** Receiver 0 has 1,000 bytes, and receiver 1 has the byte {@code index}. */
+  private static DeltaBatch createTwoSectionBatch(int index) {
+    byte[] bytes = new byte[1001];
+    bytes[1000] = (byte) index;
+    return new DeltaBatch(
+        10L * index, 10L * index + 10, new int[] {0, 1}, new int[] {0, 1000, 1001}, bytes);
   }
 
   private static void appendBatches(OutputBuffer target, int batchCount) {
