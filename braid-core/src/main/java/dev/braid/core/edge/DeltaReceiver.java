@@ -167,9 +167,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   @Override
   public Urgency getUrgency() {
     long replayVolume = Math.max(cursors.getLargestAdvance(), deltaCount - capturedDeltaCount);
-    int budgetFactor =
-        backlogPartitions.nextClearBit(0) == cursors.size() ? BACKLOG_REPLAY_FACTOR : 1;
-    if (replayVolume / budgetFactor > context.getSettings().replayBudget()) {
+    boolean isOverBudget =
+        backlogPartitions.nextClearBit(0) == cursors.size()
+            ? replayVolume / BACKLOG_REPLAY_FACTOR > context.getSettings().replayBudget()
+            : replayVolume > context.getCadence().getReplayBudget();
+    if (isOverBudget) {
       return Urgency.BY_VOLUME;
     }
     return cursors.isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;

@@ -168,6 +168,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
       deadline = nowNanos;
     }
     deadline = Math.min(deadline, backfill.step(nowNanos));
+    buffer.discardCoveredSections(receivers.size(), receivers::getNeededOffset);
     buffer.evictOverBudget();
     if (sender.isStarted()) {
       deadline = Math.min(deadline, monitor.step(nowNanos, sender.getHighestSeenOffset()));
@@ -248,7 +249,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     if (emitLimit.needsCheckpoint(position, computeHead(position), getStableOffset())) {
       return Urgency.IMMEDIATE;
     }
-    if (position - captured.position() > context.getSettings().replayBudget()) {
+    if (position - captured.position() > context.getCadence().getReplayBudget()) {
       return Urgency.BY_VOLUME;
     }
     return position > retained.position() || getTrimBlock() > retained.trimBlock()
