@@ -14,6 +14,7 @@ public final class ByteWriter {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_VARINT_BYTES = 10;
+  private static final int SHORT_COPY_BYTES = 3 * Long.BYTES;
   private static final int MAX_ARRAY_BYTES = Integer.MAX_VALUE - 8;
 
   private byte[] bytes;
@@ -112,8 +113,18 @@ public final class ByteWriter {
   }
 
   public void writeBytes(byte[] source, int offset, int length) {
-    ensureRemaining(length);
-    System.arraycopy(source, offset, bytes, size, length);
+    // The general copy branches on the length, which is costly for keys of varying length.
+    if (length >= 0
+        && length <= SHORT_COPY_BYTES
+        && offset <= source.length - SHORT_COPY_BYTES
+        && size <= bytes.length - SHORT_COPY_BYTES) {
+      for (int index = 0; index < SHORT_COPY_BYTES; index += Long.BYTES) {
+        LONG.set(bytes, size + index, (long) LONG.get(source, offset + index));
+      }
+    } else {
+      ensureRemaining(length);
+      System.arraycopy(source, offset, bytes, size, length);
+    }
     size += length;
   }
 

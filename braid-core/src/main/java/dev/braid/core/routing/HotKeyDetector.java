@@ -13,6 +13,8 @@ import java.util.Arrays;
  * by a hash of the offset, so the result depends on the partition's records alone.
  */
 public final class HotKeyDetector {
+  private static final int COUNT_BUCKETS = 512;
+
   private final HotKeyPolicy policy;
   private final long startOffset;
   private final HotSetHistory history;
@@ -44,11 +46,12 @@ public final class HotKeyDetector {
     return history;
   }
 
-  public boolean isSampled(long offset) {
-    return (int) (HashCommon.murmurHash3(offset + 1) >>> 33) % policy.samplingPeriod() == 0;
+  /** Returns 1 if {@code offset} is sampled, and otherwise 0. A boolean would cost a branch. */
+  public int computeSampleBit(long offset) {
+    return ((int) (HashCommon.murmurHash3(offset + 1) >>> 33) % policy.samplingPeriod() - 1) >>> 31;
   }
 
-  /** Records the key of an event whose offset {@link #isSampled}. */
+  /** Records the key of an event whose offset is sampled. */
   public void addSample(int view, long keyHash) {
     samples[view].add(keyHash);
   }
@@ -100,11 +103,18 @@ public final class HotKeyDetector {
   private long[] selectHotHashes(LongArrayList sample) {
     int requiredCount =
         Math.max(policy.minimumSampleCount(), sample.size() * policy.thresholdPercent() / 100 + 1);
-    Long2IntOpenHashMap counts = new Long2IntOpenHashMap(sample.size());
+    long[] hashes = sample.elements();
+    // A key's count is at most that of all keys with its lowest hash bits, which rules out most.
+    int[] bucketCounts = new int[COUNT_BUCKETS];
+    for (int index = 0; index < sample.size(); index++) {
+      bucketCounts[(int) hashes[index] & (COUNT_BUCKETS - 1)]++;
+    }
+    Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
     LongArrayList hotHashes = new LongArrayList();
     for (int index = 0; index < sample.size(); index++) {
-      if (counts.addTo(sample.getLong(index), 1) + 1 == requiredCount) {
-        hotHashes.add(sample.getLong(index));
+      if (bucketCounts[(int) hashes[index] & (COUNT_BUCKETS - 1)] >= requiredCount
+          && counts.addTo(hashes[index], 1) + 1 == requiredCount) {
+        hotHashes.add(hashes[index]);
       }
     }
     long[] sorted = hotHashes.toLongArray();

@@ -29,6 +29,28 @@ public final class HotSet {
     return (filters[view] & (1L << hash)) != 0 && Arrays.binarySearch(hashes[view], hash) >= 0;
   }
 
+  /**
+   * Copies {@code count} of {@code keyHashes} to {@code target}, and adds {@code offset} to the hot
+   * ones. It has no branch on a hash, since the processor could not predict one.
+   */
+  public void offsetHotHashes(int view, long[] keyHashes, int count, long offset, long[] target) {
+    System.arraycopy(keyHashes, 0, target, 0, count);
+    for (long hotHash : hashes[view]) {
+      for (int index = 0; index < count; index++) {
+        long difference = keyHashes[index] ^ hotHash;
+        target[index] += offset & (((difference - 1) & ~difference) >> 63);
+      }
+    }
+  }
+
+  public int countKeys() {
+    int keyCount = 0;
+    for (long[] viewHashes : hashes) {
+      keyCount += viewHashes.length;
+    }
+    return keyCount;
+  }
+
   boolean hasSameKeys(HotSet other) {
     return Arrays.deepEquals(hashes, other.hashes);
   }

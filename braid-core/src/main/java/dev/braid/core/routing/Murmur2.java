@@ -1,5 +1,6 @@
 package dev.braid.core.routing;
 
+import dev.braid.base.bytes.ByteWords;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -24,12 +25,10 @@ final class Murmur2 {
       int word = (int) INT.get(key, index) * MULTIPLIER;
       hash = (hash * MULTIPLIER) ^ ((word ^ (word >>> 24)) * MULTIPLIER);
     }
-    if ((length & 3) != 0) {
-      for (int index = 0; index < (length & 3); index++) {
-        hash ^= (key[tailOffset + index] & 0xFF) << (Byte.SIZE * index);
-      }
-      hash *= MULTIPLIER;
-    }
+    // Without a tail, this multiplies by 1.
+    int tailMask = -(length & 3) >> 31;
+    hash ^= (int) ByteWords.readPrefix(key, tailOffset, length & 3);
+    hash *= 1 + ((MULTIPLIER - 1) & tailMask);
     hash = (hash ^ (hash >>> 13)) * MULTIPLIER;
     return (hash ^ (hash >>> 15)) & Integer.MAX_VALUE;
   }

@@ -12,7 +12,6 @@ import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.routing.HotSet;
 import dev.braid.core.routing.HotSetHistory;
 import dev.braid.core.routing.KeyRouter;
-import dev.braid.state.table.KeyHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -29,6 +28,7 @@ final class BatchBuilder implements DeltaConsumer {
   private final KeyRouter router;
   private final PartitionGaps gaps;
   private final RecordEvaluator evaluator;
+  private final DeltaGroup[] groups;
   private final Combiner[] combiners;
 
   private final ByteWriter sectionBytes = new ByteWriter();
@@ -45,7 +45,7 @@ final class BatchBuilder implements DeltaConsumer {
   private int sizeBytes;
   private HotSet hotSet;
   private int candidate;
-  private boolean isSampled;
+  private int sampleBit;
   private boolean isInGap;
 
   /** Creates a builder that {@link #seek} positions later. */
@@ -62,6 +62,8 @@ final class BatchBuilder implements DeltaConsumer {
     this.evaluator = new RecordEvaluator(topology.plan());
     this.combiners = new Combiner[topology.plan().views().size()];
     Arrays.setAll(combiners, view -> new Combiner(topology, view));
+    this.groups = new DeltaGroup[combiners.length];
+    Arrays.setAll(groups, view -> new DeltaGroup(topology.plan().views().get(view).layout()));
     this.observer = observer;
     this.history = observer.getHistory();
     this.fromOffset = offset;
@@ -122,6 +124,9 @@ final class BatchBuilder implements DeltaConsumer {
     stopOffset = isInGap ? Math.min(stopOffset, gaps.skipUncounted(position)) : stopOffset;
     int endIndex = records.findIndex(stopOffset);
     int stopIndex = evaluateRecords(records, records.findIndex(position), endIndex);
+    for (int view = 0; view < groups.length; view++) {
+      combineGroup(view);
+    }
     position = stopIndex < endIndex ? records.offsets()[stopIndex] : stopOffset;
     if (position == blockEnd) {
       observer.observeBlockEnd(block);
@@ -134,7 +139,7 @@ final class BatchBuilder implements DeltaConsumer {
     int index = fromIndex;
     try {
       for (; index < toIndex && sizeBytes < MAX_BATCH_BYTES; index++) {
-        isSampled = observer.isSampled(offsets[index]);
+        sampleBit = observer.computeSampleBit(offsets[index]);
         String rejection =
             evaluator.evaluateRecord(
                 records.valueArrays()[index],
@@ -158,17 +163,19 @@ final class BatchBuilder implements DeltaConsumer {
   @Override
   public void acceptDelta(
       int view, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
-    long hash = KeyHash.hashKey(key, offset, length);
-    boolean isHot = hotSet.contains(view, hash);
-    if (isSampled) {
-      observer.observeSample(view, hash, isHot, key, offset, length);
+    if (groups[view].addDelta(key, offset, length, delta, blobs, sampleBit)) {
+      combineGroup(view);
     }
-    if (isInGap) {
-      return;
+  }
+
+  private void combineGroup(int view) {
+    DeltaGroup group = groups[view];
+    group.hashKeys();
+    observer.observeSample(view, group, hotSet);
+    if (!isInGap) {
+      sizeBytes += combiners[view].addDeltas(group, hotSet, candidate);
     }
-    sizeBytes +=
-        combiners[view].addDelta(
-            isHot ? candidate : Combiner.OWNER, hash, key, offset, length, delta, blobs);
+    group.clear();
   }
 
   /** Returns everything added since the last batch. */

@@ -68,7 +68,7 @@ public final class ChunkDecoder {
                 index ->
                     offsets[index] >= sampleOffset
                         && offsets[index] < fromOffset
-                        && observer.isSampled(offsets[index]))
+                        && observer.computeSampleBit(offsets[index]) == 1)
             .toArray();
     return new RecordBatch(
         batch.fromOffset(),

@@ -8,10 +8,10 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.job.TaskStatistics.HotKey;
 import dev.braid.core.job.TaskStatistics.RejectedRecord;
 import dev.braid.core.routing.HotKeyDetector;
+import dev.braid.core.routing.HotSet;
 import dev.braid.core.routing.HotSetHistory;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -96,15 +96,20 @@ final class PartitionObserver {
         .forEach(hot -> statistics.hotKeys().add(new HotKey(firstView + hot.view(), hot.key())));
   }
 
-  boolean isSampled(long offset) {
-    return detector.isSampled(offset);
+  /** Returns 1 if the record at {@code offset} is in the hot-key sample, and otherwise 0. */
+  int computeSampleBit(long offset) {
+    return detector.computeSampleBit(offset);
   }
 
-  void observeSample(int view, long hash, boolean isHot, byte[] key, int offset, int length) {
-    detector.addSample(view, hash);
-    if (isHot && !blockHotKeys.containsKey(hash + view)) {
-      blockHotKeys.put(
-          hash + view, new HotKey(view, Arrays.copyOfRange(key, offset, offset + length)));
+  void observeSample(int view, DeltaGroup group, HotSet hotSet) {
+    boolean lacksHotKeys = blockHotKeys.size() < hotSet.countKeys();
+    for (int sample = 0; sample < group.sampleCount; sample++) {
+      int index = group.sampledIndexes[sample];
+      long hash = group.hashes[index];
+      detector.addSample(view, hash);
+      if (lacksHotKeys && hotSet.contains(view, hash) && !blockHotKeys.containsKey(hash + view)) {
+        blockHotKeys.put(hash + view, new HotKey(view, group.copyKey(index)));
+      }
     }
   }
 

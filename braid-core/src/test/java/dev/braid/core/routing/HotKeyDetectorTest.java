@@ -18,7 +18,10 @@ class HotKeyDetectorTest {
   void sampledOffsetsMatchTheStoredFormat() {
     HotKeyDetector detector = new HotKeyDetector(HotKeyPolicy.DEFAULT, 1, 0);
 
-    assertThat(LongStream.range(0, 40).filter(detector::isSampled).toArray())
+    assertThat(
+            LongStream.range(0, 40)
+                .filter(offset -> detector.computeSampleBit(offset) == 1)
+                .toArray())
         .containsExactly(1, 3, 5, 10, 11, 16, 21, 26, 27, 29, 36);
   }
 
@@ -75,7 +78,7 @@ class HotKeyDetectorTest {
   private static void readOffsets(
       HotKeyDetector detector, long fromOffset, long toOffset, LongUnaryOperator keyHashes) {
     for (long offset = fromOffset; offset < toOffset; offset++) {
-      if (detector.isSampled(offset)) {
+      if (detector.computeSampleBit(offset) == 1) {
         detector.addSample(0, keyHashes.applyAsLong(offset));
       }
       if ((offset + 1) % BLOCK_SIZE == 0) {

@@ -28,6 +28,9 @@ public final class RowTable {
   private long[] words;
   private int rowCount;
 
+  /** Storing a sum here keeps the compiler from removing the loads of {@link #prefetchKeys}. */
+  private long prefetchedSum;
+
   public RowTable(int width) {
     this.rowWords = VALUE_WORD + width;
     this.words = new long[INITIAL_CAPACITY * rowWords];
@@ -58,6 +61,33 @@ public final class RowTable {
       doubleCapacity();
     }
     return row;
+  }
+
+  /**
+   * Loads the keys' buckets and then their rows, so that the cache misses overlap. It fills {@code
+   * order} with the keys' indexes, and puts those first that probably have a row. Lookups in that
+   * order take predictable branches.
+   */
+  public void prefetchKeys(long[] hashes, int count, int[] order) {
+    int mask = buckets.length - 1;
+    long sum = prefetchedSum;
+    for (int index = 0; index < count; index++) {
+      sum += buckets[(int) (hashes[index] >>> 32) & mask];
+    }
+    int presentCount = 0;
+    for (int index = 0; index < count; index++) {
+      long entry = buckets[(int) (hashes[index] >>> 32) & mask];
+      // One of these two stores is overwritten later, which spares a branch.
+      order[presentCount] = index;
+      order[count - 1 - index + presentCount] = index;
+      presentCount += (int) ((((entry ^ hashes[index]) >>> 32) - 1) >>> 63);
+    }
+    for (int position = 0; position < presentCount; position++) {
+      int row = (int) buckets[(int) (hashes[order[position]] >>> 32) & mask] - 1;
+      int start = Math.max(0, row) * rowWords;
+      sum += words[start] + words[start + rowWords - 1];
+    }
+    prefetchedSum = sum;
   }
 
   /** Returns the words of all rows. An insert may replace the array. */

@@ -25,6 +25,7 @@ public final class RecordCursor {
       (int) Math.min(256 << 20, Math.max(20 << 20, Runtime.getRuntime().maxMemory() / 16));
 
   private static final int EXPECTED_COMPRESSION_RATIO = 4;
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final FetchedRecords records;
   private final Iterator<FetchedRecords.Batch> batches;
@@ -43,6 +44,9 @@ public final class RecordCursor {
   private int keyLength;
   private int valueStart;
   private int valueLength;
+
+  /** Storing a sum here keeps the compiler from removing the loads of {@link #prefetchBatch}. */
+  private int prefetchedSum;
 
   public RecordCursor(FetchedRecords records, BufferSupplier decompressionBuffers) {
     this.records = records;
@@ -176,9 +180,19 @@ public final class RecordCursor {
       array = batch.array();
       position = batch.recordsStart();
       batchEnd = position + recordBytes;
+      prefetchBatch();
     } else if (batchRemainingCount > 0) {
       decompressBatch(header, recordBytes);
     }
+  }
+
+  /** Each record's start depends on the one before, so their cache misses could not overlap. */
+  private void prefetchBatch() {
+    int sum = prefetchedSum;
+    for (int index = position; index < batchEnd; index += CACHE_LINE_BYTES) {
+      sum += array[index];
+    }
+    prefetchedSum = sum;
   }
 
   private void decompressBatch(DefaultRecordBatch header, int compressedBytes) {
