@@ -32,6 +32,7 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Row" } } }
         "404": { $ref: "#/components/responses/Error", description: "The key has no events, or the job or view does not exist." }
         "409": { $ref: "#/components/responses/Error", description: The job is cancelled. }
+        "410": { $ref: "#/components/responses/Error", description: The window has expired. }
         "503": { $ref: "#/components/responses/Unavailable" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -515,6 +516,16 @@ components:
         records_read: { $ref: "#/components/schemas/OptionalCount" }
         rejected_count: { type: integer, format: int64 }
         rejected_count_is_current: { type: boolean }
+        expired_count: { $ref: "#/components/schemas/OptionalCount" }
+        expiry:
+          description: The views that have a retention.
+          type: array
+          items:
+            type: object
+            properties:
+              view: { type: string }
+              horizon: { type: [string, "null"], format: date-time, description: Windows that end by this time have expired. }
+              expired_count: { $ref: "#/components/schemas/OptionalCount" }
         rejected_records: { $ref: "#/components/schemas/RejectedRecords" }
         added_views:
           type: array

@@ -7,6 +7,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.checker.ExactlyOnceChecker;
+import dev.braid.simulation.checker.ExpiryChecker;
 import dev.braid.simulation.checker.Observation;
 import dev.braid.simulation.checker.PromiseCheckers;
 import dev.braid.simulation.cluster.CoordinatorProcess;
@@ -96,9 +97,18 @@ final class Convergence {
     if (omission != null) {
       return new Violation(ExactlyOnceChecker.class, omission);
     }
+    String miscount =
+        checkers
+            .getExpiry()
+            .findMiscount(
+                simulation.getTopology(),
+                task -> simulation.getMonitor().getMetric(task, TaskMetric.EXPIRED_EVENTS));
+    if (miscount != null) {
+      return new Violation(ExpiryChecker.class, miscount);
+    }
     for (Observation.Read read : reads) {
       long ageMillis = slowestWallMillis - read.result().completeThroughMillis();
-      if (ageMillis > MAX_COMPLETE_THROUGH_AGE_MILLIS) {
+      if (!read.isExpired() && ageMillis > MAX_COMPLETE_THROUGH_AGE_MILLIS) {
         return new Violation(
             Convergence.class, read + " is complete through " + ageMillis + " ms ago");
       }

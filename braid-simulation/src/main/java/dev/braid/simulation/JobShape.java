@@ -6,8 +6,10 @@ import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.simulation.workload.WindowShape;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The job of a run and its topics.
@@ -15,6 +17,7 @@ import java.util.List;
  * @param sinkCount the number of sinks, which take the views in turn
  * @param sumCount the number of sums in a row, each of which identifies 31 events
  * @param hasAllAggregates whether the views also have one aggregate of every other kind
+ * @param window null if the views have no windows
  * @param startOffset the first offset of each initial input partition and result partition
  */
 public record JobShape(
@@ -22,6 +25,7 @@ public record JobShape(
     int sinkCount,
     int sumCount,
     boolean hasAllAggregates,
+    @Nullable WindowShape window,
     int partitionCount,
     int startOffset,
     Parallelism parallelism,

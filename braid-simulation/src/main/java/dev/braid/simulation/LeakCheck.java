@@ -5,15 +5,20 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.checker.TaskFailureChecker;
 import dev.braid.simulation.cluster.WorkerProcess;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.Violation;
+import dev.braid.simulation.workload.EventProducer;
+import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.simulation.workload.WindowShape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Shows that a converged job holds on to no input, and that a deleted one leaves nothing behind.
@@ -43,6 +48,35 @@ final class LeakCheck {
       }
     }
     simulation.getContext().coverage().countPath("buffers emptied");
+  }
+
+  /** Gives every partition the current time, and runs until all windows up to now have expired. */
+  void runUntilWindowsExpire(WindowShape window) {
+    EventProducer producer = simulation.getProducer();
+    for (int partition = 0; partition < simulation.getKafka().getInputLogs().size(); partition++) {
+      String name = "last-" + partition;
+      List<KeyHistory> keys =
+          IntStream.range(0, topology.plan().views().size())
+              .mapToObj(view -> producer.getEventKey(view, name))
+              .toList();
+      for (int index = 0; index < 5; index++) {
+        producer.produceEvent(partition, keys, false);
+      }
+    }
+    long endMillis = simulation.getContext().getWallMillis() + window.getSizeMillis();
+    simulation.getCluster().listWorkers().stream()
+        .map(worker -> worker.getProcess().getClock())
+        .forEach(clock -> clock.shiftWallClock(Math.max(0, -clock.getWallErrorMillis())));
+    for (TaskId task : topology.listTasks()) {
+      if (task.kind() == TaskKind.AGGREGATE) {
+        runUntil(
+            "the windows of " + topology.getTaskName(task) + " have expired",
+            () ->
+                simulation.getMonitor().getMetric(task, TaskMetric.EXPIRY_HORIZON_MILLIS)
+                    >= endMillis);
+      }
+    }
+    simulation.getContext().coverage().countPath("all windows expired");
   }
 
   void deleteJob() {

@@ -11,7 +11,9 @@ import dev.braid.core.task.TaskSettings;
 import dev.braid.simulation.cluster.ClusterShape;
 import dev.braid.simulation.cluster.NodeLimits;
 import dev.braid.simulation.runtime.SeededRandom;
+import dev.braid.simulation.workload.WindowShape;
 import dev.braid.state.store.StoreSettings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything about a run that is fixed before it starts.
@@ -26,6 +28,7 @@ public record Scenario(
     long storeLatencyNanos,
     int maxFetchOffsetCount) {
   private static final int MIN_STORE_MEMORY_BYTES = 4 << 10;
+  private static final int SMALL_STORE_MEMORY_BYTES = 64 << 10;
 
   /**
    * Draws a scenario whose limits are small enough for a few hundred events to reach them.
@@ -33,7 +36,8 @@ public record Scenario(
    * @param isTimed whether the cluster must be able to keep P3's 2 s, which excludes the limits
    *     that throttle even a healthy job, and gives it three coordinators or more
    */
-  static Scenario drawScenario(SeededRandom random, boolean isTimed, boolean hasAllAggregates) {
+  static Scenario drawScenario(
+      SeededRandom random, boolean isTimed, boolean hasAllAggregates, boolean hasWindows) {
     int workerCount = random.chooseInt(2, 3, 3, 4, 6);
     ClusterShape cluster =
         new ClusterShape(
@@ -51,7 +55,7 @@ public record Scenario(
             random.chooseInt(1, 2 << 10, 16 << 10, 64 << 20, 64 << 20));
     return new Scenario(
         cluster,
-        drawJobShape(random, hasAllAggregates),
+        drawJobShape(random, hasAllAggregates, hasWindows ? drawWindowShape(random) : null),
         limits,
         random.chooseInt(1, 5, 30) * MILLISECOND,
         isTimed ? random.chooseInt(30, 500) : random.chooseInt(2, 10, 30, 500));
@@ -59,16 +63,26 @@ public record Scenario(
 
   /**
    * Returns the time in which a healed cluster must converge. With credit for one batch and memory
-   * for no row, each batch waits for a checkpoint, so a backlog takes minutes.
+   * for no row, each batch waits for a checkpoint, so a backlog takes minutes. Windows multiply the
+   * rows, so they exhaust the next larger budget too.
    */
   long getConvergenceTimeoutNanos() {
     boolean isThrottled =
         limits.task().creditBytes() == 1
-            && limits.store().memoryBudgetBytes() == MIN_STORE_MEMORY_BYTES;
+            && limits.store().memoryBudgetBytes()
+                <= (job.window() == null ? MIN_STORE_MEMORY_BYTES : SMALL_STORE_MEMORY_BYTES);
     return (isThrottled ? 600 : 60) * SECOND;
   }
 
-  private static JobShape drawJobShape(SeededRandom random, boolean hasAllAggregates) {
+  private static WindowShape drawWindowShape(SeededRandom random) {
+    return new WindowShape(
+        random.chooseInt(300, 1000, 3000),
+        random.chooseInt(1, 1, 1, 2, 3),
+        random.chooseInt(0, 1, 1, 500, 500, 2000, 5000));
+  }
+
+  private static JobShape drawJobShape(
+      SeededRandom random, boolean hasAllAggregates, @Nullable WindowShape window) {
     int viewCount = random.chooseInt(1, 1, 2);
     int partialCount = random.chooseInt(1, 2, 2, 3, 4);
     int resultPartitionCount = random.chooseInt(1, 2, 3, 4);
@@ -78,6 +92,7 @@ public record Scenario(
         viewCount + random.chooseInt(-1, 0, 0, 0, 0, 0, 0, 1),
         random.chooseInt(2, 4, 8),
         hasAllAggregates,
+        window,
         random.chooseInt(1, 2, 2, 3, 4),
         random.chooseInt(0, 0, 5, 1000),
         new Parallelism(
@@ -136,7 +151,9 @@ public record Scenario(
 
   private static StoreSettings drawStoreSettings(SeededRandom random, boolean isTimed) {
     return new StoreSettings(
-        isTimed ? 64 << 20 : random.chooseInt(MIN_STORE_MEMORY_BYTES, 64 << 10, 64 << 20),
+        isTimed
+            ? 64 << 20
+            : random.chooseInt(MIN_STORE_MEMORY_BYTES, SMALL_STORE_MEMORY_BYTES, 64 << 20),
         random.chooseInt(256, 2048, 1 << 20),
         random.chooseInt(32, 128, 4096),
         random.chooseInt(0, 100, 3000) * MILLISECOND);

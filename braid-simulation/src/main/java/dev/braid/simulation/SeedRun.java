@@ -10,6 +10,7 @@ import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.RandomWorkload;
+import dev.braid.simulation.workload.WindowShape;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ public record SeedRun(
     @Nullable Violation violation) {
 
   private static final int SEEDS_PER_RUN_WITH_ALL_AGGREGATES = 4;
+  private static final int SEEDS_PER_RUN_WITH_WINDOWS = 5;
   private static final double SINGLE_FAULT_SHARE = 0.2;
   private static final long MAX_DAMAGE_DELAY_NANOS = 8 * SECOND;
 
@@ -42,7 +44,11 @@ public record SeedRun(
     SimulationContext context = SimulationContext.createContext(seed, output, includesDetails);
     Violation violation = null;
     try {
-      runPhases(context, seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0, seed < 0);
+      runPhases(
+          context,
+          seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0,
+          seed % SEEDS_PER_RUN_WITH_WINDOWS == 2,
+          seed < 0);
     } catch (Violation found) {
       violation = found;
     }
@@ -51,14 +57,18 @@ public record SeedRun(
   }
 
   private static void runPhases(
-      SimulationContext context, boolean hasAllAggregates, boolean hasDamage) {
+      SimulationContext context, boolean hasAllAggregates, boolean hasWindows, boolean hasDamage) {
     SeededRandom random = context.random().split();
     boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE) && !hasDamage;
-    Scenario scenario = Scenario.drawScenario(random, hasSingleFault, hasAllAggregates);
+    Scenario scenario = Scenario.drawScenario(random, hasSingleFault, hasAllAggregates, hasWindows);
     Simulation simulation = new Simulation(scenario, context);
     RandomWorkload workload =
         new RandomWorkload(
-            context, simulation.getKafka(), simulation.getProducer(), scenario.job().viewCount());
+            context,
+            simulation.getKafka(),
+            simulation.getProducer(),
+            scenario.job().viewCount(),
+            hasWindows);
     workload.produceRecords(random.chooseInt(0, 0, 20, 300));
     simulation.submitJob();
     if (hasDamage) {
@@ -67,6 +77,10 @@ public record SeedRun(
       simulation.getMonitor().enableRetention();
     }
     workload.startProducing();
+    if (hasWindows) {
+      // Faults then also meet tasks that have expired windows.
+      simulation.runFor(random.nextLong(10 * SECOND));
+    }
     FaultSchedule schedule = new FaultSchedule(simulation, workload);
     if (hasSingleFault) {
       simulation.runUntilAllTasksRun();
@@ -84,6 +98,11 @@ public record SeedRun(
     boolean hasConverged = simulation.runUntilConverged();
     if (hasConverged && random.drawChance(0.3)) {
       hasConverged = restartCluster(simulation, workload);
+    }
+    WindowShape window = scenario.job().window();
+    if (hasConverged && window != null && window.retentionMillis() > 0 && random.nextBoolean()) {
+      new LeakCheck(simulation).runUntilWindowsExpire(window);
+      hasConverged = simulation.runUntilConverged();
     }
     if (hasConverged && random.drawChance(0.3)) {
       LeakCheck leaks = new LeakCheck(simulation);

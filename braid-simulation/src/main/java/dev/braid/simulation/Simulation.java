@@ -50,7 +50,11 @@ public final class Simulation {
     this.context = context;
     job =
         new IdentityJob(
-            shape.viewCount(), shape.sinkCount(), shape.sumCount(), shape.hasAllAggregates());
+            shape.viewCount(),
+            shape.sinkCount(),
+            shape.sumCount(),
+            shape.hasAllAggregates(),
+            shape.window());
     SimulatedKafka kafka =
         new SimulatedKafka(context, scenario.maxFetchOffsetCount(), this::handleResult);
     for (int partition = 0; partition < shape.partitionCount(); partition++) {

@@ -38,6 +38,7 @@ public final class TaskMonitor implements TaskObserver {
           TaskMetric.RECORDS_READ_IN_PARALLEL,
           TaskMetric.REPLAYED_BUFFER_BYTES,
           TaskMetric.CHECKPOINTS,
+          TaskMetric.EXPIRED_EVENTS,
           TaskMetric.SPILLED_EDGES);
 
   private final Simulation simulation;
@@ -198,6 +199,7 @@ public final class TaskMonitor implements TaskObserver {
             .countPath("metric " + metric, value - Math.max(0, getMetric(task, metric)));
       }
       latestStatistics.put(task, statistics);
+      simulation.getCheckers().getExpiry().checkStatistics(statistics);
     }
     Long rejectedCount = statistics.values().get(TaskMetric.REJECTED_RECORDS);
     if (rejectedCount != null) {

@@ -32,6 +32,7 @@ import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.simulation.workload.WindowShape;
 import dev.braid.state.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,6 +60,11 @@ final class ScriptedJob {
     int spillRowCount = TaskSettings.DEFAULT.spillRowCount();
     int maxHotSetCount = TaskSettings.DEFAULT.maxHotSetCount();
     double maxClockDrift;
+    WindowShape window;
+
+    /** With windows, the owner, sink and partial tasks are those of the key in this one. */
+    long windowStartMillis;
+
     long storeLatencyNanos = 5 * MILLISECOND;
     CoordinatorSettings coordinator = CoordinatorSettings.DEFAULT;
     StoreSettings store = new StoreSettings(64 << 20, 2048, 128, 100 * MILLISECOND);
@@ -89,9 +95,13 @@ final class ScriptedJob {
     // A coordinator ignores the closed connection of a worker that it has not heard from yet.
     simulation.runFor(SECOND);
     KeyRouter router = new KeyRouter(simulation.getTopology());
-    key = simulation.getProducer().getKey(0, "celebrity");
-    owner = router.getOwner(0, key.encodeKey());
-    sink = router.getSinkTask(0, key.encodeKey());
+    key = simulation.getProducer().getEventKey(0, "celebrity");
+    KeyHistory rowKey =
+        options.window == null
+            ? key
+            : simulation.getProducer().getWindowKey(key, options.windowStartMillis);
+    owner = router.getOwner(0, rowKey.encodeKey());
+    sink = router.getSinkTask(0, rowKey.encodeKey());
     partials = router.listCandidates(owner);
   }
 
@@ -105,7 +115,8 @@ final class ScriptedJob {
   /** Appends events whose keys all differ within a block, so that none becomes hot. */
   void produceColdEvents(int partition, int eventCount) {
     for (int index = 0; index < eventCount; index++) {
-      KeyHistory coldKey = simulation.getProducer().getKey(0, "cold-" + coldEventCount++ % 200);
+      KeyHistory coldKey =
+          simulation.getProducer().getEventKey(0, "cold-" + coldEventCount++ % 200);
       simulation.getProducer().produceEvent(partition, List.of(coldKey), false);
     }
   }
@@ -128,8 +139,12 @@ final class ScriptedJob {
 
   /** Reads {@link #key} through {@code loop}, with a timeout of 20 ms. */
   Observation.Read readKey(WorkerLoop loop) {
+    return readKey(loop, key);
+  }
+
+  Observation.Read readKey(WorkerLoop loop, KeyHistory rowKey) {
     List<Observation.Read> reads = new ArrayList<>();
-    simulation.getClient().sendRead(loop, List.of(key), 0, 20 * MILLISECOND, reads::add);
+    simulation.getClient().sendRead(loop, List.of(rowKey), 0, 20 * MILLISECOND, reads::add);
     simulation.runUntil("the read completes", () -> !reads.isEmpty());
     return reads.get(0);
   }
@@ -349,6 +364,7 @@ final class ScriptedJob {
             1,
             24,
             false,
+            options.window,
             2,
             0,
             new Parallelism(2, 2, 2),

@@ -36,6 +36,9 @@ class SeedRunTest {
           "metric REPLAYED_BUFFER_BYTES",
           "metric SPILLED_EDGES",
           "split key",
+          "read EXPIRED",
+          "metric EXPIRED_EVENTS",
+          "all windows expired",
           "result records scanned by a sink",
           "result producer fenced",
           "fallback to an older checkpoint",
@@ -68,10 +71,13 @@ class SeedRunTest {
         .containsAll(requiredPaths);
   }
 
-  /** A spill that drained too slowly, and a retention margin that a successor could not keep. */
+  /**
+   * A spill that drained too slowly, and a retention margin that a successor could not keep. With
+   * windows: a withheld row that waited for periodic checkpoints, and reordered expiry reports.
+   */
   @Test
   void seedsThatOnceFailedKeepEveryPromise() {
-    assertThat(LongStream.of(15_031, 34_004).mapToObj(SeedRun::runSeed))
+    assertThat(LongStream.of(15_031, 34_004, 1397, 5422).mapToObj(SeedRun::runSeed))
         .allMatch(run -> run.violation() == null);
   }
 

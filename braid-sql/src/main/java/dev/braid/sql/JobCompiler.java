@@ -144,9 +144,12 @@ public final class JobCompiler {
     checkStageCount(views.size(), "views", start);
     SourcePlan input = getSource(start);
     String name = declareName("view");
+    long retentionMillis = WindowClause.readRetention(tokens, parameters);
     tokens.expectKeyword("AS");
     try {
-      views.add(ViewPlanner.planView(name, Query.readQuery(tokens), input, parameters, functions));
+      views.add(
+          ViewPlanner.planView(
+              name, Query.readQuery(tokens, retentionMillis), input, parameters, functions));
     } catch (StackOverflowError error) {
       // JSqlParser recurses on chains of operators, and has no limit of its own.
       throw new JobFileException(start, "an expression of view " + name + " is too complex");

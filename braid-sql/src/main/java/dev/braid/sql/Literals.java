@@ -98,13 +98,19 @@ final class Literals {
       text.append(' ')
           .append(isString ? parameters.expandLiteral(token.image, token) : token.image);
     }
-    Matcher matcher = INTERVAL.matcher(text);
-    long unitMillis = matcher.matches() ? TimeFunctions.findUnitMillis(matcher.group(2)) : 0;
-    if (unitMillis == 0) {
+    Long millis = findIntervalMillis(text);
+    if (millis == null) {
       throw syntax.createError(
           "an INTERVAL has up to 9 digits and a unit from MILLISECOND to WEEK, as in INTERVAL '5'"
               + " MINUTE; months and years have no fixed length");
     }
-    return Long.parseLong(matcher.group(1)) * unitMillis;
+    return millis;
+  }
+
+  /** Returns the length of a text such as {@code 5 minutes}, or null if it has another form. */
+  static @Nullable Long findIntervalMillis(CharSequence text) {
+    Matcher matcher = INTERVAL.matcher(text);
+    long unitMillis = matcher.matches() ? TimeFunctions.findUnitMillis(matcher.group(2)) : 0;
+    return unitMillis == 0 ? null : Long.parseLong(matcher.group(1)) * unitMillis;
   }
 }

@@ -25,7 +25,8 @@ record Query(
   /** One entry of the select list. */
   record Item(Syntax value, @Nullable Name alias) {}
 
-  static Query readQuery(TokenCursor tokens) throws JobFileException {
+  /** {@code retentionMillis} is the view's option, or zero. */
+  static Query readQuery(TokenCursor tokens, long retentionMillis) throws JobFileException {
     refuseUnsupportedClause(tokens);
     tokens.expectKeyword("SELECT");
     refuseUnsupportedPrefix(tokens);
@@ -36,7 +37,7 @@ record Query(
     if (tokens.peekKeyword().equals("(")) {
       throw tokens.createError("a subquery is not supported");
     }
-    WindowClause window = WindowClause.readClause(tokens);
+    WindowClause window = WindowClause.readClause(tokens, retentionMillis);
     Name table = window != null ? window.table() : tokens.readName("the source's name");
     int nextKind = tokens.peekToken().kind;
     boolean hasAlias =

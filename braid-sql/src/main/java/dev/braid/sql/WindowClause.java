@@ -14,7 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slide for TUMBLE, the same as {@code size}
  */
-record WindowClause(Name table, Syntax time, Syntax slide, Syntax size, @Nullable Syntax offset) {
+record WindowClause(
+    Name table,
+    Syntax time,
+    Syntax slide,
+    Syntax size,
+    @Nullable Syntax offset,
+    long retentionMillis) {
   static final String START = "window_start";
   static final String END = "window_end";
   static final String USAGE =
@@ -26,9 +32,38 @@ record WindowClause(Name table, Syntax time, Syntax slide, Syntax size, @Nullabl
   private static final int MAX_WINDOWS_PER_EVENT = 1440;
   private static final int MAX_INTERVAL_DAYS = 3660;
 
+  /** Reads a view's {@code WITH (retention = '1 day')}, or returns zero if it has none. */
+  static long readRetention(TokenCursor tokens, JobParameters parameters) throws JobFileException {
+    if (!tokens.acceptKeyword("WITH")) {
+      return 0;
+    }
+    tokens.expectKeyword("(");
+    if (!tokens.acceptKeyword("RETENTION") && !tokens.acceptKeyword("'RETENTION'")) {
+      throw tokens.createExpectationError("retention, the only option of a view");
+    }
+    tokens.expectKeyword("=");
+    Token value = tokens.readToken();
+    Long millis =
+        value.image.startsWith("'")
+            ? Literals.findIntervalMillis(parameters.expandLiteral(value.image, value))
+            : null;
+    if (millis == null || !isValidLength(millis)) {
+      throw new JobFileException(
+          value,
+          "option retention must be a duration such as '2 hours', from 1 millisecond to %s days"
+              .formatted(MAX_INTERVAL_DAYS));
+    }
+    tokens.expectKeyword(")");
+    return millis;
+  }
+
   /** Reads the clause, or returns null if the next tokens are no function call. */
-  static @Nullable WindowClause readClause(TokenCursor tokens) throws JobFileException {
+  static @Nullable WindowClause readClause(TokenCursor tokens, long retentionMillis)
+      throws JobFileException {
     if (!tokens.isAtCall()) {
+      if (retentionMillis > 0) {
+        throw tokens.createError("a view with a retention needs a window; " + USAGE);
+      }
       return null;
     }
     boolean isWrapped = tokens.acceptKeyword("TABLE") && tokens.acceptKeyword("(");
@@ -52,7 +87,7 @@ record WindowClause(Name table, Syntax time, Syntax slide, Syntax size, @Nullabl
     if (isWrapped) {
       tokens.expectKeyword(")");
     }
-    return new WindowClause(table, time, slide, size, offset);
+    return new WindowClause(table, time, slide, size, offset, retentionMillis);
   }
 
   WindowPlan buildPlan(ExpressionTranslator translator, JobParameters parameters)
@@ -72,7 +107,11 @@ record WindowClause(Name table, Syntax time, Syntax slide, Syntax size, @Nullabl
     }
     long offsetMillis = offset == null ? 0 : Literals.parseIntervalMillis(offset, parameters);
     return new WindowPlan(
-        timeValue, sizeMillis, slideMillis, Math.floorMod(offsetMillis, slideMillis));
+        timeValue,
+        sizeMillis,
+        slideMillis,
+        Math.floorMod(offsetMillis, slideMillis),
+        retentionMillis);
   }
 
   private static Syntax readInterval(TokenCursor tokens) throws JobFileException {
@@ -86,10 +125,14 @@ record WindowClause(Name table, Syntax time, Syntax slide, Syntax size, @Nullabl
     return interval;
   }
 
+  private static boolean isValidLength(long millis) {
+    return millis > 0 && millis <= TimeUnit.DAYS.toMillis(MAX_INTERVAL_DAYS);
+  }
+
   private static long parseLength(Syntax interval, JobParameters parameters)
       throws JobFileException {
     long millis = Literals.parseIntervalMillis(interval, parameters);
-    if (millis < 1 || millis > TimeUnit.DAYS.toMillis(MAX_INTERVAL_DAYS)) {
+    if (!isValidLength(millis)) {
       throw interval.createError(
           "a window's size and slide must be from 1 millisecond to " + MAX_INTERVAL_DAYS + " days");
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,28 @@ class WindowTest {
         .contains("1440 windows");
     assertThat(view.addRecord("{\"ts\":0,\"k\":\"" + "x".repeat(600) + "\"}")).isNull();
     assertThat(view.takeRows()).hasSize(1440).allMatch(row -> row.endsWith("\"version\":1}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          retention = '1 day' | s | needs a window
+          retention = '0 days' | TUMBLE(s, ts, INTERVAL '1' DAY) | such as '2 hours'
+          retention = '1 month' | TUMBLE(s, ts, INTERVAL '1' DAY) | such as '2 hours'
+          retention = INTERVAL '1' DAY | TUMBLE(s, ts, INTERVAL '1' DAY) | such as '2 hours'
+          ttl = '1 day' | TUMBLE(s, ts, INTERVAL '1' DAY) | the only option
+          """)
+  void invalidRetentionIsRefusedWithItsCause(String option, String from, String expectedCause) {
+    String job =
+        "CREATE SOURCE s (ts TIMESTAMP) WITH (bootstrap_servers = 'h:1', topic = 't');"
+            + "CREATE MATERIALIZED VIEW v WITH (%s) AS SELECT COUNT(*) FROM %s GROUP BY window_start"
+                .formatted(option, from);
+
+    assertThatThrownBy(() -> JobCompiler.compileJob(job, Map.of()))
+        .hasMessageContaining(expectedCause);
   }
 
   @Test

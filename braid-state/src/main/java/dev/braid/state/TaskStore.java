@@ -43,6 +43,15 @@ public interface TaskStore {
    */
   void confirmCheckpoint();
 
+  /**
+   * Lets the store discard the expired rows of the lazy table, whose values are undefined from now
+   * on. Horizons must rise. A checkpoint that is being written may lack those rows too.
+   */
+  void expireRows(Horizon horizon);
+
+  /** Returns whether objects with expired rows can be deleted only after another checkpoint. */
+  boolean hasExpiredObjects();
+
   /** Returns whether changed rows take so much memory that the task should checkpoint early. */
   boolean isCheckpointNeeded();
 

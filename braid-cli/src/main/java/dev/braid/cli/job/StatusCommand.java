@@ -75,6 +75,7 @@ public final class StatusCommand implements Runnable {
         "rejected_count");
     printSection("Failures", status.path("failures"), output, "task", "cause");
     printGaps(status.path("accepted_gaps"), output);
+    printSection("Expiry", status.path("expiry"), output, "view", "horizon", "expired_count");
     printSection("Hot keys", status.path("hot_keys"), output, "view", "key");
     printSection(
         "Recent recoveries",

@@ -22,22 +22,29 @@ import dev.braid.core.read.ReadServer;
 import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
+import dev.braid.state.Horizon;
+import dev.braid.state.KeyTime;
 import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Owns a hash range of one view. It applies the sources' deltas and its partial tasks' rows, and,
  * once it has passed its barrier (R7), answers reads and feeds the sinks.
  */
-public final class AggregateTask implements Task, RowReceiver.Listener, Checkpointer.Subject {
+public final class AggregateTask
+    implements Task, RowReceiver.Listener, Checkpointer.Subject, WindowExpiry.Owner {
   private final TaskContext context;
   private final RowLayout rowLayout;
   private final LazyTable table;
   private final Slots slots;
+  private final @Nullable WindowExpiry expiry;
   private final OwnedRows ownedRows;
   private final DeltaReceiver deltas;
   private final List<TaskId> candidates;
@@ -62,7 +69,13 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
     this.table = store.getLazyTable();
     this.candidates = context.getRouter().listCandidates(context.getId());
     this.slots = new Slots(store.getResidentTable(), layout.view(), candidates.size());
-    this.ownedRows = new OwnedRows(table, slots, layout);
+    this.expiry =
+        plan.views()
+            .get(view)
+            .findExpiringWindow()
+            .map(window -> new WindowExpiry(context, store, slots, this, window, metadata))
+            .orElse(null);
+    this.ownedRows = new OwnedRows(table, slots, layout, expiry);
     this.deltas =
         new DeltaReceiver(
             context, store, metadata, entries -> ownedRows.mergeDeltas(entries, this::queueRow));
@@ -114,11 +127,16 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   @Override
   public void handleFrame(int edge, RowFrame frame) {
     int candidate = candidates.indexOf(partials.getSender(edge));
+    if (expiry != null) {
+      expiry.handleReport(candidate, Objects.requireNonNull(frame.expiry()));
+    }
     EntryCodec.readEntries(
         frame.rows(),
         rowLayout,
         (key, offset, length, value, blobs) -> {
-          if (slots.replaceSlot(candidate, key, offset, length, value, blobs, frame.mayDecrease())
+          if ((expiry == null || !expiry.isSealed(key, offset, length))
+              && slots.replaceSlot(
+                  candidate, key, offset, length, value, blobs, frame.mayDecrease())
               && outputs.length > 0) {
             queueRow(table.acquireRow(key, offset, length), key, offset, length);
           }
@@ -149,13 +167,16 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   @Override
   public long step(long nowNanos) {
     long deadline = Math.min(deltas.step(nowNanos), partials.step(nowNanos));
+    if (expiry != null) {
+      deadline = Math.min(deadline, expiry.step(nowNanos));
+    }
     for (SinkOutput output : outputs) {
       if (deltas.isStarted() && !isPublishing() && !context.isFirstEpoch()) {
         output.announceSnapshots();
       }
       deadline = Math.min(deadline, output.step(nowNanos, isPublishing(), isCurrent()));
     }
-    if (pages.hasQueries() && isPublishing()) {
+    if (pages.hasQueries() && isPublishing() && (expiry == null || !expiry.hasWithheldWindows())) {
       deadline = Math.min(deadline, pages.step(nowNanos, getCompleteThroughMillis()));
     }
     return deltas.isStarted() ? Math.min(deadline, checkpointer.step(nowNanos)) : deadline;
@@ -180,6 +201,10 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
   public void collectStatistics(TaskStatistics statistics) {
     deltas.collectStatistics(statistics);
     checkpointer.collectStatistics(statistics);
+    statistics.values().put(TaskMetric.SPLIT_ROWS, (long) slots.countKeys());
+    if (expiry != null) {
+      expiry.collectStatistics(statistics);
+    }
     for (SinkOutput output : outputs) {
       output.collectStatistics(statistics);
     }
@@ -200,11 +225,33 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
         return Checkpointer.Urgency.BY_VOLUME;
       }
     }
-    return deltas.getUrgency();
+    return expiry == null
+        ? deltas.getUrgency()
+        : Collections.max(List.of(deltas.getUrgency(), expiry.getUrgency()));
+  }
+
+  @Override
+  public long getHorizonMillis() {
+    return expiry == null ? Horizon.NO_TIME : expiry.getHorizonMillis();
+  }
+
+  @Override
+  public long getInputProgressMillis() {
+    return deltas.getProgressMillis();
+  }
+
+  @Override
+  public long findFirstUnconfirmedTime(KeyTime keyTime) {
+    return Arrays.stream(outputs)
+        .mapToLong(output -> output.findFirstUnconfirmedTime(keyTime))
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   @Override
   public void captureMetadata(ByteWriter metadata) {
+    if (expiry != null) {
+      expiry.captureMetadata(metadata);
+    }
     deltas.captureMetadata(metadata);
     resets.captureMetadata(metadata);
     // These stay last, because a sink that is added later appends its section.
@@ -215,6 +262,9 @@ public final class AggregateTask implements Task, RowReceiver.Listener, Checkpoi
 
   @Override
   public void handleConfirmation() {
+    if (expiry != null) {
+      expiry.handleConfirmation();
+    }
     deltas.handleConfirmation();
     for (SinkOutput output : outputs) {
       output.handleConfirmation();

@@ -28,6 +28,7 @@ final class OwnedRows implements PageServer.Rows {
 
   private final LazyTable table;
   private final Slots slots;
+  private final @Nullable WindowExpiry expiry;
   private final RowLayout viewLayout;
   private final int viewWidth;
   private final ByteWriter keyBuffer = new ByteWriter();
@@ -36,7 +37,9 @@ final class OwnedRows implements PageServer.Rows {
   private final EntryGroup deltas;
   private final long[] hashes = new long[EntryGroup.CAPACITY];
 
-  OwnedRows(LazyTable table, Slots slots, OwnedRowLayout layout) {
+  /** {@code expiry} is null unless the view has a retention. */
+  OwnedRows(LazyTable table, Slots slots, OwnedRowLayout layout, @Nullable WindowExpiry expiry) {
+    this.expiry = expiry;
     this.table = table;
     this.slots = slots;
     this.viewWidth = layout.view().getWidth();
@@ -48,6 +51,11 @@ final class OwnedRows implements PageServer.Rows {
 
   /** Merges all remaining deltas of {@code entries}, and returns their number. */
   int mergeDeltas(ByteReader entries, ChangeListener listener) {
+    return mergeDeltas(entries, expiry, listener);
+  }
+
+  private int mergeDeltas(
+      ByteReader entries, @Nullable WindowExpiry filter, ChangeListener listener) {
     byte[] keys = entries.getArray();
     int totalCount = 0;
     while (entries.hasRemaining()) {
@@ -58,7 +66,14 @@ final class OwnedRows implements PageServer.Rows {
       }
       table.prefetchKeys(hashes, deltaCount);
       for (int index = 0; index < deltaCount; index++) {
-        mergeDelta(index, keys, listener);
+        if (filter == null
+            || filter.admitEvents(
+                keys,
+                deltas.getKeyOffset(index),
+                deltas.getKeyLength(index),
+                deltas.getValue(index)[RowLayout.VERSION])) {
+          mergeDelta(index, keys, listener);
+        }
       }
       totalCount += deltaCount;
     }
@@ -80,6 +95,7 @@ final class OwnedRows implements PageServer.Rows {
           slots.takeSlot(candidate, key, entry);
           mergeDeltas(
               new ByteReader(entry.getArray(), 0, entry.size()),
+              null,
               (row, bytes, offset, length) -> {});
         });
   }
@@ -102,6 +118,10 @@ final class OwnedRows implements PageServer.Rows {
    * Returns the key's current value, or {@link ReadResult#UNAVAILABLE} while it is being loaded.
    */
   ReadResult readKey(byte[] key, long completeThroughMillis) {
+    ReadResult refusal = expiry == null ? null : expiry.findRefusal(key);
+    if (refusal != null) {
+      return refusal;
+    }
     if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)) {
       return ReadResult.UNAVAILABLE;
     }
@@ -128,7 +148,14 @@ final class OwnedRows implements PageServer.Rows {
 
   /** Merges the key's slots into its own aggregate. */
   private ReadResult completeRow(
-      byte[] key, long[] words, byte[][] blobs, long completeThroughMillis) {
+      byte[] key, long[] words, byte[][] blobs, long taskCompleteThroughMillis) {
+    if (isExpired(key, key.length)) {
+      return ReadResult.EXPIRED;
+    }
+    long completeThroughMillis =
+        expiry == null
+            ? taskCompleteThroughMillis
+            : expiry.limitCompleteThrough(key, taskCompleteThroughMillis);
     int candidateMask = slots.mergeSlots(key, 0, key.length, words, blobs);
     viewLayout.computeResults(blobs);
     return words[RowLayout.VERSION] == 0
@@ -144,7 +171,7 @@ final class OwnedRows implements PageServer.Rows {
 
   /**
    * Appends the row's key and value and sets its {@code mark} to {@code clearedValue}, or returns
-   * false while it is not loaded.
+   * false while it is not loaded or is withheld. It skips an expired row.
    */
   boolean takeRow(int row, int mark, long clearedValue, ByteWriter entries) {
     if (!table.readRow(row, rowBuffer)) {
@@ -152,6 +179,12 @@ final class OwnedRows implements PageServer.Rows {
     }
     keyBuffer.clear();
     table.copyKey(row, keyBuffer);
+    if (isExpired(keyBuffer.getArray(), keyBuffer.size())) {
+      return true;
+    }
+    if (expiry != null && expiry.checkWithheld(keyBuffer.getArray(), 0, keyBuffer.size())) {
+      return false;
+    }
     table.readBlobs(row, blobBuffer);
     slots.mergeSlots(keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, blobBuffer);
     viewLayout.computeResults(blobBuffer);
@@ -171,6 +204,10 @@ final class OwnedRows implements PageServer.Rows {
   /** Returns whether the row's value is known, and otherwise starts to load it. */
   boolean isLoaded(int row) {
     return table.readRow(row, rowBuffer);
+  }
+
+  private boolean isExpired(byte[] key, int length) {
+    return expiry != null && expiry.isExpired(key, 0, length);
   }
 
   void addToMark(int mark, long amount, byte[] key, int offset, int length) {

@@ -12,10 +12,13 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.task.TaskContext;
+import dev.braid.state.Horizon;
+import dev.braid.state.KeyTime;
 import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -163,6 +166,25 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   boolean needsFillLimit() {
     return fill != null && fill.needsCheckpoint();
+  }
+
+  /** Returns the lowest time of an unconfirmed key. A spilled key may have any. */
+  long findFirstUnconfirmedTime(KeyTime keyTime) {
+    if (!rows.getSpilledEdges().isEmpty()) {
+      return Horizon.NO_TIME;
+    }
+    LongSummaryStatistics times = new LongSummaryStatistics();
+    ByteWriter key = new ByteWriter();
+    for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
+      rows.visitRows(
+          edge,
+          row -> {
+            key.clear();
+            table.copyKey(row, key);
+            times.accept(keyTime.getTime(key.getArray(), 0, key.size()));
+          });
+    }
+    return times.getMin();
   }
 
   void collectStatistics(TaskStatistics statistics) {

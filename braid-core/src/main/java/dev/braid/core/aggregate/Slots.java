@@ -3,6 +3,7 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.state.Horizon;
 import dev.braid.state.ResidentTable;
 import dev.braid.state.table.Blobs;
 import java.util.Arrays;
@@ -73,6 +74,30 @@ final class Slots {
       }
     }
     return candidateMask;
+  }
+
+  /** Removes the expired keys, and returns the sum of their slots' versions for each candidate. */
+  long[] removeExpiredSlots(Horizon horizon) {
+    long[] eventCounts = new long[slotWords.length / layout.getWidth()];
+    ByteWriter key = new ByteWriter();
+    table.removeRows(
+        row -> {
+          key.clear();
+          table.copyKey(row, key);
+          if (!horizon.isExpired(key.getArray(), 0, key.size())) {
+            return false;
+          }
+          table.readRow(row, slotWords);
+          for (int candidate = 0; candidate < eventCounts.length; candidate++) {
+            eventCounts[candidate] += slotWords[candidate * layout.getWidth() + RowLayout.VERSION];
+          }
+          return true;
+        });
+    return eventCounts;
+  }
+
+  int countKeys() {
+    return table.getRowCount();
   }
 
   void visitKeys(Consumer<byte[]> visitor) {

@@ -2,6 +2,7 @@ package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whole values of keys. A subscription has at most one unconfirmed frame. Its first frames hold a
@@ -19,6 +20,7 @@ import dev.braid.base.bytes.ByteWriter;
  *     unknown
  * @param scanOffsets in the first frame for a sink, and in a notice that announces it: the result
  *     offsets before which no row of the snapshot can have been written (R10)
+ * @param expiry null unless the sender is a partial task of a view with a retention
  * @param rows entries in the format of {@link EntryCodec}
  */
 public record RowFrame(
@@ -31,6 +33,7 @@ public record RowFrame(
     boolean mayDecrease,
     long completeThroughMillis,
     long[] scanOffsets,
+    @Nullable ExpiryReport expiry,
     ByteReader rows)
     implements Payload {
   public static RowFrame readFrom(ByteReader reader) {
@@ -44,6 +47,7 @@ public record RowFrame(
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readSizedWords(),
+        reader.readBoolean() ? ExpiryReport.readFrom(reader) : null,
         reader);
   }
 
@@ -63,6 +67,10 @@ public record RowFrame(
     writer.writeBoolean(mayDecrease);
     writer.writeVarLong(completeThroughMillis);
     writer.writeSizedWords(scanOffsets);
+    writer.writeBoolean(expiry != null);
+    if (expiry != null) {
+      expiry.writeTo(writer);
+    }
     EntryCodec.copyEntries(rows, writer);
   }
 }

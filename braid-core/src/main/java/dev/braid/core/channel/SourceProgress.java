@@ -2,6 +2,9 @@ package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * What a source tells all its receivers with each frame.
@@ -14,6 +17,7 @@ import dev.braid.base.bytes.ByteWriter;
  *     knows fewer can rely on neither of the other two claims
  * @param isCurrent whether the source has worked off the input that accumulated during its restart
  * @param hasBacklog whether the source lags by more than the backlog threshold
+ * @param eventTimes by name of each view with a retention, as of {@code completeThroughOffset}
  */
 public record SourceProgress(
     long head,
@@ -21,7 +25,8 @@ public record SourceProgress(
     long completeThroughOffset,
     int sourceCount,
     boolean isCurrent,
-    boolean hasBacklog) {
+    boolean hasBacklog,
+    Map<String, EventTime> eventTimes) {
   public static final long UNKNOWN_HEAD = -1;
 
   public static SourceProgress decode(byte[] fields) {
@@ -32,7 +37,8 @@ public record SourceProgress(
         reader.readVarLong(),
         reader.readVarInt(),
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        readEventTimes(reader));
   }
 
   public byte[] encode() {
@@ -43,6 +49,24 @@ public record SourceProgress(
     writer.writeVarLong(sourceCount);
     writer.writeBoolean(isCurrent);
     writer.writeBoolean(hasBacklog);
+    eventTimes.forEach(
+        (view, time) -> {
+          writer.writeString(view);
+          writer.writeSignedVarLong(time.millis());
+          writer.writeBoolean(time.isIdle());
+        });
     return writer.toByteArray();
+  }
+
+  private static Map<String, EventTime> readEventTimes(ByteReader reader) {
+    if (!reader.hasRemaining()) {
+      return Map.of();
+    }
+    Map<String, EventTime> times = new LinkedHashMap<>();
+    while (reader.hasRemaining()) {
+      times.put(
+          reader.readString(), new EventTime(reader.readSignedVarLong(), reader.readBoolean()));
+    }
+    return Collections.unmodifiableMap(times);
   }
 }

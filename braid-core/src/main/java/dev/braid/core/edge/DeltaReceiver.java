@@ -6,6 +6,7 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.DeltaStatus;
+import dev.braid.core.channel.EventTime;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Payload;
@@ -17,13 +18,16 @@ import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.TaskContext;
+import dev.braid.state.Horizon;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +46,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private final ToIntFunction<ByteReader> deltaApplier;
   private final Subscriptions subscriptions;
   private final Cursors cursors;
+  private final String viewName;
+
+  /** Null unless the view has a retention. */
+  private final @Nullable InputProgress inputProgress;
+
   private final DeferredFrames deferredFrames = new DeferredFrames(this::applyFrame);
 
   /**
@@ -74,6 +83,12 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     this.store = store;
     this.group = context.getTopology().findGroup(context.getId().stage());
     this.deltaApplier = deltaApplier;
+    ViewPlan view = context.getTopology().plan().views().get(context.getId().stage());
+    this.viewName = view.name();
+    this.inputProgress =
+        view.findExpiringWindow().isEmpty()
+            ? null
+            : new InputProgress(context.getSettings().statusIntervalNanos() / 2);
     this.cursors = new Cursors(metadata, Checkpointer.getMetadataVersion(store));
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
     handlePlacement();
@@ -158,6 +173,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
    */
   public long computeCompleteThroughMillis() {
     return Arrays.stream(completeThroughMillis).min().orElse(0);
+  }
+
+  /** Returns the {@link InputProgress}, or {@link Horizon#NO_TIME} while that is unknown. */
+  public long getProgressMillis() {
+    return inputProgress == null ? Horizon.NO_TIME : inputProgress.getMillis();
   }
 
   public void collectStatistics(TaskStatistics statistics) {
@@ -249,9 +269,14 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     if (progress.isCurrent() && cursor >= progress.head()) {
       laggingPartitions.clear(partition);
     }
+    long previousMillis = completeThroughMillis[partition];
     // The latest time counts, not the highest, which may come from a clock that was since set back.
     if (cursor >= progress.completeThroughOffset() && progress.completeThroughMillis() > 0) {
       completeThroughMillis[partition] = progress.completeThroughMillis();
+    }
+    if (inputProgress != null && completeThroughMillis[partition] != previousMillis) {
+      EventTime time = Objects.requireNonNull(progress.eventTimes().get(viewName));
+      inputProgress.recordReport(partition, time, completeThroughMillis, context.getNanos());
     }
   }
 

@@ -41,6 +41,20 @@ final class RowQueue {
     }
   }
 
+  /** Returns a copy with {@code newNumbers[row]} for each row, unless that is negative. */
+  RowQueue renumberRows(int[] newNumbers) {
+    RowQueue copy = new RowQueue();
+    for (int run = 0, index = 0; run < runEnds.size(); run++) {
+      for (; index < runEnds.getInt(run); index++) {
+        int row = newNumbers[rows.getInt(index)];
+        if (row >= 0) {
+          copy.add(row, runOffsets.get(run));
+        }
+      }
+    }
+    return copy;
+  }
+
   /** Lowers each element of {@code minimum} to the lowest scan offset of any row. */
   void lowerToScanOffsets(long[] minimum) {
     for (long[] offsets : runOffsets) {

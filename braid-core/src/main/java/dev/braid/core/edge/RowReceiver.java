@@ -9,6 +9,7 @@ import dev.braid.core.channel.RowStatus;
 import dev.braid.core.channel.Subscription;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.task.TaskContext;
+import dev.braid.state.Horizon;
 import java.util.BitSet;
 import java.util.List;
 
@@ -25,6 +26,11 @@ public final class RowReceiver implements Subscriptions.Receiver {
     /** Returns {@link RowStatus#resultOffsets}. */
     default long[] getResultOffsets() {
       return new long[0];
+    }
+
+    /** Returns {@link RowStatus#horizonMillis}. */
+    default long getHorizonMillis() {
+      return Horizon.NO_TIME;
     }
   }
 
@@ -129,6 +135,7 @@ public final class RowReceiver implements Subscriptions.Receiver {
         subscription,
         confirmedSequences[edge],
         laggingEdges.get(edge),
-        listener.getResultOffsets());
+        listener.getResultOffsets(),
+        listener.getHorizonMillis());
   }
 }

@@ -109,6 +109,7 @@ public final class RowSender {
     }
     if (match != Subscribers.Match.STALE) {
       edgesWithLaggingReceiver.set(edge, status.isLagging());
+      table.handleHorizon(edge, status.horizonMillis());
       table.handleResultOffsets(edge, status.resultOffsets());
     }
     if (match != Subscribers.Match.STALE && isPublishing && context.getLease().isValid()) {
@@ -141,6 +142,13 @@ public final class RowSender {
    */
   public void setFilling(boolean isFilling) {
     this.isFilling = isFilling;
+  }
+
+  /** Follows a removal of rows from the table, which returned {@code newNumbers}. */
+  public void renumberRows(int[] newNumbers) {
+    rows.renumberRows(newNumbers);
+    Arrays.setAll(
+        snapshotRowCounts, edge -> Math.min(snapshotRowCounts[edge], rows.countQueuedRows(edge)));
   }
 
   /** Declares that the task is current, which the edges pass on to receivers that are lagging. */
@@ -213,7 +221,7 @@ public final class RowSender {
     UnconfirmedRows.Taken taken =
         rows.takeRows(
             edge, snapshotRowCounts[edge], context.getSettings().maxFrameBytes(), entries);
-    if (entries.size() == 0 && !isFirstFrame) {
+    if (rows.countQueuedRows(edge) == queuedRowCount && !isFirstFrame) {
       return false;
     }
     boolean isAfterSnapshot = !isFirstFrame && isSnapshotSent(edge);
@@ -264,6 +272,7 @@ public final class RowSender {
             !context.getTopology().repairs().gaps().isEmpty(),
             rows.countQueuedRows(edge) == 0 ? completeThroughMillis : 0,
             scanOffsets,
+            table.createExpiryReport(edge, rows.countQueuedRows(edge) == 0),
             new ByteReader(entries.getArray(), 0, entries.size()));
     subscribers.sendMessage(edge, header, receivers.getTask(edge), frame);
   }

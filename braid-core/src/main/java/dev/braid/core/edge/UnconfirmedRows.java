@@ -1,10 +1,14 @@
 package dev.braid.core.edge;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.ExpiryReport;
+import dev.braid.core.channel.RowFrame;
+import dev.braid.core.channel.RowStatus;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The output buffer of a task's row edges: the rows whose current version the receiver has not
@@ -21,6 +25,14 @@ public final class UnconfirmedRows {
     default void retainRow(int row) {}
 
     default void releaseRow(int row) {}
+
+    /** Learns a receiver's {@link RowStatus#horizonMillis}. */
+    default void handleHorizon(int edge, long horizonMillis) {}
+
+    /** Returns {@link RowFrame#expiry}. {@code isDrained} tells that no row waits for the edge. */
+    default @Nullable ExpiryReport createExpiryReport(int edge, boolean isDrained) {
+      return null;
+    }
 
     /** Learns a receiver's result offsets before they take effect. */
     default void handleResultOffsets(int edge, long[] offsets) {}
@@ -167,6 +179,16 @@ public final class UnconfirmedRows {
     queued[edge] = remaining.size() == 0 ? EMPTY : remaining;
     inFlight[edge] = taken;
     return new Taken(leadingTakenCount, index < queue.size());
+  }
+
+  /** Replaces each row by {@code newNumbers[row]}, or forgets it if that is negative. */
+  void renumberRows(int[] newNumbers) {
+    queuedRows.clear();
+    for (int edge = 0; edge < queued.length; edge++) {
+      queued[edge] = queued[edge].renumberRows(newNumbers);
+      inFlight[edge] = inFlight[edge].renumberRows(newNumbers);
+      Arrays.stream(queued[edge].getRows(), 0, queued[edge].size()).forEach(queuedRows::set);
+    }
   }
 
   void confirmInFlightRows(int edge) {

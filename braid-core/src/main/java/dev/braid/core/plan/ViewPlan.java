@@ -6,6 +6,7 @@ import dev.braid.core.accumulator.UserAccumulator;
 import dev.braid.core.function.FunctionReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,11 @@ public record ViewPlan(
     keyColumns = List.copyOf(keyColumns);
     aggregates = List.copyOf(aggregates);
     outputColumns = List.copyOf(outputColumns);
+  }
+
+  /** Returns the windows if they have a retention. */
+  public Optional<WindowPlan> findExpiringWindow() {
+    return Optional.ofNullable(window).filter(plan -> plan.retentionMillis() > 0);
   }
 
   /** Returns what a record's key depends on: the key columns, with the time for the window. */

@@ -6,8 +6,10 @@ package dev.braid.core.plan;
  *
  * @param time a record's event time
  * @param sizeMillis a multiple of {@code slideMillis}, and equal to it for tumbling windows
+ * @param retentionMillis how long a window is kept after its end, or zero if it is kept for good
  */
-public record WindowPlan(Expression time, long sizeMillis, long slideMillis, long offsetMillis) {
+public record WindowPlan(
+    Expression time, long sizeMillis, long slideMillis, long offsetMillis, long retentionMillis) {
   /** Returns the number of windows that contain any one time. */
   public int countWindowsPerEvent() {
     return (int) (sizeMillis / slideMillis);

@@ -83,6 +83,7 @@ final class PendingRead {
     return switch (result.status()) {
       case OK -> result.row()[RowLayout.VERSION] >= request.minimumVersion();
       case ABSENT -> request.minimumVersion() <= 0;
+      case EXPIRED -> true;
       case UNAVAILABLE -> false;
     };
   }

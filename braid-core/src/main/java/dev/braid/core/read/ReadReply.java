@@ -2,6 +2,7 @@ package dev.braid.core.read;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
 import dev.braid.core.channel.Payload;
 import dev.braid.state.table.Blobs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,12 +12,21 @@ import java.util.List;
 
 /** An owner's results for the keys of a {@link ReadQuery}. An empty row denotes an absent key. */
 record ReadReply(long readId, IntList indexes, List<ReadResult> results) implements Payload {
+  private static final int UNAVAILABLE_TAG = 0;
+  private static final int AVAILABLE_TAG = 1;
+  private static final int EXPIRED_TAG = 2;
+
   static ReadReply readFrom(ByteReader reader) {
     ReadReply reply = new ReadReply(reader.readLong(), new IntArrayList(), new ArrayList<>());
     while (reader.hasRemaining()) {
       reply.indexes.add(reader.readVarInt());
       reply.results.add(
-          reader.readBoolean() ? readAvailableResult(reader) : ReadResult.UNAVAILABLE);
+          switch (reader.readByte()) {
+            case UNAVAILABLE_TAG -> ReadResult.UNAVAILABLE;
+            case AVAILABLE_TAG -> readAvailableResult(reader);
+            case EXPIRED_TAG -> ReadResult.EXPIRED;
+            default -> throw new FormatException("a read result has an unknown tag");
+          });
     }
     return reply;
   }
@@ -26,10 +36,15 @@ record ReadReply(long readId, IntList indexes, List<ReadResult> results) impleme
     writer.writeLong(readId);
     for (int position = 0; position < results.size(); position++) {
       ReadResult result = results.get(position);
-      boolean isAvailable = result.status() != ReadResult.Status.UNAVAILABLE;
+      int tag =
+          switch (result.status()) {
+            case OK, ABSENT -> AVAILABLE_TAG;
+            case EXPIRED -> EXPIRED_TAG;
+            case UNAVAILABLE -> UNAVAILABLE_TAG;
+          };
       writer.writeVarLong(indexes.getInt(position));
-      writer.writeBoolean(isAvailable);
-      if (isAvailable) {
+      writer.writeByte(tag);
+      if (tag == AVAILABLE_TAG) {
         writeAvailableResult(result, writer);
       }
     }

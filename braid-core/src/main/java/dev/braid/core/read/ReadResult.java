@@ -17,11 +17,16 @@ public record ReadResult(
   public static final ReadResult UNAVAILABLE =
       new ReadResult(Status.UNAVAILABLE, new long[0], Blobs.NONE, 0, 0);
 
+  public static final ReadResult EXPIRED =
+      new ReadResult(Status.EXPIRED, new long[0], Blobs.NONE, 0, 0);
+
   /** Whether the key has a row. */
   public enum Status {
     OK,
     /** The key has no events. */
     ABSENT,
+    /** The key's window is past its view's retention. */
+    EXPIRED,
     /** The key is recovering, or its row is below the minimum version. */
     UNAVAILABLE
   }

@@ -34,6 +34,15 @@ final class ExpressionProgram {
     this.inputFinder = inputFinder;
   }
 
+  /** Creates an empty program over the columns of the record that {@code decoder} has decoded. */
+  ExpressionProgram(RecordDecoder decoder) {
+    this(
+        expression ->
+            expression instanceof Expression.ColumnReference column
+                ? decoder.getColumnValue(column.index())
+                : null);
+  }
+
   /** Returns the node in which {@link #evaluateExpressions} leaves the expression's value. */
   Node addExpression(Expression expression) {
     Node node = nodes.get(expression);

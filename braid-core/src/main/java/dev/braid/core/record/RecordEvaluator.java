@@ -1,7 +1,6 @@
 package dev.braid.core.record;
 
 import dev.braid.core.plan.Aggregate;
-import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
 import java.util.LinkedHashMap;
@@ -22,7 +21,7 @@ public final class RecordEvaluator {
 
   public RecordEvaluator(JobPlan plan) {
     decoder = new RecordDecoder(plan.source());
-    program = new ExpressionProgram(this::findColumnValue);
+    program = new ExpressionProgram(decoder);
     views = new ViewEvaluator[plan.views().size()];
     // Views that differ only in their keys and filters share a delta.
     Map<List<Aggregate>, DeltaEvaluator> deltasByAggregates = new LinkedHashMap<>();
@@ -73,11 +72,5 @@ public final class RecordEvaluator {
       view.emitDelta(deltas);
     }
     return null;
-  }
-
-  private @Nullable Value findColumnValue(Expression expression) {
-    return expression instanceof Expression.ColumnReference column
-        ? decoder.getColumnValue(column.index())
-        : null;
   }
 }

@@ -1,6 +1,8 @@
 package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.plan.WindowPlan;
+import dev.braid.state.KeyTime;
 
 /** The window's start at the end of a key that {@link KeyCodec} has encoded. */
 public final class WindowKey {
@@ -10,6 +12,21 @@ public final class WindowKey {
   public static boolean isValidTime(long timeMillis) {
     return CalendarOperator.checkDay(Math.floorDiv(timeMillis, CalendarOperator.DAY_MILLIS))
         == null;
+  }
+
+  /** Returns the function from a key to the end of its window. */
+  public static KeyTime createEndParser(WindowPlan window) {
+    long sizeMillis = window.sizeMillis();
+    return (key, offset, length) -> parseStart(key, offset, length) + sizeMillis;
+  }
+
+  private static long parseStart(byte[] key, int offset, int length) {
+    int position = offset + length - (key[offset + length - 1] == ']' ? 2 : 1);
+    long magnitude = 0;
+    for (long weight = 1; position >= offset && JsonText.isDigit(key[position]); weight *= 10) {
+      magnitude += weight * (key[position--] - '0');
+    }
+    return position >= offset && key[position] == '-' ? -magnitude : magnitude;
   }
 
   /** Turns the key of one window into that of the window at {@code startMillis}. */

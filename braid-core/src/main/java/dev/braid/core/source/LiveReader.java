@@ -13,6 +13,7 @@ final class LiveReader {
   private final TaskContext context;
   private final RecordWindow window;
   private final PartitionObserver observer;
+  private final PartitionClocks clocks;
   private final DeltaSender sender;
   private final BatchBuilder builder;
   private final ChunkPipeline chunks;
@@ -25,11 +26,13 @@ final class LiveReader {
       TaskContext context,
       RecordWindow window,
       PartitionObserver observer,
+      PartitionClocks clocks,
       DeltaSender sender,
       ChunkBudget chunkBudget) {
     this.context = context;
     this.window = window;
     this.observer = observer;
+    this.clocks = clocks;
     this.sender = sender;
     this.builder =
         new BatchBuilder(
@@ -67,6 +70,7 @@ final class LiveReader {
     }
     long cutOffset = sender.findNextCut(position);
     builder.addRecords(records, Math.min(cutOffset, limit));
+    clocks.observeRecords(window, position, builder.getPosition(), nowNanos);
     if (builder.getPosition() == cutOffset
         || builder.isFull(context.getSettings().maxBatchDeltas())) {
       flushBatch(nowNanos);
@@ -103,6 +107,7 @@ final class LiveReader {
     }
     int blockSize = context.getTopology().hotKeyPolicy().blockSize();
     chunk.batches().forEach(sender::sendBatch);
+    clocks.observeRecords(window, builder.getPosition(), sender.getEndOffset(), nowNanos);
     observer.appendBlocks(
         chunk.observer(), builder.getPosition() / blockSize, sender.getEndOffset() / blockSize);
     builder.seek(observer, observer.getHistory(), sender.getEndOffset());

@@ -23,14 +23,20 @@ final class PartitionMonitor {
   /** A stable offset is recent for this many progress intervals after its request. */
   private static final int RECENT_INTERVAL_COUNT = 3;
 
-  /** Every record that was acknowledged before {@code wallMillis} lies before {@code endOffset}. */
-  record TimeMark(long wallMillis, long endOffset) {}
+  /**
+   * Every record that was acknowledged before {@code wallMillis} lies before {@code endOffset}.
+   *
+   * @param nanos the same instant on the monotonic clock
+   * @param eventMillis the time of each {@link PartitionClock} at that instant
+   */
+  record TimeMark(long wallMillis, long nanos, long[] eventMillis, long endOffset) {}
 
   private final TaskContext context;
   private final InputPartition input;
+  private final PartitionClocks clocks;
   private final Consumer<PartitionOffsets> onOffsets;
   private final ArrayDeque<TimeMark> pendingMarks = new ArrayDeque<>();
-  private TimeMark reachedMark = new TimeMark(0, 0);
+  private TimeMark reachedMark = new TimeMark(0, 0, new long[0], 0);
   private @Nullable PartitionOffsets offsets;
   private @Nullable PermanentFailureException truncation;
   private boolean isRequesting;
@@ -39,9 +45,13 @@ final class PartitionMonitor {
   private long offsetsRequestNanos;
 
   PartitionMonitor(
-      TaskContext context, InputPartition input, Consumer<PartitionOffsets> onOffsets) {
+      TaskContext context,
+      InputPartition input,
+      PartitionClocks clocks,
+      Consumer<PartitionOffsets> onOffsets) {
     this.context = context;
     this.input = input;
+    this.clocks = clocks;
     this.onOffsets = onOffsets;
   }
 
@@ -76,17 +86,21 @@ final class PartitionMonitor {
       }
       isRequesting = true;
       nextRequestNanos = nowNanos + context.getSettings().progressIntervalNanos();
-      long wallMillis = context.getServices().clock().getWallMillis();
+      long wallMillis = Math.max(0, context.getServices().clock().getWallMillis());
+      long[] eventMillis = clocks.advanceTimes(wallMillis);
       input.requestOffsets(
           context.createCallback(
-              result -> handleOffsets(result, nowNanos, wallMillis, highestSeenOffset),
+              result ->
+                  handleOffsets(
+                      result,
+                      new TimeMark(wallMillis, nowNanos, eventMillis, result.endOffset()),
+                      highestSeenOffset),
               this::handleFailure));
     }
     return isRequesting ? Clock.NEVER : nextRequestNanos;
   }
 
-  private void handleOffsets(
-      PartitionOffsets result, long requestNanos, long wallMillis, long highestSeenOffset) {
+  private void handleOffsets(PartitionOffsets result, TimeMark mark, long highestSeenOffset) {
     if (result.endOffset() < highestSeenOffset) {
       // The reader gets the time to report the truncation first, since it learns the exact offset.
       isRequesting = false;
@@ -109,13 +123,13 @@ final class PartitionMonitor {
     isRequesting = false;
     isFailing = false;
     offsets = result;
-    offsetsRequestNanos = requestNanos;
+    offsetsRequestNanos = mark.nanos();
     // A partition that the job does not list yet may hold earlier events.
     if (result.partitionCount() <= context.getTopology().countSources()) {
       if (pendingMarks.size() == MAX_PENDING_MARKS) {
         discardEverySecondMark();
       }
-      pendingMarks.add(new TimeMark(Math.max(0, wallMillis), result.endOffset()));
+      pendingMarks.add(mark);
     }
     onOffsets.accept(result);
   }

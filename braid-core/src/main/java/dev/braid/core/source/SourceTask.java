@@ -41,6 +41,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   private final TaskContext context;
   private final IntConsumer onPartitionsAdded;
   private final PartitionObserver observer;
+  private final PartitionClocks clocks;
   private final LeaderEpochHistory leaderEpochs;
   private final PartitionGaps gaps;
 
@@ -99,6 +100,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         metadata.filter(
             unused -> Checkpointer.getMetadataVersion(store) >= Checkpointer.LEADER_EPOCHS_VERSION);
     version2Fields.ifPresent(leaderEpochs::restoreFrom);
+    this.clocks = new PartitionClocks(context, metadata);
     this.gaps = new PartitionGaps(topology, partition);
     if (gaps.skipOmitted(position) > position) {
       leaderEpochs.clear();
@@ -111,7 +113,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         RepairedPartition.openPartition(context.getServices().connectors(), topology, partition);
     RecordReader records =
         input.openReader(position, leaderEpochs.findEpochBefore(position), context::requestStep);
-    this.monitor = new PartitionMonitor(context, input, this::handleOffsets);
+    this.monitor = new PartitionMonitor(context, input, clocks, this::handleOffsets);
     this.buffer = new OutputBuffer(budget);
     this.sender =
         new DeltaSender(context, receivers, buffer, this::describeProgress, trimOffset, position);
@@ -123,6 +125,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
             context,
             new RecordWindow(records, leaderEpochs, position),
             observer,
+            clocks,
             sender,
             chunkBudget);
     this.captured = new Coverage(position, getTrimBlock());
@@ -270,6 +273,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     observer.captureMetadata(metadata);
     leaderEpochs.discardBefore(sender.getTrimOffset());
     leaderEpochs.writeTo(metadata);
+    clocks.captureMetadata(metadata);
     metadata.writeVarLong(confirmed.trimBlock());
   }
 
@@ -340,7 +344,8 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         mark.endOffset(),
         context.getTopology().countSources(),
         isCurrent,
-        getStableOffset() - reader.getPosition() > context.getSettings().backlogThresholdOffsets());
+        getStableOffset() - reader.getPosition() > context.getSettings().backlogThresholdOffsets(),
+        clocks.describeTimes(mark));
   }
 
   /** Returns the head once this epoch has sent everything before {@code offset}. */

@@ -68,6 +68,16 @@ public record TaskSettings(
           /* spillRowCount= */ 65_536,
           /* maxHotSetCount= */ 4096);
 
+  /** Returns the time without a record after which a partition holds back no expiry (R13). */
+  public long getIdleTimeoutNanos() {
+    return 5 * statusIntervalNanos;
+  }
+
+  /** Returns how far the expiry of windows may lag before it causes checkpoints of its own. */
+  public long getExpiryLagNanos() {
+    return checkpointIntervalNanos / 3;
+  }
+
   /** Returns the longest delay of an exponential back-off. */
   public long getMaxRetryIntervalNanos() {
     return 16 * retryIntervalNanos;

@@ -50,6 +50,8 @@ class ResultEncoderTest {
     }
     ByteReader rows = new ByteReader(entries.toByteArray());
     return new SinkFrame(
-        edge, new RowFrame(1, 2, false, true, false, false, false, 0, new long[0], rows), null);
+        edge,
+        new RowFrame(1, 2, false, true, false, false, false, 0, new long[0], null, rows),
+        null);
   }
 }

@@ -29,6 +29,8 @@ record JobReport(
     long rejectedCount,
     boolean rejectedCountIsCurrent,
     List<RejectedRecord> rejectedRecords,
+    @Nullable Long expiredCount,
+    List<ViewExpiry> expiry,
     List<AddedViews> addedViews,
     List<HotKey> hotKeys,
     List<RecoveryReport> recoveries,
@@ -61,6 +63,7 @@ record JobReport(
   static JobReport describeJob(
       JobSnapshot snapshot, JobStatistics statistics, List<PartitionRejections> rejections) {
     JobTopology job = snapshot.getTopology();
+    List<ViewExpiry> expiry = ViewExpiry.describeViews(job, statistics);
     return new JobReport(
         job.name(),
         Labels.formatEnum(snapshot.status().state()),
@@ -78,6 +81,8 @@ record JobReport(
         countRejections(rejections, 0),
         statistics.sumOverSources(TaskMetric.REJECTED_RECORDS) != null,
         listRejections(rejections, 0),
+        ViewExpiry.sumCounts(expiry),
+        expiry,
         IntStream.range(1, job.countGroups())
             .mapToObj(
                 group ->

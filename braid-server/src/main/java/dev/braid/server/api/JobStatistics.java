@@ -87,8 +87,7 @@ final class JobStatistics {
     return summarizeMetric(task -> task.kind() == kind, metric);
   }
 
-  private Optional<LongSummaryStatistics> summarizeMetric(
-      Predicate<TaskId> filter, TaskMetric metric) {
+  Optional<LongSummaryStatistics> summarizeMetric(Predicate<TaskId> filter, TaskMetric metric) {
     LongSummaryStatistics summary = new LongSummaryStatistics();
     for (TaskStatus task : tasks) {
       if (filter.test(task.task())) {

@@ -40,6 +40,8 @@ final class RowRoutes {
   private static final int EXPECTED_ROW_BYTES = 256;
   private static final Response ABSENT =
       HttpException.ofNotFound("the key has no events").getResponse();
+  private static final Response EXPIRED =
+      Response.ofError(HttpResponseStatus.GONE, "the window has expired");
   private static final Response UNAVAILABLE =
       HttpException.ofUnavailable("the key is recovering, or its row is below min_version")
           .getResponse();
@@ -236,6 +238,7 @@ final class RowRoutes {
   private static Response formatRow(ViewCodec codec, byte[] key, ReadResult result) {
     return switch (result.status()) {
       case ABSENT -> ABSENT;
+      case EXPIRED -> EXPIRED;
       case UNAVAILABLE -> UNAVAILABLE;
       case OK -> {
         ByteWriter json = new ByteWriter(EXPECTED_ROW_BYTES);

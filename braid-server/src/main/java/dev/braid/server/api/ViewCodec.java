@@ -17,6 +17,7 @@ final class ViewCodec {
   private static final byte[] NULL = "null".getBytes(US_ASCII);
   private static final byte[] OK = ",\"status\":\"ok\",\"row\":".getBytes(US_ASCII);
   private static final byte[] ABSENT = ",\"status\":\"absent\"".getBytes(US_ASCII);
+  private static final byte[] EXPIRED = ",\"status\":\"expired\"".getBytes(US_ASCII);
   private static final byte[] UNAVAILABLE = ",\"status\":\"unavailable\"".getBytes(US_ASCII);
 
   /** The length of {@code 123Z} at the end of a time. */
@@ -63,6 +64,7 @@ final class ViewCodec {
         writeRow(key, result, json);
       }
       case ABSENT -> writeRaw(ABSENT, json);
+      case EXPIRED -> writeRaw(EXPIRED, json);
       case UNAVAILABLE -> writeRaw(UNAVAILABLE, json);
     }
   }

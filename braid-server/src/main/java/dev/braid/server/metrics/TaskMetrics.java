@@ -61,15 +61,17 @@ public final class TaskMetrics {
     }
   }
 
-  /** The count of rejected records moves with its task, so on one worker it is a gauge. */
+  /** A count across epochs moves with its task, so on one worker it is a gauge. */
   private static boolean isEpochCounter(TaskMetric metric) {
-    return metric.isCounter() && metric != TaskMetric.REJECTED_RECORDS;
+    return metric.isCounter()
+        && metric != TaskMetric.REJECTED_RECORDS
+        && metric != TaskMetric.EXPIRED_EVENTS;
   }
 
   /** Returns the sum, or the worst value where a sum has no meaning. */
   private static BinaryOperator<Long> selectCombiner(TaskMetric metric) {
     return switch (metric) {
-      case RETENTION_MARGIN_OFFSETS, COMPLETE_THROUGH_MILLIS -> Math::min;
+      case RETENTION_MARGIN_OFFSETS, COMPLETE_THROUGH_MILLIS, EXPIRY_HORIZON_MILLIS -> Math::min;
       case CHECKPOINT_AGE_MILLIS, BUFFER_LIMIT_BYTES -> Math::max;
       default -> Long::sum;
     };

@@ -20,7 +20,7 @@ class OpenApiIT {
       """
       CREATE MATERIALIZED VIEW shop_days AS SELECT COUNT(*) AS n
       FROM TUMBLE(events, TIMESTAMP '2020-01-01', INTERVAL '1' DAY) GROUP BY shop, window_start;
-      CREATE MATERIALIZED VIEW days AS SELECT COUNT(*) AS n
+      CREATE MATERIALIZED VIEW days WITH (retention = '1 day') AS SELECT COUNT(*) AS n
       FROM TUMBLE(events, TIMESTAMP '2020-01-01', INTERVAL '1' DAY) GROUP BY window_start;
       """;
 

@@ -4,12 +4,13 @@ import dev.braid.core.plan.SinkPlan;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.DecodedRow;
 import dev.braid.simulation.workload.EventProducer;
-import dev.braid.simulation.workload.InputEvent;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** P1: no row counts an event twice, and in the end every acknowledged event is counted. */
@@ -17,6 +18,7 @@ public final class ExactlyOnceChecker {
   private final EventProducer producer;
   private final BitSet partitionsWithLoss = new BitSet();
   private final List<SinkPlan> sinks;
+  private final Set<KeyHistory> expiredKeys = new HashSet<>();
   private final Map<KeyHistory, DecodedRow> lastReadRows = new HashMap<>();
   private final Map<TopicKey, DecodedRow> lastResultRows = new HashMap<>();
 
@@ -41,6 +43,9 @@ public final class ExactlyOnceChecker {
       lastResultRows.put(result.getTopicKey(), row);
     } else if (observation instanceof Observation.Read read && read.isAvailable()) {
       lastReadRows.put(observation.key(), row);
+      if (read.isExpired()) {
+        expiredKeys.add(read.key());
+      }
     }
   }
 
@@ -73,10 +78,10 @@ public final class ExactlyOnceChecker {
    */
   public @Nullable String findOmission(long[] rejectedCounts) {
     for (KeyHistory key : producer.getKeys()) {
-      BitSet acknowledged = key.selectEvents(InputEvent::isAcknowledged);
+      BitSet acknowledged = key.selectEvents(key::isTimely);
       acknowledged.andNot(key.getLostEvents());
       BitSet missing = findMissingEvents(lastReadRows.get(key), acknowledged);
-      if (!missing.isEmpty()) {
+      if (!missing.isEmpty() && !expiredKeys.contains(key)) {
         return "reads of " + key + " lack " + key.describeEvents(missing);
       }
       for (int sink = 0; sink < sinks.size(); sink++) {

@@ -102,7 +102,8 @@ public final class IsolationChecker {
     TaskId owner = getOwner(key);
     return key.selectEvents(
         event ->
-            event.getReadableNanos() >= startNanos
+            key.isTimely(event)
+                && event.getReadableNanos() >= startNanos
                 && event.getReadableNanos() < readableBeforeNanos
                 && !scope.includesTask(TaskId.ofSource(event.getPartition()))
                 && !scope.includesTask(getCandidate(owner, event)));

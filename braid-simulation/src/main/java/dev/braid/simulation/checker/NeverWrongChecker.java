@@ -71,6 +71,11 @@ public final class NeverWrongChecker {
         });
   }
 
+  /** No read can tell any more whether {@code key} was split. */
+  void recordExpiry(KeyHistory key) {
+    prefixGaps.remove(key);
+  }
+
   public int countSplitKeys() {
     return splitKeys.size();
   }
@@ -115,7 +120,7 @@ public final class NeverWrongChecker {
         prefixGaps.put(key, observation + " covers " + event + ", but not every earlier offset");
         return;
       }
-      if (!covered.get(index) && event.isAcknowledged()) {
+      if (!covered.get(index) && key.isTimely(event)) {
         partitionsWithGap.set(event.getPartition());
       }
     }

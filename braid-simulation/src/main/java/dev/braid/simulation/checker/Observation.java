@@ -25,6 +25,10 @@ public sealed interface Observation {
       ReadResult result,
       DecodedRow row)
       implements Observation {
+    public boolean isExpired() {
+      return result.status() == ReadResult.Status.EXPIRED;
+    }
+
     boolean isAvailable() {
       return result.status() != ReadResult.Status.UNAVAILABLE;
     }

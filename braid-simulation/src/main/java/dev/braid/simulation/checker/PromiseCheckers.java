@@ -16,6 +16,7 @@ public final class PromiseCheckers {
   private final ForwardOnlyChecker forwardOnly;
   private final LocalRecoveryChecker localRecovery = new LocalRecoveryChecker(scope);
   private final NeverWrongChecker neverWrong;
+  private final ExpiryChecker expiry;
   private final TaskFailureChecker taskFailure = new TaskFailureChecker();
   private final FencingChecker fencing = new FencingChecker();
   private @Nullable IsolationChecker isolation;
@@ -27,6 +28,7 @@ public final class PromiseCheckers {
       LongSupplier maxWallErrorMillis) {
     this.context = context;
     exactlyOnce = new ExactlyOnceChecker(producer, sinks);
+    expiry = new ExpiryChecker(context, producer, sinks);
     forwardOnly = new ForwardOnlyChecker(context.scheduler());
     neverWrong = new NeverWrongChecker(context.scheduler(), maxWallErrorMillis);
   }
@@ -39,7 +41,12 @@ public final class PromiseCheckers {
 
   public void checkObservation(Observation observation) {
     context.trace().recordDetail("client", observation.row().version(), observation::toString);
+    expiry.checkObservation(observation);
     exactlyOnce.checkObservation(observation);
+    if (observation instanceof Observation.Read read && read.isExpired()) {
+      neverWrong.recordExpiry(read.key());
+      return;
+    }
     if (!observation.key().getLostEvents().isEmpty()) {
       return;
     }
@@ -68,6 +75,10 @@ public final class PromiseCheckers {
 
   public NeverWrongChecker getNeverWrong() {
     return neverWrong;
+  }
+
+  public ExpiryChecker getExpiry() {
+    return expiry;
   }
 
   public FencingChecker getFencing() {

@@ -21,6 +21,11 @@ public record SimulationContext(
   }
 
   /** Returns the true time since the start of the run. */
+  /** Returns the true wall time. */
+  public long getWallMillis() {
+    return START_WALL_MILLIS + getNanos() / Scheduler.MILLISECOND;
+  }
+
   public long getNanos() {
     return scheduler.getNanos();
   }

@@ -40,6 +40,7 @@ record ScaleShape(int workerCount, int sourceCount, int taskCount, int eventsPer
         VIEW_COUNT,
         1,
         false,
+        null,
         sourceCount,
         0,
         Parallelism.ofAggregateCount(aggregateCount),

@@ -46,7 +46,7 @@ final class ScaleSimulation {
   private final PrintWriter output;
   private final SimulationContext context;
   private final IdentityJob job =
-      new IdentityJob(ScaleShape.VIEW_COUNT, ScaleShape.VIEW_COUNT, 1, false);
+      new IdentityJob(ScaleShape.VIEW_COUNT, ScaleShape.VIEW_COUNT, 1, false, null);
   private final TaskTracker tasks = new TaskTracker();
   private final UniqueKeyLoad load;
   private final SimulatedKafka kafka;

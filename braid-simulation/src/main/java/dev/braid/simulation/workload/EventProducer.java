@@ -2,6 +2,7 @@ package dev.braid.simulation.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.kafka.SimulatedKafka;
 import dev.braid.simulation.runtime.SimulationContext;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Writes records to the input topic, and remembers what a correct job makes of them. */
 public final class EventProducer {
@@ -42,14 +44,35 @@ public final class EventProducer {
     return Collections.unmodifiableList(keys);
   }
 
-  /** Returns the key's history, which is empty for a new key. */
+  /** Returns the history of a row's key, which is empty for a new key. */
   public KeyHistory getKey(int view, String name) {
+    return getKey(view, name, Clock.NEVER);
+  }
+
+  /** Returns what {@link #produceEvent} takes. With windows, it is the key of no row. */
+  public KeyHistory getEventKey(int view, String name) {
+    return job.getWindow() == null
+        ? getKey(view, name)
+        : keysByViewAndName
+            .get(view)
+            .computeIfAbsent(name, newName -> new KeyHistory(view, newName, Clock.NEVER));
+  }
+
+  /** Returns the history of {@code eventKey} in the window at {@code startMillis}. */
+  public KeyHistory getWindowKey(KeyHistory eventKey, long startMillis) {
+    return getKey(
+        eventKey.getView(),
+        "[\"" + eventKey.getName() + "\"," + startMillis + "]",
+        Objects.requireNonNull(job.getWindow()).computeExpiryNanos(startMillis));
+  }
+
+  private KeyHistory getKey(int view, String name, long expiryNanos) {
     return keysByViewAndName
         .get(view)
         .computeIfAbsent(
             name,
             newName -> {
-              KeyHistory key = new KeyHistory(view, newName);
+              KeyHistory key = new KeyHistory(view, newName, expiryNanos);
               keys.add(key);
               return key;
             });
@@ -67,14 +90,20 @@ public final class EventProducer {
 
   /** Appends one event with the given key in each view. */
   public void produceEvent(int partition, List<KeyHistory> eventKeys, boolean isTransactional) {
+    produceEvent(partition, eventKeys, isTransactional, context.getWallMillis());
+  }
+
+  /** Appends an event whose time is {@code timeMillis}, if the job has windows. */
+  public void produceEvent(
+      int partition, List<KeyHistory> eventKeys, boolean isTransactional, long timeMillis) {
     if (!eventKeys.stream().allMatch(this::hasCapacity)) {
       throw new IllegalArgumentException(
           "one of " + eventKeys + " already has " + job.getMaxEventsPerKey() + " events");
     }
     InputLog log = kafka.getInputLogs().get(partition);
     InputEvent event = new InputEvent(partition, log.getEndOffset());
-    log.appendRecord(job.formatRecord(eventKeys), isTransactional);
-    eventKeys.forEach(key -> key.addEvent(event));
+    log.appendRecord(job.formatRecord(eventKeys, timeMillis), isTransactional);
+    eventKeys.forEach(key -> recordEvent(key, event, timeMillis));
     context.trace().recordDetail("producer", partition, () -> event + ": " + eventKeys);
     if (isTransactional) {
       getBlockedEvents(partition).transactional.add(event);
@@ -113,6 +142,17 @@ public final class EventProducer {
       context.coverage().countPath("input transaction aborted");
     }
     blocked.acknowledged.forEach(event -> event.markReadable(context.getNanos()));
+  }
+
+  private void recordEvent(KeyHistory eventKey, InputEvent event, long timeMillis) {
+    int index = eventKey.getEvents().size();
+    eventKey.addEvent(index, event);
+    WindowShape window = job.getWindow();
+    if (window != null) {
+      for (long startMillis : window.listStarts(timeMillis)) {
+        getWindowKey(eventKey, startMillis).addEvent(index, event);
+      }
+    }
   }
 
   private BlockedEvents getBlockedEvents(int partition) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job whose rows tell exactly which events they cover. The event with index {@code i} among those
@@ -32,6 +33,7 @@ public final class IdentityJob {
 
   private final int sumCount;
   private final boolean hasDerivedOutputs;
+  private final @Nullable WindowShape window;
   private final JobPlan plan;
 
   /**
@@ -39,8 +41,15 @@ public final class IdentityJob {
    * turn.
    *
    * @param hasDerivedOutputs whether each view also has the {@link DerivedOutputs}
+   * @param window null if the views have no windows
    */
-  public IdentityJob(int viewCount, int sinkCount, int sumCount, boolean hasDerivedOutputs) {
+  public IdentityJob(
+      int viewCount,
+      int sinkCount,
+      int sumCount,
+      boolean hasDerivedOutputs,
+      @Nullable WindowShape window) {
+    this.window = window;
     this.hasDerivedOutputs = hasDerivedOutputs;
     this.sumCount = sumCount;
     this.plan =
@@ -51,12 +60,16 @@ public final class IdentityJob {
     return plan;
   }
 
+  @Nullable WindowShape getWindow() {
+    return window;
+  }
+
   int getMaxEventsPerKey() {
     return sumCount * EVENTS_PER_SUM;
   }
 
   /** Returns the record of the next event of {@code keys}, which has one key for each view. */
-  byte[] formatRecord(List<KeyHistory> keys) {
+  byte[] formatRecord(List<KeyHistory> keys, long timeMillis) {
     StringBuilder json = new StringBuilder();
     for (KeyHistory key : keys) {
       int index = key.getEvents().size();
@@ -67,6 +80,9 @@ public final class IdentityJob {
       if (hasDerivedOutputs) {
         json.append(",\"index").append(key.getView()).append("\":").append(index);
       }
+    }
+    if (window != null) {
+      json.append(",\"ts\":").append(timeMillis);
     }
     return json.append('}').toString().getBytes(UTF_8);
   }
@@ -135,12 +151,14 @@ public final class IdentityJob {
   }
 
   private String formatJobText(int viewCount, int sinkCount) {
-    List<String> columns = new ArrayList<>();
+    List<String> columns = new ArrayList<>(window == null ? List.of() : List.of("ts TIMESTAMP"));
     StringBuilder statements =
         new StringBuilder(hasDerivedOutputs ? DerivedOutputs.DECLARATION : "");
     for (int view = 0; view < viewCount; view++) {
       columns.add("key" + view + " VARCHAR NOT NULL");
-      statements.append("CREATE MATERIALIZED VIEW view" + view + " AS SELECT key" + view);
+      statements.append("CREATE MATERIALIZED VIEW view" + view);
+      statements.append(window == null ? "" : window.formatOptions());
+      statements.append(" AS SELECT key" + view);
       for (int sum = 0; sum < sumCount; sum++) {
         String column = "view" + view + "_id" + sum;
         columns.add(column + " BIGINT");
@@ -150,7 +168,8 @@ public final class IdentityJob {
         columns.add("index" + view + " BIGINT NOT NULL");
         statements.append(DerivedOutputs.formatSelectList("index" + view));
       }
-      statements.append(" FROM events GROUP BY key" + view + ";\n");
+      statements.append(" FROM " + (window == null ? "events" : window.formatTable()));
+      statements.append(" GROUP BY key" + view + (window == null ? ";\n" : ", window_start;\n"));
     }
     for (int sink = 0; sink < sinkCount; sink++) {
       statements.append("CREATE SINK results" + sink + " FROM view" + sink % viewCount);

@@ -11,12 +11,17 @@ import java.util.stream.Collectors;
 
 /** One key of one view, and its events in the order in which they were produced. */
 public final class KeyHistory {
+  /** Stands for an event of the same key in another window. It is never acknowledged. */
+  private static final InputEvent OUTSIDE_WINDOW = new InputEvent(0, -1);
+
+  private final long expiryNanos;
   private final int view;
   private final String name;
   private final BitSet lostEvents = new BitSet();
   private final List<InputEvent> events = new ArrayList<>();
 
-  KeyHistory(int view, String name) {
+  KeyHistory(int view, String name, long expiryNanos) {
+    this.expiryNanos = expiryNanos;
     this.view = view;
     this.name = name;
   }
@@ -68,7 +73,19 @@ public final class KeyHistory {
     return lostEvents;
   }
 
-  void addEvent(InputEvent event) {
+  /** Returns the true time before which the key's window must not expire. */
+  public long getExpiryNanos() {
+    return expiryNanos;
+  }
+
+  /** Returns whether {@code event} is acknowledged, and early enough that it must be counted. */
+  public boolean isTimely(InputEvent event) {
+    return event.getAcknowledgedNanos() < expiryNanos;
+  }
+
+  /** An event has the same {@code index} in all its windows. */
+  void addEvent(int index, InputEvent event) {
+    events.addAll(Collections.nCopies(index - events.size(), OUTSIDE_WINDOW));
     events.add(event);
   }
 

@@ -8,6 +8,7 @@ import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.runtime.SimulationContext;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Produces skewed events with changing hot keys, bursts, invalid records and transactions. */
 public final class RandomWorkload {
@@ -24,11 +25,16 @@ public final class RandomWorkload {
   private final double transactionRate;
   private final boolean isKeyed;
   private final int[] hotKeys;
+  private final @Nullable RandomEventTimes eventTimes;
   private int idlePartition = -1;
   private boolean isStopped;
 
   public RandomWorkload(
-      SimulationContext context, SimulatedKafka kafka, EventProducer producer, int viewCount) {
+      SimulationContext context,
+      SimulatedKafka kafka,
+      EventProducer producer,
+      int viewCount,
+      boolean hasWindows) {
     this.context = context;
     this.random = context.random().split();
     this.kafka = kafka;
@@ -42,6 +48,7 @@ public final class RandomWorkload {
     transactionRate = random.chooseDouble(0, 0, 0.1, 0.9);
     isKeyed = random.drawChance(0.3);
     hotKeys = new int[viewCount];
+    eventTimes = hasWindows ? new RandomEventTimes(context, random) : null;
   }
 
   public void startProducing() {
@@ -84,7 +91,11 @@ public final class RandomWorkload {
     if (random.drawChance(invalidRate)) {
       producer.produceInvalidRecord(partition, isTransactional);
     } else {
-      producer.produceEvent(partition, keys, isTransactional);
+      producer.produceEvent(
+          partition,
+          keys,
+          isTransactional,
+          eventTimes == null ? 0 : eventTimes.drawTime(partition));
     }
   }
 
@@ -95,10 +106,10 @@ public final class RandomWorkload {
     }
     double rank = random.nextDouble();
     int index = random.drawChance(hotShare) ? hotKeys[view] : (int) (keyCount * rank * rank);
-    while (!producer.hasCapacity(producer.getKey(view, "k" + index))) {
+    while (!producer.hasCapacity(producer.getEventKey(view, "k" + index))) {
       index += keyCount;
     }
-    return producer.getKey(view, "k" + index);
+    return producer.getEventKey(view, "k" + index);
   }
 
   private int drawPartition(KeyHistory key) {

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 /** Shows that each checker can fail, by giving it a history that breaks its promise. */
 class CheckerTest {
   private final SimulationContext context = SimulationContext.createContext(1, null, false);
-  private final IdentityJob job = new IdentityJob(1, 1, 1, false);
+  private final IdentityJob job = new IdentityJob(1, 1, 1, false, null);
   private final SimulatedKafka kafka =
       new SimulatedKafka(context, 1, (sink, partition, key, value) -> {});
   private final EventProducer producer = new EventProducer(context, kafka, job);

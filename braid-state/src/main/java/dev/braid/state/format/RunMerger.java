@@ -1,10 +1,12 @@
 package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.Horizon;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.RowMerger;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges adjacent runs into one, holding one segment of each input and one of the output. Input 0
@@ -13,6 +15,7 @@ import java.util.Objects;
 public final class RunMerger {
   private final RowMerger merger;
   private final boolean includesOldestRun;
+  private final @Nullable Horizon horizon;
   private final RunBuilder output;
   private final EntryCursor[] cursors;
 
@@ -32,15 +35,20 @@ public final class RunMerger {
   private int inputsWithMoreSegments;
   private long suppliedBytes;
 
-  /** If {@code includesOldestRun}, a delta without an older entry becomes a whole value. */
+  /**
+   * If {@code includesOldestRun}, a delta without an older entry becomes a whole value. The keys
+   * that have expired at {@code horizon} are left out.
+   */
   public RunMerger(
       RowMerger merger,
       int inputCount,
       boolean includesOldestRun,
+      @Nullable Horizon horizon,
       int segmentBytes,
       int blockBytes) {
     this.merger = merger;
     this.includesOldestRun = includesOldestRun;
+    this.horizon = horizon;
     this.output = new RunBuilder(segmentBytes, blockBytes);
     Objects.checkIndex(inputCount, Integer.SIZE);
     this.cursors = new EntryCursor[inputCount];
@@ -121,6 +129,16 @@ public final class RunMerger {
   /** Writes the key at which the inputs in the mask {@code holders} stand, and advances them. */
   private void mergeKey(int holders) {
     EntryCursor entry = getCursor(holders);
+    if (horizon == null
+        || !horizon.isExpired(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength())) {
+      writeKey(holders, entry);
+    }
+    for (int rest = holders; rest != 0; rest &= rest - 1) {
+      advanceInput(Integer.numberOfTrailingZeros(rest));
+    }
+  }
+
+  private void writeKey(int holders, EntryCursor entry) {
     long hash = hashes[Integer.numberOfTrailingZeros(holders)];
     if (entry.isDelta()) {
       entry.readValue(merger, mergedValue, mergedBlobs);
@@ -142,9 +160,6 @@ public final class RunMerger {
       output.addEntry(hash, mergedEntry.getArray(), 0, mergedEntry.size());
     } else {
       entry.copyEntry(hash, output);
-    }
-    for (int rest = holders; rest != 0; rest &= rest - 1) {
-      advanceInput(Integer.numberOfTrailingZeros(rest));
     }
   }
 

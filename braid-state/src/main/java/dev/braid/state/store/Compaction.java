@@ -1,11 +1,13 @@
 package dev.braid.state.store;
 
+import dev.braid.state.Horizon;
 import dev.braid.state.format.EncodedSegment;
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.RunMerger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One running merge of adjacent runs. It alternates between reading, merging and uploading. */
 final class Compaction {
@@ -29,6 +31,7 @@ final class Compaction {
       SegmentCache cache,
       SegmentReader segments,
       List<Run> inputs,
+      @Nullable Horizon horizon,
       Consumer<Compaction> onFinished) {
     this.context = context;
     this.runSet = runSet;
@@ -43,6 +46,7 @@ final class Compaction {
             context.specification.merger(),
             inputs.size(),
             inputs.contains(runs.get(runs.size() - 1)),
+            horizon,
             context.settings.segmentBytes(),
             context.settings.blockBytes());
   }

@@ -1,6 +1,7 @@
 package dev.braid.state.store;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.state.Horizon;
 import dev.braid.state.format.ObjectName;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a store's compactions within the worker's permits, and installs their output. */
 final class Compactor {
@@ -20,6 +22,7 @@ final class Compactor {
   private final SegmentReader segments;
   private final BlockReader blocks;
   private final CompactionPolicy policy;
+  private final ExpiredRuns expiredRuns;
   private final List<Compaction> running = new ArrayList<>();
 
   /** The runs for which the policy last had nothing to do, and how many were compactable. */
@@ -27,6 +30,7 @@ final class Compactor {
 
   private int settledCompactableCount;
   private long nextAttemptNanos;
+  private @Nullable Horizon horizon;
 
   Compactor(
       StoreContext context,
@@ -39,7 +43,13 @@ final class Compactor {
     this.cache = cache;
     this.segments = segments;
     this.blocks = blocks;
+    this.expiredRuns = new ExpiredRuns(context, segments);
     this.policy = new CompactionPolicy(context.settings.segmentBytes());
+  }
+
+  void raiseHorizon(Horizon newHorizon) {
+    horizon = newHorizon;
+    settledRuns = List.of();
   }
 
   /** Starts the compactions that are due, and returns the time of the next call. */
@@ -49,6 +59,9 @@ final class Compactor {
     }
     while (running.size() < MAX_RUNNING_COMPACTIONS && haveRunsChanged()) {
       List<Run> inputs = policy.chooseInputs(runSet.getRuns(), nowNanos);
+      if (inputs.isEmpty() && horizon != null) {
+        inputs = expiredRuns.chooseInputs(runSet.getRuns(), horizon);
+      }
       if (inputs.isEmpty()) {
         settledRuns = runSet.getRuns();
         settledCompactableCount = countCompactableRuns();
@@ -96,7 +109,7 @@ final class Compactor {
 
   private void startCompaction(List<Run> inputs) {
     Compaction compaction =
-        new Compaction(context, runSet, cache, segments, inputs, this::installOutput);
+        new Compaction(context, runSet, cache, segments, inputs, horizon, this::installOutput);
     inputs.forEach(run -> run.isCompactable = false);
     running.add(compaction);
     context.memory.addBufferBytes(compaction.getMemoryBytes());
@@ -109,7 +122,14 @@ final class Compactor {
     context.memory.addBufferBytes(-compaction.getMemoryBytes());
     Run output = compaction.buildOutputRun();
     output.isCompactable = true;
-    runSet.replaceRuns(compaction.inputs, output);
+    if (output.segments.isEmpty()) {
+      runSet.removeRuns(compaction.inputs);
+    } else {
+      runSet.replaceRuns(compaction.inputs, output);
+    }
+    if (horizon != null) {
+      runSet.recordExpiry();
+    }
     for (Run input : compaction.inputs) {
       for (Segment segment : input.segments) {
         segments.retireSegment(segment);

@@ -1,6 +1,7 @@
 package dev.braid.state.store;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.state.Horizon;
 import dev.braid.state.LazyTable;
 import dev.braid.state.ResidentTable;
 import dev.braid.state.RestoredCheckpoint;
@@ -73,6 +74,16 @@ final class LogStructuredStore implements TaskStore {
   @Override
   public void confirmCheckpoint() {
     getRestored().confirmCheckpoint();
+  }
+
+  @Override
+  public void expireRows(Horizon horizon) {
+    getRestored().expireRows(horizon);
+  }
+
+  @Override
+  public boolean hasExpiredObjects() {
+    return getRestored().hasExpiredObjects();
   }
 
   @Override

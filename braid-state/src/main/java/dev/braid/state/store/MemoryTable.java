@@ -205,11 +205,20 @@ final class MemoryTable {
     return !hasFlag(row, PINS | LOADING | AWAITED);
   }
 
+  /** Removes a row, changed or not. Needs no snapshot to be open. */
+  void discardRow(int row) {
+    if (hasFlag(row, DIRTY)) {
+      dirtyRows.clear(row);
+      dirtyRowCount--;
+    }
+    rows.removeRow(row);
+    blobs.clearRow(row);
+  }
+
   void evictRow(int row) {
     hasEvicted = true;
     hasAllKeys = false;
-    rows.removeRow(row);
-    blobs.clearRow(row);
+    discardRow(row);
   }
 
   /** Moves the row to a lower number if that helps to free a page. Needs no snapshot to be open. */

@@ -14,6 +14,7 @@ import dev.braid.state.table.RowTable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,8 @@ final class ResidentRows implements ResidentTable {
   private static final int MAX_BLOB_BYTES_WITHOUT_BASE = 64 << 10;
 
   private final int width;
-  private final RowTable rows;
-  private final BlobTable blobs;
+  private RowTable rows;
+  private BlobTable blobs;
   private final byte[][] blobBuffer;
   private final BitSet changedRows = new BitSet();
   private @Nullable Section base;
@@ -118,6 +119,19 @@ final class ResidentRows implements ResidentTable {
     target.writeBytes(rows.getKeyArray(), rows.getKeyOffset(row), rows.getKeyLength(row));
   }
 
+  @Override
+  public int[] removeRows(IntPredicate filter) {
+    int[] newNumbers = new int[rows.getRowCount()];
+    int keptCount = 0;
+    for (int row = 0; row < newNumbers.length; row++) {
+      newNumbers[row] = filter.test(row) ? RowTable.NO_ROW : keptCount++;
+    }
+    if (keptCount < newNumbers.length) {
+      copyKeptRows(newNumbers);
+    }
+    return newNumbers;
+  }
+
   long getMemoryBytes() {
     return (long) rows.getWords().length * Long.BYTES
         + rows.getKeyArray().length
@@ -160,6 +174,31 @@ final class ResidentRows implements ResidentTable {
     }
     Section changes = object.addSection(isBase ? new byte[0] : entries);
     return base == null ? List.of(changes) : List.of(base, changes);
+  }
+
+  /** The base holds the removed rows, so the next checkpoint writes all others again. */
+  private void copyKeptRows(int[] newNumbers) {
+    RowTable oldRows = rows;
+    BlobTable oldBlobs = blobs;
+    rows = new RowTable(width);
+    blobs = new BlobTable(blobBuffer.length);
+    base = null;
+    changedRows.clear();
+    for (int row = 0; row < newNumbers.length; row++) {
+      if (newNumbers[row] != RowTable.NO_ROW) {
+        int copy =
+            findOrInsertRow(
+                oldRows.getKeyArray(), oldRows.getKeyOffset(row), oldRows.getKeyLength(row));
+        System.arraycopy(
+            oldRows.getWords(),
+            oldRows.getValueOffset(row),
+            rows.getWords(),
+            getValueOffset(copy),
+            width);
+        oldBlobs.readRow(row, blobBuffer);
+        blobs.writeRow(copy, blobBuffer);
+      }
+    }
   }
 
   private int getValueOffset(int row) {

@@ -1,6 +1,7 @@
 package dev.braid.state.store;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.state.Horizon;
 import dev.braid.state.format.Manifest;
 import dev.braid.state.format.SegmentDescriptor;
 import dev.braid.state.table.RowMerger;
@@ -31,6 +32,7 @@ final class RestoredStore {
   private final BlockReader blocks;
   private final RowLoader loader;
   private final RowEvictor evictor;
+  private final RowExpirer expirer;
   private final RunDownloader downloader;
   private final Compactor compactor;
   private final GarbageCollector collector;
@@ -57,6 +59,7 @@ final class RestoredStore {
     this.evictor = new RowEvictor(table, context.memory, this::reportMemory);
     this.downloader = new RunDownloader(context, table, segments, blocks, runs);
     this.compactor = new Compactor(context, runSet, cache, segments, blocks);
+    this.expirer = new RowExpirer(table);
     this.collector = new GarbageCollector(context);
     if (!runs.isEmpty()) {
       cache.probeSegments(runs.stream().flatMap(run -> run.segments.stream()).toList());
@@ -78,6 +81,9 @@ final class RestoredStore {
     deadline = Math.min(deadline, segments.startFetches(nowNanos));
     deadline = Math.min(deadline, blocks.startFetches(nowNanos));
     collector.startDeletes();
+    if (!downloader.isPreloading()) {
+      deadline = Math.min(deadline, expirer.removeRows(nowNanos));
+    }
     deadline = Math.min(deadline, freeMemory(nowNanos));
     return hasMoreWork ? nowNanos : deadline;
   }
@@ -108,6 +114,17 @@ final class RestoredStore {
     unconfirmedManifest = null;
     collector.handleConfirmation(manifest, compactor.collectLiveObjects(), downloader.isFinished());
     context.requestStep();
+  }
+
+  void expireRows(Horizon horizon) {
+    expirer.raiseHorizon(horizon);
+    compactor.raiseHorizon(horizon);
+    runSet.recordExpiry();
+    context.requestStep();
+  }
+
+  boolean hasExpiredObjects() {
+    return runSet.hasExpiredObjects();
   }
 
   boolean isCheckpointNeeded() {

@@ -1,5 +1,6 @@
 package dev.braid.state.store;
 
+import dev.braid.state.Horizon;
 import dev.braid.state.format.SegmentDescriptor;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,9 @@ final class Run {
 
   /** False while the run is being uploaded, downloaded, compacted or scanned. */
   boolean isCompactable;
+
+  /** An estimate of the median time of its keys, once {@link ExpiredRuns} has sampled them. */
+  long medianTime = Horizon.NO_TIME;
 
   /** The scans that have yet to read this run's entries. */
   final List<RunScan> pendingScans = new ArrayList<>(0);

@@ -13,6 +13,9 @@ final class RunSet {
   private long lastSequence;
   private long lastPart;
 
+  /** From this checkpoint on, neither of the retained ones predates the last expiry. */
+  private long expirySequence;
+
   RunSet(int epoch, long restoredSequence, List<Run> restoredRuns) {
     this.epoch = epoch;
     this.lastSequence = restoredSequence;
@@ -39,6 +42,20 @@ final class RunSet {
     updated.subList(first, first + inputs.size()).clear();
     updated.add(first, output);
     runs = List.copyOf(updated);
+  }
+
+  /** Removes runs whose entries have all expired. */
+  void removeRuns(List<Run> expiredRuns) {
+    runs = runs.stream().filter(run -> !expiredRuns.contains(run)).toList();
+  }
+
+  /** Declares that the checkpoints so far reference expired rows that later ones will not. */
+  void recordExpiry() {
+    expirySequence = lastSequence + 2;
+  }
+
+  boolean hasExpiredObjects() {
+    return lastSequence < expirySequence;
   }
 
   /** Returns the id of the first checkpoint whose manifest has not been built. */

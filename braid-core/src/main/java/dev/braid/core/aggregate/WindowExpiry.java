@@ -1,0 +1,282 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.ExpiryReport;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.plan.WindowPlan;
+import dev.braid.core.read.ReadResult;
+import dev.braid.core.record.WindowKey;
+import dev.braid.core.task.Checkpointer;
+import dev.braid.core.task.TaskContext;
+import dev.braid.state.Horizon;
+import dev.braid.state.KeyTime;
+import dev.braid.state.TaskStore;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expires an owner's windows (R13). Three times rise, each of which applies to the windows that end
+ * at or before it. A value is <em>durable</em> once the last two confirmed checkpoints of this
+ * epoch hold it, because no successor can then restore a lower one.
+ *
+ * <ol>
+ *   <li><em>Announced</em>: the retention behind all progress. It has no effect in this epoch. A
+ *       successor publishes none of these windows until its own checkpoints are durable, since a
+ *       late PUT of this epoch may have sealed them with fewer events.
+ *   <li><em>Sealed</em>, once the announcement is durable: further events count as expired.
+ *   <li>The <em>horizon</em>, once the seal is durable and the sinks have confirmed the last rows:
+ *       reads answer expired, and the owner and its partial tasks discard the rows.
+ * </ol>
+ *
+ * See journal/windows.md.
+ */
+final class WindowExpiry {
+  /**
+   * Each step costs a pass over the rows in memory, so it is at least this part of the retention.
+   */
+  private static final int STEP_DIVISOR = 16;
+
+  /** Expiry uses the task's ordinary checkpoints until it lags by this part of the retention. */
+  private static final int MAX_LAG_DIVISOR = 4;
+
+  /** What the expiry needs to know of its task. */
+  interface Owner {
+    boolean isPublishing();
+
+    /** Returns the progress of the delta edges, or {@link Horizon#NO_TIME}. */
+    long getInputProgressMillis();
+
+    /** Returns a time that no key precedes whose current row a sink has yet to confirm. */
+    long findFirstUnconfirmedTime(KeyTime keyTime);
+  }
+
+  private record Capture(long announcedMillis, long sealedMillis, long provisionalCount) {}
+
+  private final TaskContext context;
+  private final TaskStore store;
+  private final Slots slots;
+  private final Owner owner;
+  private final WindowPlan window;
+  private final KeyTime windowEnd;
+  private final ExpiredEventCount expiredCount;
+  private final long[] partialProgressMillis;
+  private final long restoredSealedMillis;
+  private final long maxLagMillis;
+  private long announcedMillis;
+  private long sealedMillis;
+  private long horizonMillis;
+  private long storeHorizonMillis = Horizon.NO_TIME;
+
+  /** The restored announcement, until this epoch's checkpoints are durable. */
+  private long withheldMillis;
+
+  private boolean isWithheldRowNeeded;
+
+  private @Nullable Capture unconfirmed;
+  private @Nullable Capture confirmed;
+  private Capture durable;
+  private long nextAttemptNanos;
+
+  WindowExpiry(
+      TaskContext context,
+      TaskStore store,
+      Slots slots,
+      Owner owner,
+      WindowPlan window,
+      Optional<ByteReader> metadata) {
+    int fanOut = context.getTopology().parallelism().fanOut();
+    this.context = context;
+    this.store = store;
+    this.slots = slots;
+    this.owner = owner;
+    this.window = window;
+    windowEnd = WindowKey.createEndParser(window);
+    announcedMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
+    sealedMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
+    horizonMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
+    expiredCount = new ExpiredEventCount(fanOut, metadata);
+    restoredSealedMillis = sealedMillis;
+    withheldMillis = announcedMillis;
+    durable = new Capture(horizonMillis, horizonMillis, 0);
+    partialProgressMillis = new long[fanOut];
+    Arrays.fill(partialProgressMillis, Horizon.NO_TIME);
+    maxLagMillis =
+        Math.max(
+            window.retentionMillis() / MAX_LAG_DIVISOR,
+            TimeUnit.NANOSECONDS.toMillis(context.getSettings().getExpiryLagNanos()));
+  }
+
+  /**
+   * Returns whether the key's window takes {@code eventCount} more events, or counts them as
+   * expired.
+   */
+  boolean admitEvents(byte[] key, int offset, int length, long eventCount) {
+    long endMillis = windowEnd.getTime(key, offset, length);
+    if (endMillis > sealedMillis) {
+      return true;
+    }
+    expiredCount.addEvents(
+        eventCount, endMillis > Math.max(durable.sealedMillis(), restoredSealedMillis));
+    return false;
+  }
+
+  boolean isSealed(byte[] key, int offset, int length) {
+    return windowEnd.getTime(key, offset, length) <= sealedMillis;
+  }
+
+  boolean isExpired(byte[] key, int offset, int length) {
+    return windowEnd.getTime(key, offset, length) <= horizonMillis;
+  }
+
+  /** Returns whether the key must not be published yet, and if so asks for checkpoints at once. */
+  boolean checkWithheld(byte[] key, int offset, int length) {
+    boolean isWithheld =
+        hasWithheldWindows() && windowEnd.getTime(key, offset, length) <= withheldMillis;
+    isWithheldRowNeeded |= isWithheld;
+    return isWithheld;
+  }
+
+  boolean hasWithheldWindows() {
+    return withheldMillis > horizonMillis;
+  }
+
+  /** Returns the answer to a read of {@code key}, or null if that is the key's row. */
+  @Nullable ReadResult findRefusal(byte[] key) {
+    if (isExpired(key, 0, key.length)) {
+      return ReadResult.EXPIRED;
+    }
+    // A predecessor may have answered that a sealed window has expired.
+    boolean mayHaveExpired = windowEnd.getTime(key, 0, key.length) <= restoredSealedMillis;
+    return checkWithheld(key, 0, key.length) || mayHaveExpired ? ReadResult.UNAVAILABLE : null;
+  }
+
+  /** A sealed window may lack the events that were acknowledged after its retention. */
+  long limitCompleteThrough(byte[] key, long completeThroughMillis) {
+    long endMillis = windowEnd.getTime(key, 0, key.length);
+    return endMillis > sealedMillis
+        ? completeThroughMillis
+        : Math.min(completeThroughMillis, Math.max(0, endMillis + window.retentionMillis()));
+  }
+
+  /** Returns the horizon, below which partial tasks may discard their rows. */
+  long getHorizonMillis() {
+    return horizonMillis;
+  }
+
+  /** Takes a partial task's report. The rows of its frame must be applied before the next step. */
+  void handleReport(int candidate, ExpiryReport report) {
+    // That horizon is a predecessor's. After a rebuild, no checkpoint of this task has it.
+    raiseHorizon(report.horizonMillis());
+    if (report.progressMillis() != Horizon.NO_TIME) {
+      partialProgressMillis[candidate] = report.progressMillis();
+    }
+    if (report.horizonMillis() == horizonMillis && horizonMillis >= restoredSealedMillis) {
+      expiredCount.recordPartialCount(candidate, report.discardedEventCount());
+    }
+  }
+
+  /** Seals and expires the windows that are due. Returns the time of the next call. */
+  long step(long nowNanos) {
+    // Before the barrier, a row may lack events that a predecessor has published.
+    if (owner.isPublishing()) {
+      sealedMillis = Math.max(sealedMillis, durable.announcedMillis());
+    }
+    if (horizonMillis < durable.sealedMillis() && nowNanos >= nextAttemptNanos) {
+      nextAttemptNanos = nowNanos + context.getSettings().progressIntervalNanos();
+      long limitMillis =
+          Math.min(durable.sealedMillis(), owner.findFirstUnconfirmedTime(windowEnd) - 1);
+      raiseHorizon(window.findLatestStart(limitMillis));
+    }
+    // A manifest that is being written must reference every row above the horizon in its metadata.
+    if (unconfirmed == null) {
+      expireStoredRows();
+    }
+    return horizonMillis < durable.sealedMillis() ? nextAttemptNanos : Clock.NEVER;
+  }
+
+  Checkpointer.Urgency getUrgency() {
+    if (hasWithheldWindows()) {
+      return isWithheldRowNeeded ? Checkpointer.Urgency.IMMEDIATE : Checkpointer.Urgency.BY_VOLUME;
+    }
+    long boundMillis = computeBoundMillis();
+    boolean isAdvancing =
+        owner.isPublishing() && chooseAnnouncement(boundMillis) > durable.sealedMillis();
+    if (isAdvancing && boundMillis - durable.sealedMillis() - window.slideMillis() > maxLagMillis) {
+      return Checkpointer.Urgency.BY_VOLUME;
+    }
+    return isAdvancing
+            || expiredCount.getProvisionalCount() > durable.provisionalCount()
+            || store.hasExpiredObjects()
+        ? Checkpointer.Urgency.BY_AGE
+        : Checkpointer.Urgency.NONE;
+  }
+
+  void captureMetadata(ByteWriter metadata) {
+    announcedMillis = chooseAnnouncement(computeBoundMillis());
+    unconfirmed = new Capture(announcedMillis, sealedMillis, expiredCount.getProvisionalCount());
+    metadata.writeSignedVarLong(announcedMillis);
+    metadata.writeSignedVarLong(sealedMillis);
+    metadata.writeSignedVarLong(horizonMillis);
+    expiredCount.captureMetadata(metadata);
+  }
+
+  void handleConfirmation() {
+    if (confirmed != null) {
+      durable = confirmed;
+      withheldMillis = Horizon.NO_TIME;
+    }
+    confirmed = unconfirmed;
+    unconfirmed = null;
+  }
+
+  void collectStatistics(TaskStatistics statistics) {
+    if (!owner.isPublishing() || hasWithheldWindows() || horizonMillis < restoredSealedMillis) {
+      return;
+    }
+    if (horizonMillis != Horizon.NO_TIME) {
+      statistics.values().put(TaskMetric.EXPIRY_HORIZON_MILLIS, horizonMillis);
+    }
+    expiredCount
+        .computeTotal(durable.provisionalCount())
+        .ifPresent(total -> statistics.values().put(TaskMetric.EXPIRED_EVENTS, total));
+  }
+
+  /** Returns the time that the horizon must not pass. */
+  private long computeBoundMillis() {
+    long progressMillis =
+        Math.min(owner.getInputProgressMillis(), context.getServices().clock().getWallMillis());
+    for (long partialMillis : partialProgressMillis) {
+      progressMillis = Math.min(progressMillis, partialMillis);
+    }
+    return progressMillis - window.retentionMillis();
+  }
+
+  /** Windows end where others start, since the size is a multiple of the slide. */
+  private long chooseAnnouncement(long boundMillis) {
+    long endMillis = window.findLatestStart(boundMillis);
+    return endMillis - announcedMillis > window.retentionMillis() / STEP_DIVISOR
+        ? endMillis
+        : announcedMillis;
+  }
+
+  private void raiseHorizon(long millis) {
+    if (millis > horizonMillis) {
+      horizonMillis = millis;
+      sealedMillis = Math.max(sealedMillis, millis);
+      announcedMillis = Math.max(announcedMillis, millis);
+      expiredCount.addIncludedEvents(slots.removeExpiredSlots(new Horizon(windowEnd, millis)));
+    }
+  }
+
+  private void expireStoredRows() {
+    if (horizonMillis > storeHorizonMillis) {
+      storeHorizonMillis = horizonMillis;
+      store.expireRows(new Horizon(windowEnd, horizonMillis));
+    }
+  }
+}

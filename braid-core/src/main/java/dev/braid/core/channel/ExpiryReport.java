@@ -1,0 +1,25 @@
+package dev.braid.core.channel;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+
+/**
+ * What a partial task of a view with a retention tells an owner with each frame (R13).
+ *
+ * @param progressMillis the progress that the rows sent so far include, or {@link
+ *     dev.braid.state.Horizon#NO_TIME}
+ * @param horizonMillis the task has no rows of this owner's windows that end at or before this time
+ * @param discardedEventCount the number of all its events in those windows, late or not
+ */
+public record ExpiryReport(long progressMillis, long horizonMillis, long discardedEventCount) {
+  static ExpiryReport readFrom(ByteReader reader) {
+    return new ExpiryReport(
+        reader.readSignedVarLong(), reader.readSignedVarLong(), reader.readVarLong());
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeSignedVarLong(progressMillis);
+    writer.writeSignedVarLong(horizonMillis);
+    writer.writeVarLong(discardedEventCount);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.braid.core.record;
+
+import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.WindowPlan;
+import dev.braid.state.Horizon;
+
+/** Decodes only the event time of a record. An instance is not thread-safe. */
+public final class EventTimeDecoder {
+  private final RecordDecoder decoder;
+  private final ExpressionProgram program;
+  private final Value time;
+
+  public EventTimeDecoder(SourcePlan source, WindowPlan window) {
+    decoder = new RecordDecoder(source);
+    program = new ExpressionProgram(decoder);
+    time = program.addStoredValue(window.time()).value;
+  }
+
+  /** Returns the record's time, or {@link Horizon#NO_TIME} if it has no valid one. */
+  public long decodeTime(byte[] value, int offset, int length) {
+    if (decoder.decodeRecord(value, offset, length) != null) {
+      return Horizon.NO_TIME;
+    }
+    program.evaluateExpressions();
+    return time.isNull || !WindowKey.isValidTime(time.number) ? Horizon.NO_TIME : time.number;
+  }
+}

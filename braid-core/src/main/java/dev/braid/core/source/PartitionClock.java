@@ -1,0 +1,92 @@
+package dev.braid.core.source;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.EventTime;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.WindowPlan;
+import dev.braid.core.record.EventTimeDecoder;
+import dev.braid.state.Horizon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The event time of one partition in one view (R13). It is the highest median that the times of its
+ * last records have had, so no single timestamp moves it. It has no influence on routing.
+ */
+final class PartitionClock {
+  /** At most this many offsets before the position are searched for records with a valid time. */
+  static final int SEARCHED_OFFSET_COUNT = 32;
+
+  private static final int SAMPLE_SIZE = 5;
+
+  private final EventTimeDecoder decoder;
+
+  /** The times of the last records, oldest first. */
+  private final LongArrayList sample;
+
+  private long timeMillis;
+  private long lastRecordNanos;
+
+  PartitionClock(
+      SourcePlan source, WindowPlan window, Optional<ByteReader> metadata, long nowNanos) {
+    decoder = new EventTimeDecoder(source, window);
+    timeMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
+    sample = new LongArrayList(metadata.map(ByteReader::readSizedWords).orElse(new long[0]));
+    lastRecordNanos = nowNanos;
+  }
+
+  void captureMetadata(ByteWriter metadata) {
+    metadata.writeSignedVarLong(timeMillis);
+    metadata.writeSizedWords(sample.toLongArray());
+  }
+
+  /** Takes the last times among the offsets {@code [fromOffset, toOffset)} of {@code records}. */
+  void observeRecords(RecordBatch records, long fromOffset, long toOffset, long nowNanos) {
+    int previousSize = sample.size();
+    int firstIndex = records.findIndex(fromOffset);
+    for (int index = records.findIndex(toOffset) - 1;
+        index >= firstIndex && sample.size() - previousSize < SAMPLE_SIZE;
+        index--) {
+      long millis =
+          decoder.decodeTime(
+              records.valueArrays()[index],
+              records.valueStarts()[index],
+              records.valueLengths()[index]);
+      if (millis != Horizon.NO_TIME) {
+        sample.add(previousSize, millis);
+        lastRecordNanos = nowNanos;
+      }
+    }
+    sample.removeElements(0, Math.max(0, sample.size() - SAMPLE_SIZE));
+  }
+
+  /**
+   * Raises the time to the sample's lower median, but not past {@code wallMillis}, and returns it.
+   */
+  long advanceTime(long wallMillis) {
+    if (sample.size() > 1) {
+      long[] sorted = sample.toLongArray();
+      Arrays.sort(sorted);
+      timeMillis = Math.max(timeMillis, Math.min(sorted[(sorted.length - 1) / 2], wallMillis));
+    }
+    return timeMillis;
+  }
+
+  /**
+   * Describes the partition as it was at {@code markNanos}, when its time was {@code markMillis}.
+   * The source must have read every record that was acknowledged by then.
+   */
+  EventTime describeTime(long markMillis, long markNanos, long idleTimeoutNanos) {
+    long idleNanos = markNanos - lastRecordNanos;
+    boolean isIdle = idleNanos >= idleTimeoutNanos;
+    return new EventTime(
+        isIdle && markMillis != Horizon.NO_TIME
+            ? markMillis + TimeUnit.NANOSECONDS.toMillis(idleNanos)
+            : markMillis,
+        isIdle);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.braid.core.source;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.EventTime;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.task.TaskContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A source's {@link PartitionClock} for each view that has a retention. */
+final class PartitionClocks {
+  private final List<String> viewNames = new ArrayList<>(0);
+  private final List<PartitionClock> clocks = new ArrayList<>(0);
+  private final long idleTimeoutNanos;
+
+  PartitionClocks(TaskContext context, Optional<ByteReader> metadata) {
+    JobPlan plan = context.getTopology().plan();
+    idleTimeoutNanos = context.getSettings().getIdleTimeoutNanos();
+    for (ViewPlan view : plan.views()) {
+      view.findExpiringWindow()
+          .ifPresent(
+              window -> {
+                viewNames.add(view.name());
+                clocks.add(new PartitionClock(plan.source(), window, metadata, context.getNanos()));
+              });
+    }
+  }
+
+  void captureMetadata(ByteWriter metadata) {
+    clocks.forEach(clock -> clock.captureMetadata(metadata));
+  }
+
+  /** Takes the offsets {@code [fromOffset, toOffset)}, which the source has just read. */
+  void observeRecords(RecordWindow records, long fromOffset, long toOffset, long nowNanos) {
+    if (clocks.isEmpty()) {
+      return;
+    }
+    long firstOffset = Math.max(fromOffset, toOffset - PartitionClock.SEARCHED_OFFSET_COUNT);
+    for (RecordBatch batch : records.listBatches(firstOffset, toOffset)) {
+      clocks.forEach(clock -> clock.observeRecords(batch, firstOffset, toOffset, nowNanos));
+    }
+  }
+
+  /** Returns the {@link PartitionMonitor.TimeMark#eventMillis} of a new mark. */
+  long[] advanceTimes(long wallMillis) {
+    long[] times = new long[clocks.size()];
+    Arrays.setAll(times, index -> clocks.get(index).advanceTime(wallMillis));
+    return times;
+  }
+
+  /** Returns the times as of a {@code mark} that the source has reached. */
+  Map<String, EventTime> describeTimes(PartitionMonitor.TimeMark mark) {
+    Map<String, EventTime> times = new LinkedHashMap<>();
+    for (int index = 0; index < mark.eventMillis().length; index++) {
+      times.put(
+          viewNames.get(index),
+          clocks
+              .get(index)
+              .describeTime(mark.eventMillis()[index], mark.nanos(), idleTimeoutNanos));
+    }
+    return times;
+  }
+}

@@ -1,0 +1,135 @@
+package dev.braid.simulation.checker;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.runtime.Violation;
+import dev.braid.simulation.workload.EventProducer;
+import dev.braid.simulation.workload.InputEvent;
+import dev.braid.simulation.workload.KeyHistory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R13: a window expires only after its retention, for good, and with its last row in every result
+ * topic. Each event is either in that row or counted once as expired.
+ */
+public final class ExpiryChecker {
+  private record TaskValue(TaskId task, TaskMetric metric) {}
+
+  private final SimulationContext context;
+  private final EventProducer producer;
+  private final List<SinkPlan> sinks;
+  private final Map<KeyHistory, Long> expiredNanos = new HashMap<>();
+  private final Map<KeyHistory, Long> highestVersions = new HashMap<>();
+  private final Map<TopicKey, Long> resultVersions = new HashMap<>();
+  private final Map<TaskValue, Long> reportedValues = new HashMap<>();
+
+  public ExpiryChecker(SimulationContext context, EventProducer producer, List<SinkPlan> sinks) {
+    this.context = context;
+    this.producer = producer;
+    this.sinks = sinks;
+  }
+
+  public void checkObservation(Observation observation) {
+    KeyHistory key = observation.key();
+    long startNanos = context.getNanos();
+    if (observation instanceof Observation.Read read) {
+      if (read.isExpired()) {
+        checkExpiredRead(read);
+      }
+      if (read.isExpired() || !read.isAvailable()) {
+        return;
+      }
+      startNanos = read.requestNanos();
+    } else if (observation instanceof Observation.Result result) {
+      resultVersions.put(result.getTopicKey(), result.row().version());
+    }
+    if (expiredNanos.getOrDefault(key, Clock.NEVER) < startNanos) {
+      throw new Violation(ExpiryChecker.class, observation + " follows the window's expiry");
+    }
+    highestVersions.merge(key, observation.row().version(), Math::max);
+  }
+
+  /** Checks that neither the horizon nor the count of a task's newest epoch has fallen. */
+  public void checkStatistics(TaskStatistics statistics) {
+    for (TaskMetric metric : List.of(TaskMetric.EXPIRY_HORIZON_MILLIS, TaskMetric.EXPIRED_EVENTS)) {
+      Long value = statistics.values().get(metric);
+      if (value == null) {
+        continue;
+      }
+      Long previous = reportedValues.put(new TaskValue(statistics.task(), metric), value);
+      if (previous != null && value < previous) {
+        throw new Violation(
+            ExpiryChecker.class,
+            "%s of %s fell from %d to %d".formatted(metric, statistics.task(), previous, value));
+      }
+    }
+  }
+
+  /**
+   * Describes a view whose count of expired events does not match its rows, or returns null.
+   *
+   * @param expiredCounts the count that each aggregate task reports, or -1
+   */
+  public @Nullable String findMiscount(JobTopology topology, ToLongFunction<TaskId> expiredCounts) {
+    for (int view = 0; view < topology.plan().views().size(); view++) {
+      if (topology.plan().views().get(view).findExpiringWindow().isEmpty()) {
+        continue;
+      }
+      long reportedCount = 0;
+      for (int index = 0; index < topology.parallelism().aggregateCount(); index++) {
+        TaskId owner = new TaskId(TaskKind.AGGREGATE, view, index);
+        if (expiredCounts.applyAsLong(owner) < 0) {
+          return owner + " reports no count of expired events";
+        }
+        reportedCount += expiredCounts.applyAsLong(owner);
+      }
+      long unpublishedCount = countUnpublishedEvents(view);
+      // Without a result topic, a window's last row may never have been read.
+      if (hasSink(view) ? reportedCount != unpublishedCount : reportedCount > unpublishedCount) {
+        return "view%d counts %d expired events, but its rows lack %d"
+            .formatted(view, reportedCount, unpublishedCount);
+      }
+    }
+    return null;
+  }
+
+  private void checkExpiredRead(Observation.Read read) {
+    KeyHistory key = read.key();
+    if (context.getNanos() < key.getExpiryNanos()) {
+      throw new Violation(ExpiryChecker.class, read + " within the retention");
+    }
+    for (int sink = 0; sink < sinks.size(); sink++) {
+      if (sinks.get(sink).view() == key.getView()
+          && resultVersions.getOrDefault(new TopicKey(sink, key), 0L)
+              < highestVersions.getOrDefault(key, 0L)) {
+        throw new Violation(
+            ExpiryChecker.class, read + ", but results" + sink + " lacks its last row");
+      }
+    }
+    expiredNanos.putIfAbsent(key, context.getNanos());
+  }
+
+  private boolean hasSink(int view) {
+    return sinks.stream().anyMatch(sink -> sink.view() == view);
+  }
+
+  private long countUnpublishedEvents(int view) {
+    return producer.getKeys().stream()
+        .filter(key -> key.getView() == view)
+        .mapToLong(
+            key ->
+                key.selectEvents(InputEvent::isAcknowledged).cardinality()
+                    - highestVersions.getOrDefault(key, 0L))
+        .sum();
+  }
+}

@@ -1,0 +1,321 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.read.ReadResult;
+import dev.braid.simulation.checker.Observation;
+import dev.braid.simulation.runtime.Interceptor;
+import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.storage.SimulatedBucket;
+import dev.braid.simulation.workload.EventProducer;
+import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.simulation.workload.WindowShape;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The expiry of windows (R13). Most events have times of the previous day, so that no wall clock
+ * holds the horizon back.
+ */
+class ExpiryScheduleTest {
+  private static final long MINUTE_MILLIS = 60_000;
+  private static final long HOUR_MILLIS = 60 * MINUTE_MILLIS;
+  private static final long OLD_MILLIS = SimulationContext.START_WALL_MILLIS - 24 * HOUR_MILLIS;
+
+  /** This time expires the window at {@link #OLD_MILLIS}. */
+  private static final long NEW_MILLIS = OLD_MILLIS + HOUR_MILLIS;
+
+  private ScriptedJob job = createJob(options -> {});
+
+  /** What accompanies the crash of an owner. */
+  enum Complication {
+    LOST_PUT,
+    LATE_PUT,
+    CORRUPT_CHECKPOINT,
+    SLOW_REPLAY
+  }
+
+  static Stream<Arguments> listCrashPoints() {
+    return Arrays.stream(Complication.values())
+        .flatMap(
+            complication ->
+                IntStream.range(0, 6)
+                    .mapToObj(checkpointCount -> Arguments.of(complication, checkpointCount)));
+  }
+
+  /** The partial tasks have had the time to discard all that the owner has permitted. */
+  @ParameterizedTest
+  @MethodSource("listCrashPoints")
+  void ownerOfASplitWindowCrashesAfterEachCheckpointOfItsExpiry(
+      Complication complication, int checkpointCount) {
+    produceHotWindow();
+    var put = holdOwnerPuts();
+    runWithLateEvents(4 * SECOND);
+    for (int index = 0; index <= checkpointCount; index++) {
+      put.releaseItems();
+      put = holdNextCheckpoint();
+    }
+    runWithLateEvents(3 * SECOND);
+
+    if (complication == Complication.CORRUPT_CHECKPOINT) {
+      assertThat(job.faults.corruptNewestCheckpoint(job.owner)).isTrue();
+      job.getLoop(job.owner).getWorker().getDisk().eraseFiles();
+    }
+    put.stopMatching();
+    var successorPuts = holdOwnerPuts();
+    var frames = job.holdPackets(MessageType.DELTA_FRAME, List.of(ScriptedJob.SOURCE));
+    job.restartTasks(job.owner);
+    if (complication == Complication.SLOW_REPLAY) {
+      successorPuts.releaseItems();
+      job.simulation.runFor(5 * SECOND);
+    }
+    frames.releaseItems();
+    runWithLateEvents(2 * SECOND);
+    if (complication == Complication.LATE_PUT) {
+      put.releaseItems();
+      job.simulation.runFor(100 * MILLISECOND);
+      job.restartTasks(job.owner);
+    }
+    put.dropItems();
+    successorPuts.dropItems();
+
+    runUntilExpired(OLD_MILLIS);
+    runWithLateEvents(SECOND);
+    job.assertConverges();
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SOURCE", "PARTIAL", "SINK"})
+  void horizonWaitsForATaskThatIsDown(TaskKind kind) {
+    produceHotWindow();
+    job.faults.restartTask(kind == TaskKind.SINK ? job.sink : new TaskId(kind, 0, 0), 25 * SECOND);
+    job.simulation.runFor(SECOND);
+    produceEvents(0, 3 * ScriptedJob.BLOCK_SIZE, OLD_MILLIS);
+    runAtTime(NEW_MILLIS, 20 * SECOND, 0, 1);
+
+    assertWindowIsLiveThenExpiresWhole();
+  }
+
+  @Test
+  void horizonWaitsForSpilledRows() {
+    job = createJob(options -> options.spillRowCount = 1);
+    job.faults.restartTask(job.sink, 30 * SECOND);
+    produceEvents(0, 1, NEW_MILLIS);
+    job.produceColdEvents(0, 20);
+    job.simulation.runFor(6 * SECOND);
+    produceEvents(0, 1, OLD_MILLIS);
+    runAtTime(NEW_MILLIS, 15 * SECOND, 0, 1);
+    assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isPositive();
+
+    assertWindowIsLiveThenExpiresWhole();
+  }
+
+  @Test
+  void horizonWaitsForTheSourceOfAPartitionThatWasIdle() {
+    runAtTime(OLD_MILLIS, 13 * SECOND, 1);
+    job.faults.restartTask(ScriptedJob.SOURCE, 20 * SECOND);
+    job.simulation.runFor(SECOND);
+    produceEvents(0, 2, OLD_MILLIS);
+    runAtTime(NEW_MILLIS, 15 * SECOND, 1);
+
+    assertWindowIsLiveThenExpiresWhole();
+  }
+
+  @Test
+  void horizonWaitsForTheSlowestPartitionUntilThatIsIdle() {
+    for (int round = 0; round < 15; round++) {
+      produceEvents(0, 2, OLD_MILLIS);
+      runAtTime(NEW_MILLIS, SECOND, 1);
+    }
+    assertThat(readWindow(OLD_MILLIS).row().version()).isEqualTo(30);
+
+    runAtTime(NEW_MILLIS, 20 * SECOND, 1);
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+    job.assertConverges();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10})
+  void oneBadTimestampExpiresNothing(int precedingEventCount) {
+    produceEvents(0, precedingEventCount, OLD_MILLIS);
+    produceEvents(0, 1, NEW_MILLIS);
+    job.simulation.runFor(20 * SECOND);
+    produceEvents(0, 1, OLD_MILLIS);
+    job.simulation.runFor(SECOND);
+
+    assertWindowIsLiveThenExpiresWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void wrongClockOfTheProducerOrOfAllWorkersExpiresNothing(boolean isProducerWrong) {
+    long nowMillis = job.simulation.getContext().getWallMillis();
+    produceEvents(0, 1, nowMillis);
+    if (!isProducerWrong) {
+      job.simulation
+          .getCluster()
+          .listWorkers()
+          .forEach(worker -> worker.getProcess().getClock().shiftWallClock(HOUR_MILLIS));
+    }
+    runAtTime(nowMillis + (isProducerWrong ? HOUR_MILLIS : 0), 15 * SECOND, 0, 1);
+
+    assertThat(readWindow(nowMillis).row().version()).isOne();
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+    job.assertConverges();
+  }
+
+  @Test
+  void backlogWhoseOldestEventsComeLastLosesNone() {
+    job = createJob(options -> options.maxFetchOffsetCount = 5);
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.restartTasks(ScriptedJob.SOURCE);
+    long nowMillis = job.simulation.getContext().getWallMillis();
+    produceEvents(0, 100, nowMillis + HOUR_MILLIS);
+    produceEvents(0, 5, nowMillis);
+    job.simulation.runFor(3 * 60 * SECOND);
+    for (int round = 0; round < 15; round++) {
+      fetches.releaseItems();
+      fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+      job.simulation.runFor(SECOND);
+    }
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION)).isBetween(5L, 100L);
+    fetches.releaseItems();
+
+    runUntilExpired(nowMillis);
+    job.assertConverges();
+  }
+
+  @Test
+  void idleTopicExpiresItsWindowsAfterARestartAndEveryCopyOfThemIsDeleted() {
+    produceHotWindow();
+    assertThat(countObjectsWithKey()).isPositive();
+    job.faults.crashCluster();
+    job.assertConverges();
+
+    job.simulation.runFor(3 * 60 * SECOND);
+
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+    assertThat(job.getMetric(job.owner, TaskMetric.SPLIT_ROWS)).isZero();
+    assertThat(job.partials)
+        .allMatch(partial -> job.getMetric(partial, TaskMetric.SPLIT_ROWS) == 0);
+    assertThat(countObjectsWithKey()).isZero();
+    job.assertConverges();
+  }
+
+  private static ScriptedJob createJob(Consumer<ScriptedJob.Options> configuration) {
+    return new ScriptedJob(
+        configuration.andThen(
+            options -> {
+              options.window = new WindowShape(MINUTE_MILLIS, 1, MINUTE_MILLIS);
+              options.windowStartMillis = OLD_MILLIS;
+            }));
+  }
+
+  private void produceHotWindow() {
+    produceEvents(0, 3 * ScriptedJob.BLOCK_SIZE, OLD_MILLIS);
+    runAtTime(OLD_MILLIS, 8 * SECOND, 0, 1);
+    assertThat(readWindow(OLD_MILLIS).result().candidateMask()).isEqualTo(0b11);
+  }
+
+  private void produceEvents(int partition, int eventCount, long timeMillis) {
+    for (int index = 0; index < eventCount; index++) {
+      job.simulation.getProducer().produceEvent(partition, List.of(job.key), false, timeMillis);
+    }
+  }
+
+  /** Keeps the event time of {@code partitions} at {@code timeMillis}, with other keys. */
+  private void runAtTime(long timeMillis, long durationNanos, int... partitions) {
+    EventProducer producer = job.simulation.getProducer();
+    for (long endNanos = job.getNanos() + durationNanos; job.getNanos() < endNanos; ) {
+      for (int partition : partitions) {
+        for (int index = 0; index < 3; index++) {
+          KeyHistory key = producer.getEventKey(0, "clock-" + partition + "-" + index);
+          producer.produceEvent(partition, List.of(key), false, timeMillis);
+        }
+      }
+      job.simulation.runFor(200 * MILLISECOND);
+    }
+  }
+
+  /** The late events of partition 0 are hot, and those of partition 1 go to the owner. */
+  private void runWithLateEvents(long durationNanos) {
+    for (long endNanos = job.getNanos() + durationNanos; job.getNanos() < endNanos; ) {
+      produceEvents(0, 5, OLD_MILLIS);
+      produceEvents(1, 1, OLD_MILLIS);
+      runAtTime(NEW_MILLIS, 1, 0, 1);
+      readWindow(OLD_MILLIS);
+    }
+  }
+
+  private Interceptor<RemoteService.Request>.Hold holdOwnerPuts() {
+    return job.holdStoreRequests(job.owner, "put", ".checkpoint");
+  }
+
+  /** Lets the retries of the current checkpoint pass, and holds the PUT of the next. */
+  private Interceptor<RemoteService.Request>.Hold holdNextCheckpoint() {
+    List<String> knownNames = job.listStoreRequests(job.owner, "put");
+    String prefix = job.simulation.getTopology().getStoragePrefix(job.owner);
+    var hold =
+        job.simulation
+            .getBucket()
+            .getService()
+            .getInterceptor()
+            .holdItems(
+                request ->
+                    request.target().startsWith(prefix)
+                        && request.target().endsWith(".checkpoint")
+                        && !knownNames.contains(request.target()));
+    while (hold.getHeldCount() == 0) {
+      runWithLateEvents(1);
+    }
+    return hold;
+  }
+
+  private Observation.Read readWindow(long timeMillis) {
+    KeyHistory key =
+        job.simulation.getProducer().getWindowKey(job.key, timeMillis - timeMillis % MINUTE_MILLIS);
+    return job.readKey(job.getLoop(job.owner), key);
+  }
+
+  private void runUntilExpired(long timeMillis) {
+    for (int round = 0; !readWindow(timeMillis).isExpired(); round++) {
+      assertThat(round).as("seconds until the window has expired").isLessThan(60);
+      runAtTime(timeMillis + HOUR_MILLIS, SECOND, 0, 1);
+    }
+  }
+
+  private void assertWindowIsLiveThenExpiresWhole() {
+    assertThat(readWindow(OLD_MILLIS).result().status())
+        .isIn(ReadResult.Status.OK, ReadResult.Status.ABSENT);
+    runUntilExpired(OLD_MILLIS);
+    job.assertConverges();
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isZero();
+  }
+
+  private long countObjectsWithKey() {
+    SimulatedBucket bucket = job.simulation.getBucket();
+    return bucket.listObjects("jobs/").stream()
+        .map(object -> bucket.findObject(object.name()).orElseThrow().content())
+        .filter(
+            content -> new String(content, StandardCharsets.ISO_8859_1).contains(job.key.getName()))
+        .count();
+  }
+}
