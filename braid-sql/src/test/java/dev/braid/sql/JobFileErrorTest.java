@@ -204,6 +204,8 @@ class JobFileErrorTest {
                 JobCompiler.compileJob(
                     createJobWithCondition("n & ".repeat(100_000) + "n = 1"), Map.of()))
         .withMessageContaining("too complex");
+    assertError(
+        createJobWithCondition("^" + "n + ".repeat(100_000) + "n = 1"), "deeper than 64 levels");
   }
 
   private static String repeatStatement(String template) {

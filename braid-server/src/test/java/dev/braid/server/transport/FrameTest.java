@@ -37,9 +37,11 @@ class FrameTest {
   void handshakeOfAnotherVersionIsRefused() {
     Frame frame = new Handshake("scope", "host:1").encodeFrame();
     assertThat(Handshake.decodeFrame(frame)).isEqualTo(new Handshake("scope", "host:1"));
-    frame.payload()[Integer.BYTES] = 1;
-    assertThatThrownBy(() -> Handshake.decodeFrame(frame))
-        .hasMessageContaining("has format version 1");
+    for (byte version : new byte[] {1, 3}) {
+      frame.payload()[Integer.BYTES] = version;
+      assertThatThrownBy(() -> Handshake.decodeFrame(frame))
+          .hasMessageContaining("has format version " + version);
+    }
   }
 
   private static ByteBuf encodeFrame() {
