@@ -184,3 +184,27 @@ Then every checker passed, in one run each. Times are until 4,000 cold keys were
 
 The faults of `large-state` and `disk-faults` first followed each other within 3 s, so one could excuse another's delay. They are now 6 s apart, and both
 scenarios passed again that way, with off-path events within 0.5 s.
+
+## All scenarios at 94deaa8
+
+Seed 4101 ran on 20 shared cores, at a load of 50 to 400. Seed 4102 ran on otherwise idle virtual machines with 6 or 8 cores,
+one scenario at a time on each. No result was wrong. 17 and 18 of the 19 scenarios passed every checker.
+
+| Scenario | Shared machine | Idle machine | Whose failure |
+| --- | --- | --- | --- |
+| `backlog`, an owner and a source restart | **11.8 s**, while the backlog went from 0 to 49% | 9.2 s, from 13 to 45% | The product's. It was 2.1 s above, and the share of the backlog hardly depends on the machine. |
+| `workers-added-and-drained` | Pass | **P3**: 17 events took up to 2.2 s through one worker | In part the product's. The load of cold keys saturated all 6 cores, and that worker ran its warm-up at the same time. |
+| `racks-lost` | **P3**: 2 events | Pass, with 1.8 s off the path | Not decided. The margin is narrow on an idle machine too. |
+
+## Updates and exports
+
+The clients were written from docs/jobs.md and docs/http.md. An export needs no checker of its own: each row is a read, and each
+omitted key is a read of its absence. An added view or sink is checked as a copy of the main view. The first two short runs found:
+
+| Commit | Finding |
+| --- | --- |
+| e69c2b5 | The sources of an added view crashed at each start. |
+| 24ab530 | After an update had been confirmed, workers answered 404 for its view. |
+| 24ab530 | An added sink restarted healthy owners while a partial task was held, so their keys were 4.6 s late (P3). Those restarts were not listed in `recoveries`. |
+
+`LocalRecoveryChecker` took the step from epoch 0 to 1 for a restart. That is the first start of an added task, and is now allowed.

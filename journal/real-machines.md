@@ -172,7 +172,7 @@ Run 4 has 54 s of stalls, and only its known violations after the loss of all no
 ## Commit 94b6e23: a start-up and a soak, but no check
 
 The same twelve machines started with a cluster secret and TLS. All coordinators were admitted, and all workers joined.
-No job ran on them and no fault was injected, so run 4 is still the latest result for every promise.
+No job ran on them and no fault was injected.
 
 Another machine with 8 cores ran `braid cluster up` (4 workers, 3 coordinators, 1 broker) with the Pollenfeed job, under
 `braid load --rate 150000` for 23 minutes: 209 million events. No worker was revoked, all 40 tasks kept epoch 1, no Braid
@@ -180,3 +180,32 @@ node logged a warning, and the lag was 0 at the end. The counts were not checked
 
 The goal was 30 minutes at 70% CPU, to test the shorter timeout for a broken link. The rate was too low for that: by
 `/proc/stat` the mean was 27%, and only the first 20 s were above 70%. That test remains to be done.
+
+## Run 5: commit 94deaa8, the first pass
+
+The same twelve machines, with TLS and with rebalancing on. Seed 5101, 650 s, 2.54 million events, `--batch-timeout 250ms`,
+`--clock-error 33ms`. The windows follow the rules above, and the history was checked once. **P1 to P5 passed**, with 102
+restarts of 22 tasks. Workers were at 67 to 81% CPU. No machine was replaced: a worker's disk was erased instead.
+
+| Worst delay in seconds, HTTP / topic | Off the path | On the path |
+| --- | --- | --- |
+| Outside every window | 0.5 / 0.7 | |
+| A worker loses power | 0.7 / 0.5 | 1.5 / 1.8 |
+| The same, and JVMs that are 20 s old take over | 1.3 / 0.3 | 4.1 / 4.2 |
+| A worker is isolated | 1.0 / 0.3 | 3.8 / 3.8 |
+| A worker cannot send | 1.0 / 0.3 | 4.2 / 4.4 |
+| A worker cannot receive | 1.0 / 0.2 | 4.6 / 4.5 |
+| A cut between two workers | 0.7 / 0.3 | 5.7 / 6.0 |
+| A cut between a worker and two coordinators | 0.9 / 0.3 | 3.8 / 6.0 |
+| A cut between a worker and the brokers | 0.7 / 0.3 | 5.2 / 5.4 |
+| A rack loses power silently | 1.4 / 0.8 | 5.4 / 8.3 |
+| A coordinator loses power, or is isolated | 0.5 / 0.5 | |
+| MinIO loses power | 0.7 / 0.3 | |
+| Delay of 40 to 60 ms, or 2% loss, reordering and duplication | 0.9 / 1.0 | |
+| The four clock skews of run 4 | 0.6 / 0.5 | |
+| Two coordinators are isolated for 8 s | | 7.8 / 7.8 |
+| All Braid nodes lose power for 6 s | | 21.8 / 21.0 |
+| A broker loses power | | 2.5 / 9.6 |
+
+Run 4's violation is gone because `running` now means current, so the window lasts as long as the catch-up. The outage itself is no
+shorter. Kafka again stalled the stock producer after the broker's return, for 39 s in all.

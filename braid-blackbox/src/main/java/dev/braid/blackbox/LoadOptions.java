@@ -1,10 +1,12 @@
 package dev.braid.blackbox;
 
 import dev.braid.blackbox.cluster.ClusterSettings;
+import dev.braid.blackbox.record.Feature;
 import dev.braid.blackbox.scenario.RunSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,12 +25,19 @@ final class LoadOptions {
   int parallelism = 8;
 
   @Option(
+      names = "--features",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Also check some of ${COMPLETION-CANDIDATES}.")
+  Set<Feature> features = Set.of();
+
+  @Option(
       names = "--dir",
       description = "For the output. The default is a new temporary directory.")
   private @Nullable Path outputDirectory;
 
   RunSettings createRunSettings(ClusterSettings cluster) {
-    return new RunSettings(cluster, partitionCount, parallelism, eventsPerSecond, seed);
+    return new RunSettings(cluster, partitionCount, parallelism, eventsPerSecond, seed, features);
   }
 
   Path createOutputDirectory() throws IOException {

@@ -51,7 +51,7 @@ final class RecordCommand implements Callable<Integer> {
     Recorder recorder =
         Recorder.startRecording(
             new RecorderSettings(
-                new TrackedJob(jobName, bootstrapServers),
+                new TrackedJob(jobName, bootstrapServers, load.features),
                 workerUrls,
                 load.partitionCount,
                 load.parallelism,

@@ -6,10 +6,12 @@ import dev.braid.blackbox.check.Report;
 import dev.braid.blackbox.cluster.ClusterSettings;
 import dev.braid.blackbox.fault.FaultKind;
 import dev.braid.blackbox.fault.RandomFaults;
+import dev.braid.blackbox.record.Feature;
 import dev.braid.blackbox.scenario.LocalRun;
 import dev.braid.blackbox.scenario.RunSettings;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -33,7 +35,13 @@ class BlackBoxIT {
     Report report =
         LocalRun.executeRun(
             "short run",
-            new RunSettings(new ClusterSettings(3, 1, false, List.of()), 2, 4, 1500, SEED),
+            new RunSettings(
+                new ClusterSettings(3, 1, false, List.of()),
+                2,
+                4,
+                1500,
+                SEED,
+                Set.of(Feature.EXPORT)),
             directory,
             run -> RandomFaults.injectEachFault(run.getInjector(), FAULTS, SEED));
     System.out.print(report.formatText());

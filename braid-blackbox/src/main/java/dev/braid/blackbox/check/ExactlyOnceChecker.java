@@ -24,7 +24,7 @@ final class ExactlyOnceChecker {
 
   static Findings checkHistory(History history, Collection<KeyHistory> keys) {
     ExactlyOnceChecker checker = new ExactlyOnceChecker(history);
-    history.observations().forEach(checker::checkNoDuplicate);
+    history.observations().forEach(observation -> checkNoDuplicate(observation, checker.findings));
     checker.checkRejectedCounts(keys);
     if (history.ending().expectsConvergence()) {
       keys.forEach(checker::checkFinalRows);
@@ -34,7 +34,7 @@ final class ExactlyOnceChecker {
     return checker.findings;
   }
 
-  private void checkNoDuplicate(Observation observation) {
+  static void checkNoDuplicate(Observation observation, Findings findings) {
     Row row = observation.row();
     if (row != null
         && (row.parseIndexes().cardinality() != row.version()

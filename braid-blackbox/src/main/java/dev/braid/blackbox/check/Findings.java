@@ -9,7 +9,7 @@ import java.util.TreeMap;
 public final class Findings {
   private static final int MAX_EXAMPLES_PER_RULE = 3;
 
-  private final String name;
+  private String name;
   private final Map<String, Integer> violationCounts = new TreeMap<>();
   private final List<String> examples = new ArrayList<>();
   private final List<String> figures = new ArrayList<>();
@@ -27,6 +27,12 @@ public final class Findings {
       }
       examples.add(example.toString());
     }
+  }
+
+  /** Adds the checked view or topic to the name, and returns this object. */
+  synchronized Findings appendSubject(String subject) {
+    name += " of " + subject;
+    return this;
   }
 
   public synchronized void addFigure(String figure) {

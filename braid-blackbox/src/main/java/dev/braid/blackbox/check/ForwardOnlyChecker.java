@@ -14,6 +14,7 @@ final class ForwardOnlyChecker {
   private final Findings findings = new Findings("ForwardOnlyChecker (P2)");
   private long readCount;
   private long minVersionReadCount;
+  private long exportReadCount;
   private long topicRowCount;
 
   private ForwardOnlyChecker() {}
@@ -27,8 +28,12 @@ final class ForwardOnlyChecker {
       checker.checkTopicOrder(values);
     }
     checker.findings.addFigure(
-        "%d keys read over HTTP (%d with min_version), %d rows from the topic"
-            .formatted(checker.readCount, checker.minVersionReadCount, checker.topicRowCount));
+        "%d keys read over HTTP (%d with min_version, %d in exports), %d rows from the topic"
+            .formatted(
+                checker.readCount,
+                checker.minVersionReadCount,
+                checker.exportReadCount,
+                checker.topicRowCount));
     return checker.findings;
   }
 
@@ -76,6 +81,7 @@ final class ForwardOnlyChecker {
         findings.addViolation("a read is below its min_version", read);
       }
       readCount++;
+      exportReadCount += read.kind() == Kind.EXPORT ? 1 : 0;
       minVersionReadCount += read.minVersion() > 0 ? 1 : 0;
     }
   }

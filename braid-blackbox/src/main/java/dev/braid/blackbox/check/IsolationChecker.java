@@ -42,7 +42,8 @@ final class IsolationChecker {
     history.taskSamples().stream()
         .flatMap(sample -> sample.tasks().stream())
         .filter(task -> task.partition() != null)
-        .forEach(task -> sourcesByPartition.put(task.partition(), task.id()));
+        // The sources of an added view appear later.
+        .forEach(task -> sourcesByPartition.putIfAbsent(task.partition(), task.id()));
   }
 
   Findings checkKeys(Collection<KeyHistory> keys) {

@@ -25,7 +25,8 @@ final class LocalRecoveryChecker {
           continue;
         }
         newestSightings.put(task.id(), new Sighting(task, sample.startMicros()));
-        if (previous == null || task.epoch() == previous.task().epoch()) {
+        // A task that an update has added has epoch 0 until it is placed.
+        if (previous == null || task.epoch() <= Math.max(1, previous.task().epoch())) {
           continue;
         }
         restartCount++;

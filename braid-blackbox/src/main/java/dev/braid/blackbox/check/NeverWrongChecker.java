@@ -23,35 +23,41 @@ final class NeverWrongChecker {
 
   private final Findings findings = new Findings("NeverWrongChecker (P5)");
   private final ClockTolerance clockTolerance;
+  private final boolean hasWindows;
   private long absentCount;
   private long unavailableCount;
   private long splitKeyCount;
   private long unsplitKeyCount;
   private long nonPrefixRowCount;
 
-  private NeverWrongChecker(ClockTolerance clockTolerance) {
+  private NeverWrongChecker(ClockTolerance clockTolerance, boolean hasWindows) {
     this.clockTolerance = clockTolerance;
+    this.hasWindows = hasWindows;
   }
 
   static Findings checkHistory(Collection<KeyHistory> keys, ClockTolerance clockTolerance) {
-    NeverWrongChecker checker = new NeverWrongChecker(clockTolerance);
-    keys.forEach(checker::checkKey);
-    checker.findings.addFigure(
+    return new NeverWrongChecker(clockTolerance, false).checkKeys(keys);
+  }
+
+  /** Windows may expire. Their paths are unknown, so each counts as split. */
+  static Findings checkWindows(Collection<KeyHistory> windows, ClockTolerance clockTolerance) {
+    return new NeverWrongChecker(clockTolerance, true).checkKeys(windows);
+  }
+
+  private Findings checkKeys(Collection<KeyHistory> keys) {
+    keys.forEach(this::checkKey);
+    findings.addFigure(
         "%d unsplit keys, %d split keys with %d rows that are no prefix; %d absent, %d unavailable"
             .formatted(
-                checker.unsplitKeyCount,
-                checker.splitKeyCount,
-                checker.nonPrefixRowCount,
-                checker.absentCount,
-                checker.unavailableCount));
-    return checker.findings;
+                unsplitKeyCount, splitKeyCount, nonPrefixRowCount, absentCount, unavailableCount));
+    return findings;
   }
 
   private void checkKey(KeyHistory key) {
     boolean isUnsplit = key.path != null && key.path.partials().isEmpty();
     unsplitKeyCount += isUnsplit ? 1 : 0;
-    splitKeyCount += key.path != null && !isUnsplit ? 1 : 0;
-    if (key.path == null && !key.events.isEmpty()) {
+    splitKeyCount += (key.path != null || hasWindows) && !isUnsplit ? 1 : 0;
+    if (key.path == null && !hasWindows && !key.events.isEmpty()) {
       findings.addViolation("the paths route did not answer for a key", key.key);
     }
     List<Event> eventsByOffset =
@@ -77,7 +83,8 @@ final class NeverWrongChecker {
                 row.indexRanges(),
                 unused -> computeCoverage(key, eventsByOffset, row.parseIndexes()));
         checkRow(observation, row, coverage, isUnsplit);
-      } else if (observation.outcome() == Outcome.INVALID) {
+      } else if (observation.outcome() == Outcome.INVALID
+          || (observation.outcome() == Outcome.EXPIRED && !hasWindows)) {
         findings.addViolation("a reply is invalid", observation);
       } else if (observation.outcome() == Outcome.ABSENT
           && observation.startMicros() > firstRowMicros) {

@@ -1,7 +1,10 @@
 package dev.braid.blackbox.check;
 
 import dev.braid.blackbox.history.History;
+import dev.braid.blackbox.history.TrackedWindow;
+import dev.braid.blackbox.history.ViewObservation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -19,15 +22,42 @@ public record Report(List<Findings> safetyFindings, List<Findings> timingFinding
     Collection<KeyHistory> keys = KeyHistory.groupByKey(history);
     List<FaultWindow> windows = FaultWindow.findWindows(history);
     ClockTolerance clockTolerance = new ClockTolerance(clockError, history.faults());
+    List<Findings> safetyFindings =
+        new ArrayList<>(
+            List.of(
+                KafkaAssumptionChecker.checkHistory(history, keys),
+                ExactlyOnceChecker.checkHistory(history, keys),
+                ForwardOnlyChecker.checkHistory(keys),
+                NeverWrongChecker.checkHistory(keys, clockTolerance)));
+    history.viewObservations().stream()
+        .map(ViewObservation::view)
+        .distinct()
+        .sorted()
+        .map(
+            view ->
+                view.equals(TrackedWindow.VIEW)
+                    ? WindowChecker.checkHistory(history, clockError)
+                    : checkAddition(history, view, clockTolerance))
+        .forEach(safetyFindings::addAll);
     return new Report(
-        List.of(
-            KafkaAssumptionChecker.checkHistory(history, keys),
-            ExactlyOnceChecker.checkHistory(history, keys),
-            ForwardOnlyChecker.checkHistory(keys),
-            NeverWrongChecker.checkHistory(keys, clockTolerance)),
+        safetyFindings,
         List.of(
             new IsolationChecker(history, windows, clockTolerance).checkKeys(keys),
             LocalRecoveryChecker.checkHistory(history, windows)));
+  }
+
+  /** An added view or sink must end with the same rows as the main view, by the same rules. */
+  private static List<Findings> checkAddition(
+      History history, String view, ClockTolerance clockTolerance) {
+    History projection =
+        history.withKeys(history.events(), history.inputRecords(), history.listObservations(view));
+    Collection<KeyHistory> keys = KeyHistory.groupByKey(projection);
+    return Stream.of(
+            ExactlyOnceChecker.checkHistory(projection, keys),
+            ForwardOnlyChecker.checkHistory(keys),
+            NeverWrongChecker.checkHistory(keys, clockTolerance))
+        .map(findings -> findings.appendSubject(view))
+        .toList();
   }
 
   public Report addSafetyFindings(Findings findings) {

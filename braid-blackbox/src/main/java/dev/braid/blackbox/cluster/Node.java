@@ -8,7 +8,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One worker or coordinator process. Each operation may be repeated, and from any thread. */
@@ -22,6 +24,7 @@ public final class Node {
   private final DetachedJvm jvm;
   private final List<String> arguments;
   private volatile @Nullable Process process;
+  private volatile @Nullable Process terminatedProcess;
 
   Node(String id, URI url, Path dataDirectory, DetachedJvm jvm, List<String> arguments) {
     this.id = id;
@@ -57,17 +60,45 @@ public final class Node {
     }
   }
 
+  /** Sends SIGTERM, and returns the exit code if the process ends within {@code timeout}. */
+  public OptionalInt terminateProcess(Duration timeout) throws IOException, InterruptedException {
+    Process oldProcess;
+    synchronized (this) {
+      checkNotExited();
+      oldProcess = process;
+      if (oldProcess == null) {
+        return OptionalInt.empty();
+      }
+      terminatedProcess = oldProcess;
+      oldProcess.destroy();
+    }
+    // Without the lock, so that an overlapping fault can resume or kill the process.
+    return oldProcess.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS)
+        ? OptionalInt.of(oldProcess.exitValue())
+        : OptionalInt.empty();
+  }
+
   public synchronized void sendSignal(Signal signal) throws IOException, InterruptedException {
     OptionalLong pid = findPid();
-    if (pid.isPresent()) {
-      signal.sendToProcess(pid.getAsLong());
+    try {
+      if (pid.isPresent()) {
+        signal.sendToProcess(pid.getAsLong());
+      }
+    } catch (IOException failure) {
+      // After SIGTERM, the process can end at any time.
+      if (findPid().isPresent()) {
+        throw failure;
+      }
     }
   }
 
   /** Throws if the process has ended without having been killed. */
   public void checkNotExited() throws IOException {
     Process currentProcess = process;
-    if (currentProcess != null && !currentProcess.isAlive() && currentProcess.equals(process)) {
+    if (currentProcess != null
+        && !currentProcess.isAlive()
+        && currentProcess.equals(process)
+        && !currentProcess.equals(terminatedProcess)) {
       throw new IOException(
           "Node %s exited by itself with code %d. Its log is %s"
               .formatted(id, currentProcess.exitValue(), jvm.logFile()));

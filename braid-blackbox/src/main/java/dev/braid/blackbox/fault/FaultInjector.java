@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -124,6 +125,23 @@ public final class FaultInjector {
           worker.killProcess(false);
           cluster.startNodes(List.of(worker));
         });
+  }
+
+  /**
+   * Sends SIGTERM, and SIGKILL after {@code timeout}, as a service manager does. Returns the exit
+   * code if SIGTERM was enough.
+   */
+  public OptionalInt terminateAndRestartNode(Node node, Duration timeout) throws Exception {
+    OptionalInt[] exitCode = {OptionalInt.empty()};
+    recordNodeFault(
+        "terminate " + node,
+        List.of(node),
+        () -> {
+          exitCode[0] = node.terminateProcess(timeout);
+          node.killProcess(false);
+          cluster.startNodes(List.of(node));
+        });
+    return exitCode[0];
   }
 
   public void pauseNodes(List<Node> nodes, Step whilePaused) throws Exception {

@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 public final class RandomFaults {
   private static final List<String> TASK_KINDS = List.of("source", "partial", "aggregate", "sink");
   private static final long QUIET_MILLIS = 4000;
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(30);
 
   /** Longer than Kafka's failover, which takes about 9 s. */
   private static final long KAFKA_FAULT_MILLIS = 14_000;
@@ -97,6 +98,7 @@ public final class RandomFaults {
       case PAUSE_WORKER -> injector.pauseNodes(List.of(worker), delay);
       case ERASE_WORKER -> injector.killNodes(List.of(worker), true, delay);
       case DRAIN_WORKER -> injector.drainAndKillWorker(worker, variant ? millis : millis / 20);
+      case TERMINATE_WORKER -> injector.terminateAndRestartNode(worker, TERMINATION_TIMEOUT);
       case KILL_COORDINATOR -> injector.killNodes(List.of(coordinator), false, delay);
       case PAUSE_COORDINATOR -> injector.pauseNodes(List.of(coordinator), delay);
       case ERASE_COORDINATOR -> injector.killNodes(List.of(coordinator), true, delay);

@@ -7,9 +7,35 @@ public record History(
     List<Event> events,
     List<InputRecord> inputRecords,
     List<Observation> observations,
+    List<ViewObservation> viewObservations,
+    List<ExpiredCountSample> expiredCounts,
     List<TaskSample> taskSamples,
     List<RejectedCountSample> rejectedCounts,
     List<KeyPath> paths,
     List<Stall> stalls,
     List<Fault> faults,
-    Ending ending) {}
+    Ending ending) {
+  public List<Observation> listObservations(String view) {
+    return viewObservations.stream()
+        .filter(entry -> entry.view().equals(view))
+        .map(ViewObservation::observation)
+        .toList();
+  }
+
+  /** Returns this history as that of another view, to which the same checkers then apply. */
+  public History withKeys(
+      List<Event> newEvents, List<InputRecord> newInputRecords, List<Observation> newObservations) {
+    return new History(
+        newEvents,
+        newInputRecords,
+        newObservations,
+        List.of(),
+        expiredCounts,
+        taskSamples,
+        rejectedCounts,
+        paths,
+        stalls,
+        faults,
+        ending);
+  }
+}

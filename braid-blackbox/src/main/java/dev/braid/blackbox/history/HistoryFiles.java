@@ -17,16 +17,18 @@ public final class HistoryFiles {
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   static final Map<Class<? extends Record>, String> FILE_NAMES =
-      Map.of(
-          Event.class, "events.jsonl",
-          InputRecord.class, "input-records.jsonl",
-          Observation.class, "observations.jsonl",
-          TaskSample.class, "tasks.jsonl",
-          RejectedCountSample.class, "rejected-counts.jsonl",
-          KeyPath.class, "paths.jsonl",
-          Stall.class, "stalls.jsonl",
-          Fault.class, "faults.jsonl",
-          Ending.class, "ending.jsonl");
+      Map.ofEntries(
+          Map.entry(Event.class, "events.jsonl"),
+          Map.entry(InputRecord.class, "input-records.jsonl"),
+          Map.entry(Observation.class, "observations.jsonl"),
+          Map.entry(ViewObservation.class, "view-observations.jsonl"),
+          Map.entry(ExpiredCountSample.class, "expired-counts.jsonl"),
+          Map.entry(TaskSample.class, "tasks.jsonl"),
+          Map.entry(RejectedCountSample.class, "rejected-counts.jsonl"),
+          Map.entry(KeyPath.class, "paths.jsonl"),
+          Map.entry(Stall.class, "stalls.jsonl"),
+          Map.entry(Fault.class, "faults.jsonl"),
+          Map.entry(Ending.class, "ending.jsonl"));
 
   private HistoryFiles() {}
 
@@ -44,6 +46,8 @@ public final class HistoryFiles {
         readEntries(directory, Event.class),
         readEntries(directory, InputRecord.class),
         readEntries(directory, Observation.class),
+        readEntries(directory, ViewObservation.class),
+        readEntries(directory, ExpiredCountSample.class),
         readEntries(directory, TaskSample.class),
         readEntries(directory, RejectedCountSample.class),
         readEntries(directory, KeyPath.class),

@@ -30,6 +30,7 @@ public record Observation(
     POLL,
     BATCH,
     SINGLE,
+    EXPORT,
     /** The last batch, after the load and the faults have ended. */
     FINAL,
     TOPIC
@@ -39,6 +40,7 @@ public record Observation(
   public enum Outcome {
     ROW,
     ABSENT,
+    EXPIRED,
     UNAVAILABLE,
     /** No reply arrived. */
     FAILED,

@@ -15,8 +15,10 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 /**
  * The committed content of the input topic. It decides the unknown outcomes, and tells a record
  * that Kafka lost from one that Braid lost.
+ *
+ * @param timedCount the valid events that have an event time
  */
-record InputScan(Map<String, Long> validCountsByKey, long invalidCount) {
+record InputScan(Map<String, Long> validCountsByKey, long invalidCount, long timedCount) {
   private static final long TIMEOUT_MILLIS = 300_000;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
@@ -24,6 +26,7 @@ record InputScan(Map<String, Long> validCountsByKey, long invalidCount) {
   static InputScan scanTopic(TrackedJob job, HistoryWriter history) throws Exception {
     Map<String, Long> validCounts = new HashMap<>();
     long invalidCount = 0;
+    long timedCount = 0;
     long deadlineMillis = RecorderClock.getMillis() + TIMEOUT_MILLIS;
     try (Admin admin = KafkaClients.createAdmin(job);
         KafkaConsumer<byte[], byte[]> consumer =
@@ -47,12 +50,13 @@ record InputScan(Map<String, Long> validCountsByKey, long invalidCount) {
           history.appendEntry(entry);
           if (record.headers().lastHeader(PlannedEvent.INVALID_HEADER) == null) {
             validCounts.merge(entry.key(), 1L, Long::sum);
+            timedCount += record.headers().lastHeader(PlannedEvent.TIMED_HEADER) == null ? 0 : 1;
           } else {
             invalidCount++;
           }
         }
       }
     }
-    return new InputScan(validCounts, invalidCount);
+    return new InputScan(validCounts, invalidCount, timedCount);
   }
 }

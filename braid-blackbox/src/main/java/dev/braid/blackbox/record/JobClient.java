@@ -10,12 +10,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The job's routes, through any worker. A getter is empty if the current worker gave no 200. */
 public final class JobClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SUBMIT_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(15);
   private static final TypeReference<List<TaskSample.Task>> TASK_LIST = new TypeReference<>() {};
   private static final TypeReference<List<String>> STRING_LIST = new TypeReference<>() {};
 
@@ -27,6 +29,7 @@ public final class JobClient {
   private final String jobPath;
   private final List<NodeClient> workers;
   private final AtomicInteger failureCount = new AtomicInteger();
+  private final CopyOnWriteArrayList<Feature> additions = new CopyOnWriteArrayList<>();
 
   JobClient(RecorderSettings settings) {
     this.settings = settings;
@@ -37,22 +40,12 @@ public final class JobClient {
   /** Starts or resumes the job, and returns when it runs. */
   public void submitJob() throws Exception {
     TrackedJob job = settings.job();
-    Map<String, String> parameters =
-        Map.of(
-            "kafka", job.bootstrapServers(),
-            "input", job.getInputTopic(),
-            "results", job.getResultTopic());
-    Map<String, Object> body =
-        Map.of(
-            "name", job.name(),
-            "sql", job.formatSql(),
-            "parameters", parameters,
-            "parallelism", settings.parallelism());
     // A request may take effect after a 503 or a timeout, so the job's state decides.
     RecorderClock.waitUntil(
         SUBMIT_TIMEOUT,
         () -> {
-          Optional<Reply> reply = getWorker().sendPost("/v1/jobs", body, SUBMIT_TIMEOUT);
+          Optional<Reply> reply =
+              getWorker().sendPost("/v1/jobs", createSubmission(), SUBMIT_TIMEOUT);
           if (reply.filter(value -> value.status() == 400).isPresent()) {
             throw new IOException("Job '" + job.name() + "' was refused: " + reply.get().body());
           }
@@ -61,6 +54,17 @@ public final class JobClient {
     if (!waitUntilRunning(SUBMIT_TIMEOUT)) {
       throw new IOException("Job '" + job.name() + "' does not run: " + getStatus());
     }
+  }
+
+  /** Returns whether the job has {@code addition} now. Otherwise the caller must try again. */
+  boolean updateJob(Feature addition) throws IOException, InterruptedException {
+    additions.addIfAbsent(addition);
+    Optional<Reply> reply =
+        sendRequest(worker -> worker.sendJson("PUT", jobPath, createSubmission(), UPDATE_TIMEOUT));
+    if (reply.filter(value -> value.status() == 400).isPresent()) {
+      throw new IOException("The update " + addition + " was refused: " + reply.get().body());
+    }
+    return reply.filter(value -> value.status() == 200).isPresent();
   }
 
   /** Stops the job, and keeps its state. */
@@ -131,6 +135,15 @@ public final class JobClient {
   /** Returns whether the request was confirmed. An unconfirmed one may still take effect. */
   public boolean drainWorker(String workerId) throws InterruptedException {
     return sendCommand("/v1/workers/" + workerId + "/drain");
+  }
+
+  private Map<String, Object> createSubmission() {
+    TrackedJob job = settings.job();
+    return Map.of(
+        "name", job.name(),
+        "sql", job.formatSql(additions),
+        "parameters", Map.of("kafka", job.bootstrapServers()),
+        "parallelism", settings.parallelism());
   }
 
   private boolean sendCommand(String path) throws InterruptedException {

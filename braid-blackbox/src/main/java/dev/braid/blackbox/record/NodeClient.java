@@ -52,10 +52,15 @@ public final class NodeClient {
   }
 
   Optional<Reply> sendPost(String path, Object body, Duration timeout) throws InterruptedException {
+    return sendJson("POST", path, body, timeout);
+  }
+
+  Optional<Reply> sendJson(String method, String path, Object body, Duration timeout)
+      throws InterruptedException {
     return sendRequest(
         Credentials.startRequest(url.resolve(path))
             .timeout(timeout)
-            .POST(HttpRequest.BodyPublishers.ofString(JSON.valueToTree(body).toString()))
+            .method(method, HttpRequest.BodyPublishers.ofString(JSON.valueToTree(body).toString()))
             .build());
   }
 

@@ -7,8 +7,10 @@ import dev.braid.blackbox.history.InputRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** An event before it is sent. The Kafka record's key identifies it, even if it is invalid. */
-record PlannedEvent(String key, int index, long amount, boolean isValid, int partition) {
+record PlannedEvent(
+    String key, int index, long amount, boolean isValid, int partition, long timeMillis) {
   static final String INVALID_HEADER = "invalid";
+  static final String TIMED_HEADER = "timed";
 
   ProducerRecord<byte[], byte[]> createRecord(String topic) {
     ProducerRecord<byte[], byte[]> record =
@@ -16,6 +18,8 @@ record PlannedEvent(String key, int index, long amount, boolean isValid, int par
             topic, partition, (index + ":" + key).getBytes(UTF_8), TrackedJob.encodeEvent(this));
     if (!isValid) {
       record.headers().add(INVALID_HEADER, new byte[0]);
+    } else if (timeMillis != Event.NO_TIME) {
+      record.headers().add(TIMED_HEADER, new byte[0]);
     }
     return record;
   }
@@ -38,6 +42,7 @@ record PlannedEvent(String key, int index, long amount, boolean isValid, int par
         offset,
         outcome,
         releasedMicros,
-        acknowledgedMicros);
+        acknowledgedMicros,
+        timeMillis);
   }
 }

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 
@@ -23,7 +22,6 @@ public final class Recorder {
   private static final long SINGLE_READ_INTERVAL_MILLIS = 20;
   private static final long RANDOM_BATCH_INTERVAL_MILLIS = 500;
   private static final int RANDOM_BATCH_SIZE = 20;
-  private static final int FINAL_BATCH_SIZE = 1000;
   private static final long STATUS_INTERVAL_MILLIS = 250;
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PATH_TIMEOUT = Duration.ofSeconds(30);
@@ -33,7 +31,8 @@ public final class Recorder {
   private final HistoryWriter history;
   private final JobClient jobClient;
   private final Workload workload;
-  private final List<WorkerReader> readers = new ArrayList<>();
+  private final List<WorkerReader> readers;
+  private final List<FeatureRecorder> features;
   private final Map<String, Long> highestVersions = new ConcurrentHashMap<>();
   private final ClientThreads threads = new ClientThreads();
   private final ResultConsumer resultConsumer;
@@ -66,8 +65,10 @@ public final class Recorder {
     this.settings = settings;
     this.history = history;
     this.jobClient = jobClient;
-    workload = new Workload(settings.seed());
-    resultConsumer = new ResultConsumer(settings.job());
+    workload = new Workload(settings.seed(), settings.job().features().contains(Feature.WINDOWS));
+    readers = WorkerReader.createReaders(settings, TrackedJob.VIEW);
+    resultConsumer = new ResultConsumer(settings.job(), settings.job().getResultTopic());
+    features = settings.job().features().stream().map(this::createFeatureRecorder).toList();
     load = new Load(settings, workload, history);
   }
 
@@ -97,21 +98,32 @@ public final class Recorder {
     }
     Thread.sleep(LATE_DUPLICATE_MILLIS);
     for (WorkerReader reader : readers) {
-      readAllKeys(reader).forEach(this::recordObservation);
+      reader.readFinalRows(workload.getAllKeys()).forEach(this::recordObservation);
     }
     threads.stopLoops();
     resultConsumer.close();
     long endMicros = RecorderClock.getMicros();
+    for (FeatureRecorder feature : features) {
+      feature.finishRecording();
+    }
     recordPaths();
     history.appendEntry(new Ending(endMicros, expectsConvergence));
     history.close();
   }
 
+  private FeatureRecorder createFeatureRecorder(Feature feature) {
+    return switch (feature) {
+      case WINDOWS -> new WindowRecorder(settings, history, jobClient, workload);
+      case EXPORT -> new ExportRecorder(settings, history, workload);
+      case ADDED_VIEW, ADDED_SINK ->
+          new UpdateRecorder(feature, settings, history, jobClient, workload);
+    };
+  }
+
   private void startReaders() {
     SplittableRandom seeds = new SplittableRandom(settings.seed());
-    settings
-        .workerUrls()
-        .forEach((id, url) -> startWorkerReader(id, new WorkerReader(id, url, settings), seeds));
+    readers.forEach(reader -> startWorkerReader(reader, seeds));
+    features.forEach(feature -> feature.startClients(threads));
     threads.startLoop(
         "results", 0, () -> resultConsumer.pollRows().forEach(this::recordObservation));
     threads.startLoop(
@@ -123,8 +135,8 @@ public final class Recorder {
     threads.startLoop("stalls", 0, () -> history.appendEntry(StallMonitor.measureStall()));
   }
 
-  private void startWorkerReader(String id, WorkerReader reader, SplittableRandom seeds) {
-    readers.add(reader);
+  private void startWorkerReader(WorkerReader reader, SplittableRandom seeds) {
+    String id = reader.getWorkerId();
     SplittableRandom singleRandom = seeds.split();
     SplittableRandom batchRandom = seeds.split();
     threads.startLoop(
@@ -145,12 +157,7 @@ public final class Recorder {
     threads.startLoop(
         "batch-" + id,
         RANDOM_BATCH_INTERVAL_MILLIS,
-        () ->
-            recordBatch(
-                reader,
-                Stream.generate(() -> workload.drawKeyName(batchRandom))
-                    .limit(RANDOM_BATCH_SIZE)
-                    .toList()));
+        () -> recordBatch(reader, workload.drawKeyNames(batchRandom, RANDOM_BATCH_SIZE)));
     threads.startLoop(
         "single-" + id, SINGLE_READ_INTERVAL_MILLIS, () -> recordSingleRead(reader, singleRandom));
   }
@@ -192,34 +199,26 @@ public final class Recorder {
   }
 
   private boolean hasConverged(InputScan input) throws InterruptedException {
-    Map<String, Long> expectedVersions = input.validCountsByKey();
     boolean isJobComplete =
         jobClient
             .getStatus()
             .filter(status -> status.path("state").asText().equals("running"))
             .filter(status -> status.path("rejected_count").asLong() >= input.invalidCount())
             .isPresent();
-    if (!isJobComplete
-        || expectedVersions.entrySet().stream()
-            .anyMatch(entry -> resultConsumer.getLastVersion(entry.getKey()) < entry.getValue())) {
+    if (!isJobComplete || !resultConsumer.coversInput(input)) {
       return false;
     }
+    for (FeatureRecorder feature : features) {
+      if (!feature.hasConverged(input)) {
+        return false;
+      }
+    }
     for (WorkerReader reader : readers) {
-      if (readAllKeys(reader).stream()
+      if (reader.readFinalRows(workload.getAllKeys()).stream()
           .anyMatch(read -> !read.hasValue() && read.outcome() != Observation.Outcome.FAILED)) {
         return false;
       }
     }
     return true;
-  }
-
-  private List<Observation> readAllKeys(WorkerReader reader) throws InterruptedException {
-    List<String> keys = workload.getAllKeys();
-    List<Observation> observations = new ArrayList<>();
-    for (int start = 0; start < keys.size(); start += FINAL_BATCH_SIZE) {
-      List<String> batch = keys.subList(start, Math.min(keys.size(), start + FINAL_BATCH_SIZE));
-      observations.addAll(reader.readFinalRows(batch));
-    }
-    return observations;
   }
 }

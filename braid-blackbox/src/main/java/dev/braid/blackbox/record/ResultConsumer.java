@@ -17,7 +17,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.utils.Utils;
 
-/** A {@code read_committed} consumer of the result topic. */
+/** A {@code read_committed} consumer of a result topic. Any thread may query its versions. */
 final class ResultConsumer implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
@@ -25,8 +25,8 @@ final class ResultConsumer implements AutoCloseable {
   private final int partitionCount;
   private final Map<String, Long> lastVersions = new ConcurrentHashMap<>();
 
-  ResultConsumer(TrackedJob job) {
-    consumer = KafkaClients.createConsumer(job, job.getResultTopic());
+  ResultConsumer(TrackedJob job, String topic) {
+    consumer = KafkaClients.createConsumer(job, topic);
     partitionCount = consumer.assignment().size();
   }
 
@@ -43,9 +43,17 @@ final class ResultConsumer implements AutoCloseable {
     return observations;
   }
 
-  /** May be called from any thread. */
-  long getLastVersion(String key) {
-    return lastVersions.getOrDefault(key, 0L);
+  boolean coversInput(InputScan input) {
+    return input.validCountsByKey().entrySet().stream()
+        .allMatch(count -> lastVersions.getOrDefault(count.getKey(), 0L) >= count.getValue());
+  }
+
+  long sumLastVersions() {
+    return lastVersions.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  List<String> listKeys() {
+    return List.copyOf(lastVersions.keySet());
   }
 
   @Override

@@ -3,18 +3,17 @@ package dev.braid.blackbox.record;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.blackbox.history.Observation;
 import dev.braid.blackbox.history.Observation.Kind;
-import dev.braid.blackbox.history.Observation.Outcome;
-import dev.braid.blackbox.history.Row;
+import dev.braid.blackbox.history.TrackedWindow;
 import dev.braid.blackbox.record.NodeClient.Reply;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
-/** Reads rows from one worker only, whatever its state, and classifies the replies. */
+/** Reads rows from one worker only, whatever its state. */
 final class WorkerReader {
   // A short timeout keeps recent requests in the socket of a paused worker for when it resumes.
   private static final Duration SINGLE_TIMEOUT = Duration.ofMillis(700);
@@ -23,38 +22,64 @@ final class WorkerReader {
   private static final long DEFAULT_SERVER_TIMEOUT_MILLIS =
       RecorderSettings.DEFAULT_BATCH_TIMEOUT.toMillis();
   private static final long FINAL_SERVER_TIMEOUT_MILLIS = 3000;
+  private static final int FINAL_BATCH_SIZE = 1000;
 
   private final String workerId;
   private final NodeClient client;
   private final String viewPath;
+  private final boolean hasWindows;
   private final long pollServerTimeoutMillis;
   private volatile long pollStartMillis = Long.MAX_VALUE;
 
-  WorkerReader(String workerId, URI url, RecorderSettings settings) {
+  private WorkerReader(String workerId, URI url, RecorderSettings settings, String view) {
     this.workerId = workerId;
     client = new NodeClient(url);
-    viewPath = "/v1/jobs/" + settings.job().name() + "/views/" + TrackedJob.VIEW;
+    viewPath = "/v1/jobs/" + settings.job().name() + "/views/" + view;
+    hasWindows = view.equals(TrackedWindow.VIEW);
     pollServerTimeoutMillis = settings.batchTimeout().toMillis();
   }
 
+  /** Returns a reader of {@code view} for each worker. */
+  static List<WorkerReader> createReaders(RecorderSettings settings, String view) {
+    return settings.workerUrls().entrySet().stream()
+        .map(worker -> new WorkerReader(worker.getKey(), worker.getValue(), settings, view))
+        .toList();
+  }
+
+  String getWorkerId() {
+    return workerId;
+  }
+
   Observation readRow(String key, long minVersion) throws InterruptedException {
+    return readSingleKey(key, NodeClient.encodeSegment(key), minVersion);
+  }
+
+  Observation readWindow(TrackedWindow window) throws InterruptedException {
+    String segments =
+        NodeClient.encodeSegment(window.key()) + "/" + Instant.ofEpochMilli(window.startMillis());
+    return readSingleKey(window.formatName(), segments, 0);
+  }
+
+  List<Observation> readLastWindows(String key, long untilMillis, int count)
+      throws InterruptedException {
+    List<TrackedWindow> windows = TrackedWindow.listWindows(key, untilMillis, count);
     String path =
-        "%s/rows/%s?timeout_ms=%d&min_version=%d"
+        "%s/windows/%s?last=%d&until=%d&timeout_ms=%d"
             .formatted(
-                viewPath, NodeClient.encodeSegment(key), SINGLE_SERVER_TIMEOUT_MILLIS, minVersion);
+                viewPath,
+                NodeClient.encodeSegment(key),
+                count,
+                untilMillis,
+                pollServerTimeoutMillis);
     long startMicros = RecorderClock.getMicros();
-    Optional<Reply> optionalReply = client.sendGet(path, SINGLE_TIMEOUT);
-    Request request = new Request(Kind.SINGLE, workerId, startMicros, minVersion);
-    if (optionalReply.isEmpty()) {
-      return request.createObservation(key, Outcome.FAILED, null, "");
-    }
-    Reply reply = optionalReply.get();
-    if (reply.status() == 200) {
-      return request.decodeRow(key, reply.parseJson());
-    }
-    return reply.status() == 404 && reply.body().contains("no events")
-        ? request.createObservation(key, Outcome.ABSENT, null, "")
-        : request.classifyError(key, reply);
+    Optional<Reply> reply = client.sendGet(path, BATCH_TIMEOUT);
+    return new CompletedRead(Kind.BATCH, workerId, startMicros, 0)
+        .decodeResults(
+            reply,
+            "windows",
+            windows.stream().map(TrackedWindow::formatName).toList(),
+            (index, result) ->
+                result.path("window_start").asLong() == windows.get(index).startMillis());
   }
 
   /** Returns whether a poll has been waiting for longer than the default timeout would let it. */
@@ -75,7 +100,23 @@ final class WorkerReader {
   }
 
   List<Observation> readFinalRows(List<String> keys) throws InterruptedException {
-    return readBatch(Kind.FINAL, keys, FINAL_SERVER_TIMEOUT_MILLIS);
+    List<Observation> observations = new ArrayList<>();
+    for (int start = 0; start < keys.size(); start += FINAL_BATCH_SIZE) {
+      List<String> batch = keys.subList(start, Math.min(keys.size(), start + FINAL_BATCH_SIZE));
+      observations.addAll(readBatch(Kind.FINAL, batch, FINAL_SERVER_TIMEOUT_MILLIS));
+    }
+    return observations;
+  }
+
+  private Observation readSingleKey(String key, String segments, long minVersion)
+      throws InterruptedException {
+    String path =
+        "%s/rows/%s?timeout_ms=%d&min_version=%d"
+            .formatted(viewPath, segments, SINGLE_SERVER_TIMEOUT_MILLIS, minVersion);
+    long startMicros = RecorderClock.getMicros();
+    Optional<Reply> reply = client.sendGet(path, SINGLE_TIMEOUT);
+    return new CompletedRead(Kind.SINGLE, workerId, startMicros, minVersion)
+        .decodeSingleReply(reply, key);
   }
 
   private List<Observation> readBatch(Kind kind, List<String> keys, long timeoutMillis)
@@ -83,61 +124,26 @@ final class WorkerReader {
     if (keys.isEmpty()) {
       return List.of();
     }
+    List<JsonNode> jsonKeys = keys.stream().map(this::encodeKey).toList();
     long startMicros = RecorderClock.getMicros();
     Optional<Reply> reply =
         client.sendPost(
             viewPath + "/batch-get",
-            Map.of("keys", keys, "timeout_ms", timeoutMillis),
+            Map.of("keys", jsonKeys, "timeout_ms", timeoutMillis),
             BATCH_TIMEOUT);
-    Request request = new Request(kind, workerId, startMicros, 0);
-    if (reply.isEmpty()) {
-      return List.of(request.createObservation("", Outcome.FAILED, null, ""));
-    }
-    JsonNode results = reply.get().parseJson().path("results");
-    if (reply.get().status() != 200 || results.size() != keys.size()) {
-      return List.of(request.classifyError("", reply.get()));
-    }
-    List<Observation> observations = new ArrayList<>();
-    for (int index = 0; index < keys.size(); index++) {
-      String key = keys.get(index);
-      JsonNode result = results.get(index);
-      boolean isInOrder = key.equals(result.path("key").textValue());
-      observations.add(
-          switch (isInOrder ? result.path("status").asText() : "") {
-            case "ok" -> request.decodeRow(key, result.path("row"));
-            case "absent" -> request.createObservation(key, Outcome.ABSENT, null, "");
-            case "unavailable" -> request.createObservation(key, Outcome.UNAVAILABLE, null, "");
-            default -> request.createObservation(key, Outcome.INVALID, null, result.toString());
-          });
-    }
-    return observations;
+    return new CompletedRead(kind, workerId, startMicros, 0)
+        .decodeResults(
+            reply,
+            "results",
+            keys,
+            (index, result) -> jsonKeys.get(index).equals(result.path("key")));
   }
 
-  /** A request that has just ended. */
-  private record Request(
-      Kind kind, String workerId, long startMicros, long endMicros, long minVersion) {
-    Request(Kind kind, String workerId, long startMicros, long minVersion) {
-      this(kind, workerId, startMicros, RecorderClock.getMicros(), minVersion);
+  private JsonNode encodeKey(String key) {
+    if (!hasWindows) {
+      return NodeClient.JSON.getNodeFactory().textNode(key);
     }
-
-    Observation decodeRow(String key, JsonNode row) {
-      try {
-        return createObservation(key, Outcome.ROW, TrackedJob.decodeRow(key, row), "");
-      } catch (IllegalArgumentException invalidRow) {
-        return createObservation(key, Outcome.INVALID, null, invalidRow.toString());
-      }
-    }
-
-    Observation classifyError(String key, Reply reply) {
-      boolean isCancelled = reply.status() == 409;
-      return isCancelled || (reply.status() == 503 && reply.hasRetryAfter())
-          ? createObservation(key, Outcome.UNAVAILABLE, null, "")
-          : createObservation(key, Outcome.INVALID, null, reply.toString());
-    }
-
-    Observation createObservation(String key, Outcome outcome, @Nullable Row row, String detail) {
-      return new Observation(
-          kind, workerId, key, startMicros, endMicros, minVersion, outcome, row, detail);
-    }
+    TrackedWindow window = TrackedWindow.parseName(key);
+    return NodeClient.JSON.createArrayNode().add(window.key()).add(window.startMillis());
   }
 }

@@ -1,5 +1,6 @@
 package dev.braid.blackbox.record;
 
+import dev.braid.blackbox.history.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -7,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the events, and knows their keys. Thread-safe.
@@ -37,11 +40,13 @@ final class Workload {
   }
 
   private final SplittableRandom random;
+  private final @Nullable EventTimes eventTimes;
   private final List<String> keyNames = new ArrayList<>();
   private final Map<String, List<Key>> pools = new HashMap<>();
   private final Map<String, Long> lastEventMillisOfWatchedKeys = new LinkedHashMap<>();
 
-  Workload(long seed) {
+  Workload(long seed, boolean hasEventTimes) {
+    eventTimes = hasEventTimes ? new EventTimes(seed) : null;
     random = new SplittableRandom(seed);
   }
 
@@ -70,8 +75,10 @@ final class Workload {
             ? key.eventCount - key.uncountedEventCount
             : TrackedJob.MAX_EVENTS_PER_KEY - ++key.uncountedEventCount;
     key.eventCount++;
+    long timeMillis =
+        eventTimes != null && key.isWatched ? eventTimes.drawTimeMillis() : Event.NO_TIME;
     return new PlannedEvent(
-        key.name, index, random.nextLong(-1_000_000, 1_000_000), isValid, partition);
+        key.name, index, random.nextLong(-1_000_000, 1_000_000), isValid, partition, timeMillis);
   }
 
   /** Returns the keys that measure freshness: hot keys and some cold ones, with recent events. */
@@ -90,6 +97,10 @@ final class Workload {
     return keyNames.isEmpty() || readerRandom.nextInt(20) == 0
         ? "unused-" + readerRandom.nextInt(100)
         : keyNames.get(readerRandom.nextInt(keyNames.size()));
+  }
+
+  List<String> drawKeyNames(RandomGenerator readerRandom, int keyCount) {
+    return Stream.generate(() -> drawKeyName(readerRandom)).limit(keyCount).toList();
   }
 
   private Key drawHotKey(String scope, int poolSize) {

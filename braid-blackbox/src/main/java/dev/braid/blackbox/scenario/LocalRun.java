@@ -59,7 +59,8 @@ public final class LocalRun {
       cluster.startCluster();
       RecorderSettings recorderSettings =
           new RecorderSettings(
-              new TrackedJob("blackbox", cluster.getKafka().getBootstrapServers()),
+              new TrackedJob(
+                  "blackbox", cluster.getKafka().getBootstrapServers(), settings.features()),
               cluster.getWorkerUrls(),
               settings.partitionCount(),
               settings.parallelism(),

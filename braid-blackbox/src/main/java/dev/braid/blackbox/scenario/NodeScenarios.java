@@ -9,6 +9,8 @@ import dev.braid.blackbox.record.KafkaClients;
 import dev.braid.blackbox.record.RecorderClock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionState;
 
@@ -18,6 +20,9 @@ final class NodeScenarios {
 
   /** Longer than a lease, with time for the rows that were in transit. */
   private static final long LEASE_EXPIRY_MILLIS = 3000;
+
+  private static final long COORDINATOR_REJOIN_MILLIS = 5000;
+  private static final int SIGTERM_EXIT_CODE = 143;
 
   private NodeScenarios() {}
 
@@ -128,6 +133,38 @@ final class NodeScenarios {
         "all tasks ran "
             + (RecorderClock.getMillis() - repairMillis)
             + " ms after the majority was back");
+  }
+
+  /** Follows the steps of a rolling restart in docs/operations.md. */
+  static void restartEachNode(LocalRun run) throws Exception {
+    FaultInjector injector = run.getInjector();
+    for (Node coordinator : run.cluster.getCoordinators()) {
+      run.checkFigure(
+          injector.terminateAndRestartNode(coordinator, TIMEOUT).isPresent(),
+          coordinator + " must exit on SIGTERM");
+      injector.waitForRecovery();
+      Thread.sleep(COORDINATOR_REJOIN_MILLIS);
+    }
+    for (Node worker : run.cluster.getWorkers()) {
+      long startMillis = RecorderClock.getMillis();
+      int exitCode = injector.terminateAndRestartNode(worker, TIMEOUT).orElse(-1);
+      injector.waitForRecovery();
+      run.checkFigure(
+          exitCode == SIGTERM_EXIT_CODE,
+          "%s exited with code %d, and was ready %d ms after SIGTERM"
+              .formatted(worker, exitCode, RecorderClock.getMillis() - startMillis));
+    }
+    Set<String> causes = new TreeSet<>();
+    RecorderClock.waitUntil(
+        TIMEOUT,
+        () ->
+            run.recorder
+                .getJobClient()
+                .getStatus()
+                .map(status -> causes.addAll(status.path("recoveries").findValuesAsText("cause")))
+                .isPresent());
+    run.checkFigure(
+        causes.equals(Set.of("planned_move")), "the causes of all recoveries are " + causes);
   }
 
   /** The restart of all nodes shows that the checkpoints are usable after the outage. */

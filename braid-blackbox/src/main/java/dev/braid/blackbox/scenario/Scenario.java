@@ -15,6 +15,7 @@ public enum Scenario {
   SINK_KILLED(NodeScenarios::killSinkInTransaction),
   COORDINATOR_LOST(NodeScenarios::loseEachCoordinator),
   MAJORITY_LOST(NodeScenarios::loseMajority),
+  ROLLING_RESTART(NodeScenarios::restartEachNode),
   STORAGE_OUTAGE(NodeScenarios::removeStorageForTwoMinutes),
   BACKLOG(BacklogScenario::failTasksDuringBacklog),
   PARTITIONS_ADDED(TopicScenarios::addAndSuspendPartitions),

@@ -9,10 +9,23 @@ import dev.braid.blackbox.history.Observation.Kind;
 import dev.braid.blackbox.history.Observation.Outcome;
 import dev.braid.blackbox.history.RejectedCountSample;
 import dev.braid.blackbox.history.Row;
+import dev.braid.blackbox.history.ViewObservation;
 import org.junit.jupiter.api.Test;
 
 class ExactlyOnceCheckerTest {
   private final HistoryFixture history = new HistoryFixture();
+
+  @Test
+  void findsAnAddedSinkThatLacksTheLastRow() {
+    history.observations.forEach(
+        observation ->
+            history.viewObservations.add(new ViewObservation("added-sink", observation)));
+    assertThat(history.findViolatedRules()).isEmpty();
+    history.viewObservations.removeIf(
+        entry -> entry.observation().kind() == Kind.TOPIC && entry.observation().getVersion() == 4);
+    assertThat(history.findViolatedRules())
+        .containsExactly("the last row in the topic lacks events");
+  }
 
   @Test
   void acceptsACorrectHistory() {

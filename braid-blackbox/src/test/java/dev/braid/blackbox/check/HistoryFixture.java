@@ -2,6 +2,7 @@ package dev.braid.blackbox.check;
 
 import dev.braid.blackbox.history.Ending;
 import dev.braid.blackbox.history.Event;
+import dev.braid.blackbox.history.ExpiredCountSample;
 import dev.braid.blackbox.history.Fault;
 import dev.braid.blackbox.history.History;
 import dev.braid.blackbox.history.InputRecord;
@@ -13,6 +14,7 @@ import dev.braid.blackbox.history.RejectedCountSample;
 import dev.braid.blackbox.history.Row;
 import dev.braid.blackbox.history.TaskSample;
 import dev.braid.blackbox.history.TaskSample.Task;
+import dev.braid.blackbox.history.ViewObservation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,10 +31,13 @@ final class HistoryFixture {
   static final String KEY = "k";
   static final String READER = "worker-0";
   static final long AMOUNT = 7;
+  private static final long EVENT_TIME_MILLIS = 10_000;
 
   final List<Event> events = new ArrayList<>();
   final List<InputRecord> inputRecords = new ArrayList<>();
   final List<Observation> observations = new ArrayList<>();
+  final List<ViewObservation> viewObservations = new ArrayList<>();
+  final List<ExpiredCountSample> expiredCounts = new ArrayList<>();
   final List<TaskSample> taskSamples = new ArrayList<>();
   final List<RejectedCountSample> rejectedCounts = new ArrayList<>();
   final List<Fault> faults = new ArrayList<>();
@@ -70,7 +75,8 @@ final class HistoryFixture {
             index,
             outcome,
             toMicros(seconds - 0.01),
-            acknowledgedMicros));
+            acknowledgedMicros,
+            EVENT_TIME_MILLIS));
     if (isAcknowledged) {
       inputRecords.add(new InputRecord(KEY, index, index));
     }
@@ -132,7 +138,8 @@ final class HistoryFixture {
             6,
             Event.Outcome.ACKNOWLEDGED,
             toMicros(startSeconds),
-            toMicros(endSeconds)));
+            toMicros(endSeconds),
+            Event.NO_TIME));
     inputRecords.add(new InputRecord(KEY, 6, 6));
     rejectedCounts.add(new RejectedCountSample(toMicros(91), 2));
   }
@@ -158,6 +165,8 @@ final class HistoryFixture {
         events,
         inputRecords,
         observations,
+        viewObservations,
+        expiredCounts,
         taskSamples,
         rejectedCounts,
         paths,

@@ -44,7 +44,7 @@ class TrackedJobTest {
     for (int index : indexes) {
       JsonNode event =
           NodeClient.JSON.readTree(
-              TrackedJob.encodeEvent(new PlannedEvent("k", index, 7, true, 0)));
+              TrackedJob.encodeEvent(new PlannedEvent("k", index, 7, true, 0, 0)));
       row.put("total", row.path("total").asLong() + event.path("amount").asLong());
       for (int word = 0; word < 48; word++) {
         row.put("w" + word, row.path("w" + word).asLong() + event.path("bw" + word).asLong());
