@@ -35,6 +35,11 @@ record TaskLoops(List<HostLoop> hostLoops) implements LocalTasks {
     return CoreWiring.offerMessage(target.loop(), packet, target.host()::handlePacket);
   }
 
+  /** Returns the longest {@link EventLoop#measureBusyNanos} of any loop. */
+  long measureMaxBusyNanos() {
+    return hostLoops.stream().mapToLong(host -> host.loop().measureBusyNanos()).max().orElse(0);
+  }
+
   @Override
   public Executor getLoop(int loopIndex) {
     return hostLoops.get(loopIndex).loop();

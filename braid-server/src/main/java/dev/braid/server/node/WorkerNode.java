@@ -95,7 +95,8 @@ public final class WorkerNode {
       hostLoops.add(startHost(loopIndex, resources));
     }
     taskLoops = new TaskLoops(List.copyOf(hostLoops));
-    warmUp = new WorkerWarmUp(runtime.startLoop("warm-up"), kafka, background, chunkBudget);
+    warmUp =
+        new WorkerWarmUp(runtime.startLoop("warm-up"), kafka, background, chunkBudget, taskLoops);
     // Opened last, so it closes first: the coordinators must not restart stopping tasks here.
     heartbeatLoop = runtime.startLoop("heartbeat");
     agent =

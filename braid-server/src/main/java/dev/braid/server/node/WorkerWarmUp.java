@@ -43,12 +43,17 @@ final class WorkerWarmUp {
   /** This many suffice at the second attempt that finds them, since the input is then slow. */
   private static final long MIN_SLOW_INPUT_OFFSET_COUNT = 25_000;
 
+  /** A task loop that has not been idle for this long has no time to spare. */
+  private static final long SATURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final EventLoop loop;
   private final Connectors connectors;
   private final ChunkBudget chunkBudget;
+  private final TaskLoops taskLoops;
   private final WarmUpEnvironment environment;
   private @Nullable JobTopology topology;
   private @Nullable WarmUpJob job;
@@ -57,9 +62,15 @@ final class WorkerWarmUp {
   private int workerCount;
   private long nextAttemptNanos = Clock.NEVER;
   private long startNanos;
+  private long pauseEndNanos = Long.MIN_VALUE;
 
   WorkerWarmUp(
-      EventLoop loop, KafkaConnectors kafka, BackgroundPool background, ChunkBudget chunkBudget) {
+      EventLoop loop,
+      KafkaConnectors kafka,
+      BackgroundPool background,
+      ChunkBudget chunkBudget,
+      TaskLoops taskLoops) {
+    this.taskLoops = taskLoops;
     this.loop = loop;
     this.connectors = kafka.createConnectors(loop);
     this.chunkBudget = chunkBudget;
@@ -94,9 +105,20 @@ final class WorkerWarmUp {
 
   private long step() {
     long nowNanos = environment.clock().getNanos();
+    if (job != null && nowNanos - startNanos >= TIMEOUT_NANOS) {
+      endWarmUp();
+      return Clock.NEVER;
+    }
+    // The warm-up takes a core, and makes the compiler discard the running tasks' code.
+    if (nowNanos >= pauseEndNanos && taskLoops.measureMaxBusyNanos() > SATURATION_NANOS) {
+      pauseEndNanos = nowNanos + PAUSE_NANOS;
+    }
+    if (nowNanos < pauseEndNanos) {
+      return pauseEndNanos;
+    }
     if (job != null) {
       long deadlineNanos = job.step();
-      if (job.isFinished() || nowNanos - startNanos >= TIMEOUT_NANOS) {
+      if (job.isFinished()) {
         endWarmUp();
       }
       return Math.min(deadlineNanos, startNanos + TIMEOUT_NANOS);

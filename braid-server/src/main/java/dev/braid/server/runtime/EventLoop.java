@@ -44,6 +44,9 @@ public final class EventLoop implements Executor, AutoCloseable {
   private StateMachine stateMachine = () -> Clock.NEVER;
   private volatile boolean isClosed;
 
+  /** When the loop last stopped waiting for work, or {@link Clock#NEVER} while it waits. */
+  private volatile long busySinceNanos = Clock.NEVER;
+
   private EventLoop(String name, Clock clock) {
     this.clock = clock;
     thread = FatalErrors.createThreadFactory(name).newThread(this::runUntilClosed);
@@ -108,6 +111,12 @@ public final class EventLoop implements Executor, AutoCloseable {
     return result;
   }
 
+  /** Returns for how long the loop has had work without interruption. Thread-safe. */
+  public long measureBusyNanos() {
+    long sinceNanos = busySinceNanos;
+    return sinceNanos == Clock.NEVER ? 0 : clock.getNanos() - sinceNanos;
+  }
+
   Thread getThread() {
     return thread;
   }
@@ -145,7 +154,13 @@ public final class EventLoop implements Executor, AutoCloseable {
         ioLoop.runNow(PHASE_LIMIT_NANOS);
       } else {
         long sleepNanos = Math.min(deadlineNanos - nowNanos, MAX_SLEEP_NANOS);
+        if (inbox.isEmpty()) {
+          busySinceNanos = Clock.NEVER;
+        }
         ioLoop.run(sleepNanos + ROUND_UP_NANOS, PHASE_LIMIT_NANOS);
+        if (busySinceNanos == Clock.NEVER) {
+          busySinceNanos = clock.getNanos();
+        }
       }
       boolean hasRunEntries = runInbox();
       if (!isClosed && (hasRunEntries || deadlineNanos <= clock.getNanos())) {

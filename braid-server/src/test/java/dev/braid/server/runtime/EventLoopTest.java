@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -82,6 +83,24 @@ class EventLoopTest {
     loop.setStateMachine(() -> 0);
     assertThat(loop.submitQuery(() -> 1).join()).isEqualTo(1);
     assertThat(loop.submitQuery(() -> 2).join()).isEqualTo(2);
+  }
+
+  @Test
+  void busyTimeSpansStepsAndEndsWhenTheLoopWaits() throws InterruptedException {
+    waitUntil(() -> loop.measureBusyNanos() == 0);
+
+    loop.setStateMachine(() -> 0);
+    waitUntil(() -> loop.measureBusyNanos() > TimeUnit.MILLISECONDS.toNanos(100));
+
+    loop.setStateMachine(() -> Clock.NEVER);
+    waitUntil(() -> loop.measureBusyNanos() == 0);
+  }
+
+  /** The class's timeout fails a test whose {@code condition} never holds. */
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(1);
+    }
   }
 
   @Test
