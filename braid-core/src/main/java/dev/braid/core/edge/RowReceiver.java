@@ -114,6 +114,11 @@ public final class RowReceiver implements Subscriptions.Receiver {
     return isOpen ? subscriptions.step(nowNanos) : Clock.NEVER;
   }
 
+  /** Returns whether a sender has sent nothing yet on its current subscription. */
+  public boolean hasUnansweredEdges() {
+    return subscriptions.hasUnansweredEdges();
+  }
+
   public int getEdgeCount() {
     return senders.size();
   }

@@ -97,6 +97,10 @@ final class Subscriptions {
     return isCurrent;
   }
 
+  boolean hasUnansweredEdges() {
+    return !unansweredEdges.isEmpty();
+  }
+
   boolean isCurrent(int edge, long subscriptionId) {
     return edge >= 0 && edge < serialNumbers.length && getId(edge) == subscriptionId;
   }

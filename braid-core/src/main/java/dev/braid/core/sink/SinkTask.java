@@ -113,8 +113,10 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     if (!isInitialized) {
       return isStarted && !isBusy ? maybeInitialize(nowNanos) : Clock.NEVER;
     }
-    filter.maybeStartScan(edge -> openFrames.stream().anyMatch(open -> open.edge() == edge));
-    long deadline = owners.step(nowNanos);
+    long deadline =
+        filter.maybeStartScan(
+            nowNanos, edge -> openFrames.stream().anyMatch(open -> open.edge() == edge));
+    deadline = Math.min(deadline, owners.step(nowNanos));
     if (encodedBatch != null) {
       commitBatch(encodedBatch);
     }

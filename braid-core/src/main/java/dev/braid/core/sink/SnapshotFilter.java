@@ -1,5 +1,6 @@
 package dev.braid.core.sink;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.edge.RowReceiver;
@@ -46,6 +47,7 @@ final class SnapshotFilter {
   private final Set<Integer> scanningEdges = new TreeSet<>();
 
   private boolean isScanning;
+  private long lingerEndNanos = Clock.NEVER;
 
   private record Scan(long[] fromOffsets, long[] toOffsets, WrittenVersions versions) {}
 
@@ -92,12 +94,14 @@ final class SnapshotFilter {
 
   /**
    * Passes on the held frames that a scan covers, and starts one scan for the others and for the
-   * announced snapshots. Both wait while their owner has rows in the open transaction.
+   * announced snapshots. Both wait while their owner has rows in the open transaction. Returns the
+   * time of the next call.
    */
-  void maybeStartScan(IntPredicate isInOpenTransaction) {
+  long maybeStartScan(long nowNanos, IntPredicate isInOpenTransaction) {
     heldFrames.removeIf(held -> !owners.isCurrent(held.edge(), held.frame()));
     if (heldFrames.isEmpty() && announcedOffsets.isEmpty()) {
-      return;
+      lingerEndNanos = Clock.NEVER;
+      return Clock.NEVER;
     }
     Map<Integer, long[]> neededOffsets = new TreeMap<>(announcedOffsets);
     for (Iterator<SinkFrame> iterator = heldFrames.iterator(); iterator.hasNext(); ) {
@@ -117,10 +121,18 @@ final class SnapshotFilter {
       }
     }
     neededOffsets.keySet().removeIf(isInOpenTransaction::test);
-    if (!isScanning && !neededOffsets.isEmpty()) {
-      announcedOffsets.keySet().removeAll(neededOffsets.keySet());
-      scanTopic(neededOffsets);
+    if (isScanning || neededOffsets.isEmpty()) {
+      return Clock.NEVER;
     }
+    // Owners that failed together answer at about the same time, and should share the scan.
+    lingerEndNanos =
+        Math.min(lingerEndNanos, nowNanos + context.getSettings().getMaxRetryIntervalNanos());
+    if (owners.hasUnansweredEdges() && nowNanos < lingerEndNanos) {
+      return lingerEndNanos;
+    }
+    announcedOffsets.keySet().removeAll(neededOffsets.keySet());
+    scanTopic(neededOffsets);
+    return Clock.NEVER;
   }
 
   private boolean mayRepeatRows(SinkFrame held) {
