@@ -9,17 +9,37 @@ import dev.braid.core.routing.HotSetHistory;
 import dev.braid.core.task.TaskContext;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Derives batches again that the output buffer lacks (R3). It always works on the lowest offset
- * that a receiver waits for, so all who wait share one pass. Decoding runs off the event loop, one
- * piece at a time. With nobody waiting, it refills the buffer of a restarted source.
+ * that a receiver waits for, so all who wait share one pass. Decoding runs off the event loop, in
+ * pieces, several at a time while the {@link ChunkBudget} allows it. With nobody waiting, it
+ * refills the buffer of a restarted source.
  */
 final class Backfill {
   private static final long NONE = Long.MAX_VALUE;
+  private static final int MAX_CONCURRENT_PIECE_COUNT = 3;
+
+  private static final class Piece {
+    final long fromOffset;
+    final long toOffset;
+
+    /** Whether the gap in the buffer continues at {@code toOffset}. */
+    boolean hasSuccessor;
+
+    @Nullable List<DeltaBatch> batches;
+
+    Piece(long fromOffset, long toOffset, boolean hasSuccessor) {
+      this.fromOffset = fromOffset;
+      this.toOffset = toOffset;
+      this.hasSuccessor = hasSuccessor;
+    }
+  }
 
   private final TaskContext context;
   private final Receivers receivers;
@@ -28,12 +48,16 @@ final class Backfill {
   private final BackfillHotSets hotSets;
   private final BackfillReader reader;
   private final LeaderEpochHistory leaderEpochs;
+  private final ChunkBudget budget;
 
   /** Where this epoch began to read. */
   private final long liveStartOffset;
 
-  private @Nullable BatchBuilder builder;
-  private boolean isDeriving;
+  /** Consecutive pieces that are not in the buffer yet. Each but the first has a permit. */
+  private final ArrayDeque<Piece> pieces = new ArrayDeque<>(0);
+
+  private final ArrayDeque<BatchBuilder> idleBuilders = new ArrayDeque<>(0);
+  private int permitCount;
   private long refillNanos;
   private long pieceFromOffset;
   private long pieceToOffset;
@@ -47,7 +71,9 @@ final class Backfill {
       DeltaSender sender,
       OutputBuffer buffer,
       HotSetHistory history,
-      LeaderEpochHistory leaderEpochs) {
+      LeaderEpochHistory leaderEpochs,
+      ChunkBudget budget) {
+    this.budget = budget;
     this.leaderEpochs = leaderEpochs;
     this.context = context;
     this.receivers = receivers;
@@ -71,9 +97,12 @@ final class Backfill {
   }
 
   long step(long nowNanos) {
-    if (isDeriving) {
-      return Clock.NEVER;
-    }
+    long deadlineNanos = pieces.isEmpty() ? maybeStartPiece(nowNanos) : Clock.NEVER;
+    readAhead();
+    return deadlineNanos;
+  }
+
+  private long maybeStartPiece(long nowNanos) {
     if (buffer.hasEvicted() && nowNanos < pieceExpiryNanos && isPieceInUse()) {
       return pieceExpiryNanos;
     }
@@ -81,7 +110,7 @@ final class Backfill {
     long waitedOffset = findWaitedOffset();
     long offset = waitedOffset != NONE ? waitedOffset : findRefillOffset(nowNanos);
     if (offset != NONE) {
-      readPiece(offset, waitedOffset != NONE);
+      readPiece(offset, waitedOffset != NONE, failure -> refuseReceivers(offset, failure));
       return Clock.NEVER;
     }
     if (receivers.findNextBehind(0) < 0 || nowNanos >= pieceExpiryNanos) {
@@ -92,7 +121,8 @@ final class Backfill {
 
   void close() {
     reader.close();
-    builder = null;
+    idleBuilders.clear();
+    releasePermits(0);
   }
 
   /** Returns whether a receiver has yet to get the last piece, which the next one may evict. */
@@ -146,7 +176,44 @@ final class Backfill {
     return gapStart;
   }
 
-  private void readPiece(long fromOffset, boolean isWaitedFor) {
+  /** Starts the pieces after the last one, while the lowest waiting receiver needs the first. */
+  private void readAhead() {
+    while (canReadAhead() && acquirePermits(pieces.size())) {
+      Piece last = pieces.getLast();
+      // A read that fails here fails again once a receiver waits for its offset.
+      if (!readPiece(last.toOffset, true, failure -> last.hasSuccessor = false)) {
+        break;
+      }
+    }
+    releasePermits(Math.max(0, pieces.size() - 1));
+  }
+
+  private boolean canReadAhead() {
+    return !pieces.isEmpty()
+        && pieces.size() < MAX_CONCURRENT_PIECE_COUNT
+        && pieces.getLast().hasSuccessor
+        && hotSets.isInHistory(pieces.getLast().toOffset)
+        && !buffer.hasEvicted()
+        && findWaitedOffset() == pieces.getFirst().fromOffset;
+  }
+
+  private boolean acquirePermits(int neededCount) {
+    while (permitCount < neededCount && budget.tryAcquireChunk()) {
+      permitCount++;
+    }
+    return permitCount >= neededCount;
+  }
+
+  private void releasePermits(int keptCount) {
+    if (permitCount > keptCount) {
+      budget.releaseChunks(permitCount - keptCount);
+      permitCount = keptCount;
+    }
+  }
+
+  /** Returns whether a piece has started. */
+  private boolean readPiece(
+      long fromOffset, boolean isWaitedFor, Consumer<PermanentFailureException> onReadFailure) {
     long readOffset = hotSets.findReadOffset(fromOffset);
     long gapEnd =
         Math.min(
@@ -156,14 +223,19 @@ final class Backfill {
     try {
       records = reader.pollPiece(readOffset, gapEnd);
     } catch (PermanentFailureException failure) {
-      refuseReceivers(fromOffset, failure);
-      return;
+      onReadFailure.accept(failure);
+      return false;
     }
     records.forEach(leaderEpochs::checkBatch);
-    if (!records.isEmpty()) {
-      long toOffset = Math.min(records.get(records.size() - 1).toOffset(), gapEnd);
-      derivePiece(records, fromOffset, toOffset, isWaitedFor);
+    if (records.isEmpty()) {
+      return false;
     }
+    long toOffset = Math.min(records.get(records.size() - 1).toOffset(), gapEnd);
+    derivePiece(
+        records,
+        new Piece(fromOffset, toOffset, fromOffset < toOffset && toOffset < gapEnd),
+        isWaitedFor);
+    return true;
   }
 
   /** Stops only the receivers that need the lost records. The others are unaffected. */
@@ -186,34 +258,44 @@ final class Backfill {
   }
 
   /** The records before {@code fromOffset} yield only hot sets, no batch. */
-  private void derivePiece(
-      List<RecordBatch> records, long fromOffset, long toOffset, boolean isWaitedFor) {
-
-    if (builder == null) {
-      builder = new BatchBuilder(context.getTopology(), context.getId().index());
-    }
-    BatchBuilder pieceBuilder = builder;
+  private void derivePiece(List<RecordBatch> records, Piece piece, boolean isWaitedFor) {
+    long fromOffset = piece.fromOffset;
+    long toOffset = piece.toOffset;
+    BatchBuilder pieceBuilder =
+        idleBuilders.isEmpty()
+            ? new BatchBuilder(context.getTopology(), context.getId().index())
+            : idleBuilders.removeLast();
     hotSets.preparePiece(pieceBuilder, fromOffset, toOffset);
     long previousRecordCount = pieceBuilder.getRecordCount();
     LongSortedSet cuts = listCursorsBetween(fromOffset, toOffset);
     cuts.add(Math.min(fromOffset, toOffset));
     cuts.add(toOffset);
     int maxBatchDeltas = context.getSettings().maxBatchDeltas();
-    isDeriving = true;
+    pieces.add(piece);
     context.computeInBackground(
         () -> BatchCutter.buildBatches(pieceBuilder, records, cuts, maxBatchDeltas),
         batches -> {
-          isDeriving = false;
+          piece.batches = batches;
           backfilledRecordCount +=
               isWaitedFor ? pieceBuilder.getRecordCount() - previousRecordCount : 0;
-          pieceFromOffset = fromOffset;
-          pieceToOffset = toOffset;
-          pieceExpiryNanos = context.getNanos() + context.getSettings().activityTimeoutNanos();
-          buffer.pinRange(fromOffset, toOffset);
-          batches.stream()
-              .filter(batch -> batch.fromOffset() >= fromOffset)
-              .forEach(buffer::addBatch);
+          idleBuilders.add(pieceBuilder);
+          bufferDerivedPieces();
         });
+  }
+
+  private void bufferDerivedPieces() {
+    for (Piece piece = pieces.peek();
+        piece != null && piece.batches != null;
+        piece = pieces.peek()) {
+      pieces.remove();
+      pieceFromOffset = piece.fromOffset;
+      pieceToOffset = piece.toOffset;
+      pieceExpiryNanos = context.getNanos() + context.getSettings().activityTimeoutNanos();
+      buffer.pinRange(pieceFromOffset, pieceToOffset);
+      piece.batches.stream()
+          .filter(batch -> batch.fromOffset() >= pieceFromOffset)
+          .forEach(buffer::addBatch);
+    }
   }
 
   /** Returns the cursors of receivers that are behind, within the exclusive bounds. */

@@ -102,7 +102,8 @@ final class BackfillHotSets {
     return offset;
   }
 
-  private boolean isInHistory(long offset) {
+  /** Returns whether a piece can start at {@code offset} without the detector. */
+  boolean isInHistory(long offset) {
     return history.hasHotSet(offset / policy.blockSize());
   }
 

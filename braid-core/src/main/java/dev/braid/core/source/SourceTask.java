@@ -119,7 +119,14 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         new DeltaSender(context, receivers, buffer, this::describeProgress, trimOffset, position);
     this.backfill =
         new Backfill(
-            context, input, receivers, sender, buffer, observer.getHistory(), leaderEpochs);
+            context,
+            input,
+            receivers,
+            sender,
+            buffer,
+            observer.getHistory(),
+            leaderEpochs,
+            chunkBudget);
     this.reader =
         new LiveReader(
             context,
