@@ -80,7 +80,8 @@ class ExpiryScheduleTest {
     }
     put.stopMatching();
     var successorPuts = holdOwnerPuts();
-    var frames = job.holdPackets(MessageType.DELTA_FRAME, List.of(ScriptedJob.SOURCE));
+    var frames =
+        job.holdPackets(MessageType.DELTA_FRAME, List.of(TaskId.ofSource(0), TaskId.ofSource(1)));
     job.restartTasks(job.owner);
     if (complication == Complication.SLOW_REPLAY) {
       successorPuts.releaseItems();
