@@ -127,8 +127,14 @@ record Call(Syntax syntax, String name, List<Syntax> arguments, @Nullable Syntax
 
     private void checkNextToken(boolean isExpected) throws JobFileException {
       if (!isExpected) {
+        boolean isDistinctCount =
+            name.equalsIgnoreCase("COUNT") && current.next.image.equalsIgnoreCase("DISTINCT");
         throw new JobFileException(
-            current.next, quoteText(current.next.image) + " is not supported in a call of " + name);
+            current.next,
+            quoteText(current.next.image)
+                + " is not supported in a call of "
+                + name
+                + (isDistinctCount ? "; use APPROX_COUNT_DISTINCT" : ""));
       }
     }
 

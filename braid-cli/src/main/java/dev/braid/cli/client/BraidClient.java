@@ -10,6 +10,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,13 @@ public final class BraidClient {
       return probe.sendTo(node, Credentials.ofEnvironment()).statusCode()
           == HttpURLConnection.HTTP_OK;
     } catch (IOException e) {
+      if (e.getCause() instanceof CertificateException) {
+        throw new CommandException(
+            "the certificate of "
+                + node
+                + " is not trusted; set BRAID_CA_FILE to a file with the output of `braid ca-certificate`",
+            e);
+      }
       return false;
     }
   }

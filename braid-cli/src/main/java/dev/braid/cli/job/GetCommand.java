@@ -4,10 +4,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Json;
+import dev.braid.cli.client.ApiException;
 import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.client.KeyResult;
 import dev.braid.cli.cluster.ClientOptions;
 import dev.braid.cli.output.OutputOptions;
 import dev.braid.cli.output.Table;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -91,12 +94,24 @@ public final class GetCommand implements Runnable {
           result -> Instant.ofEpochMilli(result.path("window_start").asLong()));
     } else {
       List<?> requestedKeys = hasJsonKeys ? keys.stream().map(GetCommand::parseKey).toList() : keys;
-      JsonNode results = Json.MAPPER.valueToTree(client.getRows(job, view, requestedKeys, timeout));
+      JsonNode results = Json.MAPPER.valueToTree(readRows(client, requestedKeys));
       printResponse(
           Json.MAPPER.createObjectNode().set("results", results),
           results,
           "KEY",
           result -> result.path("key"));
+    }
+  }
+
+  private List<KeyResult> readRows(BraidClient client, List<?> requestedKeys) {
+    try {
+      return client.getRows(job, view, requestedKeys, timeout);
+    } catch (ApiException e) {
+      if (hasJsonKeys || e.getStatusCode() != HttpURLConnection.HTTP_BAD_REQUEST) {
+        throw e;
+      }
+      throw new CommandException(
+          e.getMessage() + ". For a key of several values, write --json-keys '[\"a\",1]'", e);
     }
   }
 

@@ -23,10 +23,14 @@ export function renderSummary(job, cluster) {
   renderIfChanged(getElement("summary"), items, () => items.map(([style, text]) => createSpan(style, text)));
 }
 
-export function renderFailures({ failures }) {
+export function renderFailures({ failures, accepted_gaps: gaps }) {
   const lines = failures.slice(0, MAX_FAILURE_COUNT).map(({ task, cause }) => `${task} has stopped: ${cause}`);
   if (failures.length > lines.length) {
     lines.push("More tasks have stopped. `braid status JOB` lists them.");
+  }
+  if (gaps.length > 0) {
+    const { partition, loss } = gaps.at(-1);
+    lines.push(`Rows may lack records. Accepted gaps: ${gaps.length}. The latest, in partition ${partition}: ${loss}.`);
   }
   renderIfChanged(getElement("failures"), lines, () =>
     lines.map((line) => createElement("p", { className: "banner" }, line)),

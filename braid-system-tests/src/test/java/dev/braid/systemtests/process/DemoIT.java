@@ -10,9 +10,11 @@ class DemoIT {
   @TempDir Path directory;
 
   @Test
-  void demoEndsByItselfWithExactCountsAndLeavesNoProcess() {
+  void demoIgnoresNodeVariablesEndsWithExactCountsAndLeavesNoProcess() {
     BraidScript braid =
         new BraidScript(directory)
+            .withVariable("BRAID_CLUSTER_SECRET", "s".repeat(32))
+            .withVariable("BRAID_CONFIG", "missing.toml")
             .withVariable("BRAID_JAVA_OPTIONS", "-Djava.io.tmpdir=" + directory);
 
     String output = braid.runCommand("demo", "--duration", "10s").expectSuccess();
