@@ -28,6 +28,13 @@ import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,7 +70,7 @@ class SecuredKafkaIT {
     broker.start(createBrokerSettings(broker.getAddress()));
     broker.waitUntilReady();
     createScramUser();
-
+    grantDocumentedPermissions();
     Path passwordFile = Files.writeString(directory.resolve("password"), "value=" + PASSWORD);
     cluster.kafkaSettings =
         List.of(
@@ -172,6 +179,10 @@ class SecuredKafkaIT {
           prefix + ".plain.sasl.jaas.config", PLAIN_MODULE + " user_braid=\"" + PASSWORD + "\";");
       settings.put(prefix + ".scram-sha-512.sasl.jaas.config", SCRAM_MODULE + ";");
     }
+    settings.put(
+        "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
+    settings.put("super.users", "User:ANONYMOUS");
+    settings.put("ssl.principal.mapping.rules", "RULE:^.*$/braid/");
     settings.put("listeners", listeners.toString());
     settings.put("advertised.listeners", listeners.toString());
     settings.put("listener.security.protocol.map", protocols.toString());
@@ -194,6 +205,33 @@ class SecuredKafkaIT {
           .all()
           .get();
     }
+  }
+
+  /** Grants what docs/kafka.md lists. The test's own clients are anonymous, and may do anything. */
+  private static void grantDocumentedPermissions() throws Exception {
+    List<AclBinding> bindings = new ArrayList<>();
+    for (String topic : LISTENERS) {
+      bindings.addAll(allowOperations(ResourceType.TOPIC, topic, "Read Describe Describe_Configs"));
+      bindings.addAll(allowOperations(ResourceType.TOPIC, topic + "-results", "Write Create"));
+    }
+    bindings.addAll(allowOperations(ResourceType.GROUP, "braid-", "Read"));
+    bindings.addAll(allowOperations(ResourceType.TRANSACTIONAL_ID, "braid-", "Write Describe"));
+    try (Admin admin =
+        Admin.create(Map.of("bootstrap.servers", cluster.kafka.getBootstrapServers()))) {
+      admin.createAcls(bindings).all().get();
+    }
+  }
+
+  private static List<AclBinding> allowOperations(
+      ResourceType type, String prefix, String operations) {
+    return Stream.of(operations.split(" "))
+        .map(
+            name ->
+                new AclBinding(
+                    new ResourcePattern(type, prefix, PatternType.PREFIXED),
+                    new AccessControlEntry(
+                        "User:braid", "*", AclOperation.fromString(name), AclPermissionType.ALLOW)))
+        .toList();
   }
 
   private static KafkaSettings parseSettings(String listener, String authority, String lines)

@@ -41,9 +41,11 @@ public record FetchedRecords(
 
   /**
    * Verifies the checksums, and leaves out transaction markers and aborted batches. The range ends
-   * where the leader epoch changes, and where batches with missing offsets begin or end.
+   * where the leader epoch changes, and before a batch that is unreadable. If it {@code
+   * isolatesLosses}, it also ends where batches with missing offsets begin or end.
    */
-  static FetchedRecords parseResponse(PartitionData response, long fromOffset) {
+  static FetchedRecords parseResponse(
+      PartitionData response, long fromOffset, boolean isolatesLosses) {
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(response);
     byte[] array = records.buffer().array();
     int batchStart = records.buffer().arrayOffset() + records.buffer().position();
@@ -67,13 +69,23 @@ public record FetchedRecords(
               || batch.countOrNull() != batch.nextOffset() - batch.baseOffset();
       if (toOffset > fromOffset
           && (batch.partitionLeaderEpoch() != lastLeaderEpoch
-              || lacksOffsets != hasMissingOffsets)) {
+              || (isolatesLosses && lacksOffsets != hasMissingOffsets))) {
         break;
       }
-      batch.ensureValid();
+      if (!batch.isValid()) {
+        if (toOffset > fromOffset) {
+          break;
+        }
+        throw new PermanentFailureException(
+            "the batch at offset " + batch.baseOffset() + " has a wrong checksum",
+            Diagnosis.ofRange(
+                Diagnosis.Kind.UNREADABLE,
+                fromOffset,
+                Math.max(fromOffset + 1, findBatchEnd(response, batch))));
+      }
       boolean isCommittedData = aborts.acceptBatch(batch);
       if (batch.nextOffset() > toOffset) {
-        hasMissingOffsets = lacksOffsets;
+        hasMissingOffsets |= lacksOffsets;
         toOffset = batch.nextOffset();
         lastLeaderEpoch = batch.partitionLeaderEpoch();
         if (isCommittedData) {
@@ -103,6 +115,16 @@ public record FetchedRecords(
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
         /* hasMissingOffsets= */ true,
         /* hasBacklog= */ true);
+  }
+
+  /** Prefers the start of the next batch, because the corrupt one's length may be wrong. */
+  private static long findBatchEnd(PartitionData response, RecordBatch corrupt) {
+    for (RecordBatch batch : FetchResponse.recordsOrFail(response).batches()) {
+      if (batch.baseOffset() > corrupt.baseOffset()) {
+        return batch.baseOffset();
+      }
+    }
+    return Math.min(corrupt.nextOffset(), response.lastStableOffset());
   }
 
   private static long findOldFormatEnd(MemoryRecords records) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -38,10 +39,14 @@ public final class PartitionFetcher {
   private static final int LONG_POLL_MILLIS = 500;
   private static final int TIMEOUT_MILLIS = 5000;
 
+  /** Fewer unreadable responses in a row may be errors of the network. */
+  private static final int MAX_UNREADABLE_COUNT = 3;
+
   private final TopicClient client;
   private final int partition;
   private final MissingOffsets missingOffsets;
   private long nextOffset;
+  private int unreadableCount;
 
   /**
    * Lets the leader notice that its log no longer holds what was read before {@code nextOffset}.
@@ -128,8 +133,13 @@ public final class PartitionFetcher {
   private FetchedRecords parseRecords(PartitionData data) {
     FetchedRecords records;
     try {
-      records = FetchedRecords.parseResponse(data, nextOffset);
+      records =
+          FetchedRecords.parseResponse(data, nextOffset, missingOffsets == MissingOffsets.FAIL);
+      unreadableCount = 0;
     } catch (PermanentFailureException failure) {
+      if (++unreadableCount < MAX_UNREADABLE_COUNT) {
+        throw new CorruptRecordException(failure);
+      }
       throw new PermanentFailureException(
           "Cannot read " + describePartition() + ": " + failure.getMessage(),
           failure.getDiagnosis(),

@@ -3,6 +3,7 @@ package dev.braid.connectors.kafka.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Random;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -89,7 +89,13 @@ class FetchedRecordsTest {
     MemoryRecords records = createBatch(0);
     records.buffer().put(records.sizeInBytes() - 2, (byte) 0x55);
 
-    assertThatThrownBy(() -> parseBatches(0, records)).isInstanceOf(CorruptRecordException.class);
+    assertThatThrownBy(() -> parseBatches(0, records)).hasMessageContaining("wrong checksum");
+    assertThatThrownBy(() -> parseBatches(0, records, createBatch(1)))
+        .isInstanceOfSatisfying(
+            PermanentFailureException.class,
+            failure ->
+                assertThat(failure.getDiagnosis())
+                    .isEqualTo(Diagnosis.ofRange(Diagnosis.Kind.UNREADABLE, 0, 1)));
   }
 
   @Test
@@ -158,7 +164,9 @@ class FetchedRecordsTest {
     ByteBuffer buffer = ByteBuffer.allocate(prefixBytes + sizeBytes).position(prefixBytes).slice();
     Arrays.stream(batches).forEach(batch -> buffer.put(batch.buffer()));
     return FetchedRecords.parseResponse(
-        new PartitionData().setRecords(MemoryRecords.readableRecords(buffer.flip())), fromOffset);
+        new PartitionData().setRecords(MemoryRecords.readableRecords(buffer.flip())),
+        fromOffset,
+        true);
   }
 
   private static RecordCursor openCursor(FetchedRecords records) {
