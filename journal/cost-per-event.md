@@ -61,6 +61,38 @@ Thousands of events per CPU-second on an idle EPYC, 40M events, three runs each 
 
 The last two are within the second's range or near it, and the throughput collector has long pauses.
 
+### Combining in groups
+
+On a busy EPYC, 200 of a source's 960 ns were in the combiner's probe, and 150 more in merging and draining its rows. The
+input streams through the second-level cache and evicts the table. Two ways out, timed on a source alone (busy machine,
+best of nine passes):
+
+| Design | ns for each event | Bytes of deltas for each event |
+| --- | --- | --- |
+| Before, 16,384 deltas a batch | 397 to 584, in three processes | 11.9 |
+| A table that fits the cache: 1,024 deltas, or 4,096 | 315, 282, where 16,384 took 397 | 16.0, 14.1 |
+| Groups of 256: hash all, load all buckets, order by probable hit, then merge (**adopted**) | 390, where a process with the old code took 576 | 11.9 |
+
+The small table moves work to the owners, whose misses cost more. With the groups came a hot-key test and a sample without
+branches, a copy of short keys in three words, and a prefetch of each Kafka batch. I did not time those apart. Together, in
+thousands of events per CPU-second (idle EPYC, 40M events, three alternating runs):
+
+| Job on the same JVMs | Before (5a14c81) | After |
+| --- | --- | --- |
+| First | 306, 309, 313 | 400, 311, 372 |
+| Second | 388, 394, 386 | 615, 435, 619 |
+| Third | 489, 454, 542 | 704, 531, 589 |
+
+"After" was built on an earlier commit, without `braid repair` and with a shorter warm-up, so the first two rows may overstate
+the gain. This VM was slower than the one of the table above: only figures of one table compare.
+
+### An uneven benchmark
+
+One worker often used twice the CPU time of another. I suspected the hash, the placement and the compiler, in that order.
+Profiles of each worker showed equal sources, and owners in the ratio 1 : 2 : 3 : 2. The workers had different numbers of event
+loops. The driver pinned its thread and then asked for the processor count, which the JVM caches. Since 5a14c81 it passes the
+number. **Earlier figures of Braid on pinned cores may come from uneven clusters.**
+
 ## Tried and dropped
 
 - **Larger batches during a backlog.** From 16,384 to 65,536 deltas, the bytes for each event fall from 12.0
@@ -70,10 +102,36 @@ The last two are within the second's range or near it, and the throughput collec
 - **Reusing the arrays of fetch responses.** Clearing them costs 16 to 38 ns an event. Its gain was not
   separated from the change above, and an array that is reused too early would give wrong counts silently.
 
+Four changes aimed at the fixed cost of requests, packets and checkpoints during a backlog. They were switched on for single
+jobs on warm JVMs, in changing order, in the three runs above, where the third job reached 704, 531 and 589. None left that range.
+
+| Change | Thousands of events per CPU-second |
+| --- | --- |
+| Wait 0.2 ms between polls of a partly received response | 637, 630, 617 |
+| Batches of 65,536 deltas, with groups | 685, 617, 595 |
+| Fetches of 4 MB | 596, 596, 605 |
+| Fewer checkpoints while any partition has a backlog, not only while all have | 621, 582, 567 |
+| All four | 689, 653, 634 |
+
+With all four, the third job reached 569 on a fixed, pre-touched heap, 571 on a heap that never shrinks, and 661 with that, regions
+of 8 MiB and no loop unrolling. Those are single runs.
+
+## Where the time goes now
+
+A warm job on a busy EPYC, 1,890 ns for each event, before the workers were even:
+
+| Part | ns | Part | ns |
+| --- | --- | --- | --- |
+| Kafka's sockets and requests, in both directions | 310 | Owner: applying deltas, of which 95 wait for memory | 285 |
+| Finding records | 60 | Rows for the sink, JSON, Kafka batches | 150 |
+| Decoding and expressions | 210 | Checkpoints and compaction | 145 |
+| Hashing, combining, encoding deltas | 300 | Compilation and garbage collection | 145 |
+| Transport between workers | 145 | The rest | 140 |
+
+No method has over 5%. The goal of 1,000 ns would take half of every part.
+
 ## Not tried
 
-- Probing the combiner for a group of records at once: about 80 ns are in its key comparison, which I
-  take for cache misses.
 - One combiner lookup for the keys of all views together.
 - Finding the records on the Kafka thread, while the response is in that core's cache.
 - Checkpoints list the keys that the sink has not confirmed, which grows with the commit interval.

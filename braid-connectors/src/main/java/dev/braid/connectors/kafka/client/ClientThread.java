@@ -9,7 +9,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
@@ -45,12 +44,6 @@ public final class ClientThread implements Executor, AutoCloseable {
   /** The network client notices a request's timeout only when a poll returns. */
   private static final long MAX_POLL_MILLIS = 250;
 
-  /**
-   * A large response arrives in dozens of parts, and a poll for each costs more than reading it.
-   * This delay lets parts accumulate. The first poll without a response only sends a request.
-   */
-  private static final long PARTIAL_TRANSFER_DELAY_NANOS = 200_000;
-
   private record Timer(long deadlineNanos, Runnable action) {}
 
   private final NetworkClient network;
@@ -58,7 +51,6 @@ public final class ClientThread implements Executor, AutoCloseable {
   private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>((left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos));
-  private int partialPollCount;
   private volatile boolean isClosed;
 
   private ClientThread(NetworkClient network) {
@@ -120,14 +112,7 @@ public final class ClientThread implements Executor, AutoCloseable {
 
   private void pollNetwork() {
     try {
-      long timeoutMillis = computePollMillis();
-      long startMillis = MonotonicTime.INSTANCE.milliseconds();
-      boolean hasResponses = !network.poll(timeoutMillis, startMillis).isEmpty();
-      boolean isEarly = MonotonicTime.INSTANCE.milliseconds() - startMillis < timeoutMillis;
-      partialPollCount = isEarly && !hasResponses && actions.isEmpty() ? partialPollCount + 1 : 0;
-      if (partialPollCount > 1) {
-        LockSupport.parkNanos(PARTIAL_TRANSFER_DELAY_NANOS);
-      }
+      network.poll(computePollMillis(), MonotonicTime.INSTANCE.milliseconds());
     } catch (RuntimeException failure) {
       LOG.warn("Resetting the Kafka connections after an invalid response", failure);
       connections.resetConnections(failure);
