@@ -1,0 +1,69 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.routing.KeyRouter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** How much a recovery reads from Kafka. */
+class RecoveryWorkTest {
+  private static final int BUFFER_BUDGET_BYTES = 256 << 10;
+
+  @Test
+  void ownersThatFailWithTheirSinkShareOneScan() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.sinkTaskCount = 1;
+              options.checkpointIntervalNanos = 60 * SECOND;
+            });
+    job.runWithLoad(3 * SECOND);
+    job.simulation.runFor(SECOND);
+    long writtenRowCount = job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN);
+
+    job.faults.restartTask(job.sink, 0);
+    job.faults.restartTask(job.owner, 0);
+    job.faults.restartTask(getOtherOwner(job), 50 * MILLISECOND);
+    job.simulation.runFor(2 * SECOND);
+
+    assertThat(job.countPath("result records scanned by a sink"))
+        .isPositive()
+        .isEqualTo(writtenRowCount);
+    job.assertConverges();
+  }
+
+  @Test
+  void heldTaskReplaysFromBuffersThatOtherTasksDeltasHaveFilled() {
+    ScriptedJob job = new ScriptedJob(options -> options.bufferBudgetBytes = BUFFER_BUDGET_BYTES);
+    KeyRouter router = new KeyRouter(job.simulation.getTopology());
+    var producer = job.simulation.getProducer();
+    job.faults.restartTask(job.owner, 21 * SECOND);
+
+    // About 200 keys of 4,000 bytes, which is three times the budget.
+    for (int index = 0; index < 400; index++) {
+      var key = producer.getEventKey(0, index + "x".repeat(4000));
+      if (!router.getOwner(0, key.encodeKey()).equals(job.owner)) {
+        producer.produceEvent(0, List.of(key), false);
+      }
+      job.produceColdEvents(0, 1);
+      job.simulation.runFor(50 * MILLISECOND);
+    }
+
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.BUFFER_BYTES))
+        .isBetween(BUFFER_BUDGET_BYTES * 3L / 4, (long) BUFFER_BUDGET_BYTES);
+    job.runUntilEpoch(job.owner, 2);
+    job.runUntilRunning(job.owner);
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS)).isZero();
+    job.assertConverges();
+  }
+
+  private static TaskId getOtherOwner(ScriptedJob job) {
+    return new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index());
+  }
+}
