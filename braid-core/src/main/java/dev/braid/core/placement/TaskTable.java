@@ -13,9 +13,8 @@ import org.jspecify.annotations.Nullable;
  * chunks that it touches, so its cost does not grow with the job.
  */
 final class TaskTable {
-  static final TaskTable EMPTY = new TaskTable(new int[0][][], new HashMap<>(), new Counts());
+  static final TaskTable EMPTY = new TaskTable(new TaskChunk[0][], new HashMap<>(), new Counts());
 
-  private static final int CHUNK_SIZE = 128;
   private static final int EPOCH = 0;
   private static final int SESSION = 1;
   private static final int LOOP = 2;
@@ -24,11 +23,11 @@ final class TaskTable {
   private static final int SUCCESSOR_PHASE = 5;
   private static final int FIELD_COUNT = 6;
   private static final Successor.Phase[] PHASES = Successor.Phase.values();
-  private static final int[] EMPTY_CHUNK = new int[CHUNK_SIZE * FIELD_COUNT];
-  private static final int[][] EMPTY_STAGE = {};
+  private static final TaskChunk EMPTY_CHUNK = new TaskChunk(FIELD_COUNT);
+  private static final TaskChunk[] EMPTY_STAGE = {};
 
   /** Indexed by stage key, then chunk, then task and field. */
-  private final int[][][] stages;
+  private final TaskChunk[][] stages;
 
   /** Has an entry only for a packed task id with unfenced sessions. */
   private final Map<Integer, List<Integer>> unfencedSessions;
@@ -50,14 +49,14 @@ final class TaskTable {
     }
 
     /** Adds {@code sign} to each count that includes the task at {@code offset}. */
-    void countTask(int[] chunk, int offset, int sign) {
-      if (chunk[offset + SESSION] != WorkerSession.NONE) {
+    void countTask(TaskChunk chunk, int offset, int sign) {
+      if (chunk.getField(offset, SESSION) != WorkerSession.NONE) {
         assignedCount += sign;
       }
-      if (chunk[offset + SUCCESSOR_SESSION] == WorkerSession.NONE) {
+      if (chunk.getField(offset, SUCCESSOR_SESSION) == WorkerSession.NONE) {
         return;
       }
-      if (PHASES[chunk[offset + SUCCESSOR_PHASE]] == Successor.Phase.STANDBY) {
+      if (PHASES[chunk.getField(offset, SUCCESSOR_PHASE)] == Successor.Phase.STANDBY) {
         standbyCount += sign;
       } else {
         movingCount += sign;
@@ -65,7 +64,8 @@ final class TaskTable {
     }
   }
 
-  private TaskTable(int[][][] stages, Map<Integer, List<Integer>> unfencedSessions, Counts counts) {
+  private TaskTable(
+      TaskChunk[][] stages, Map<Integer, List<Integer>> unfencedSessions, Counts counts) {
     this.stages = stages;
     this.unfencedSessions = unfencedSessions;
     this.counts = counts;
@@ -121,14 +121,15 @@ final class TaskTable {
     if (updates.isEmpty() && (fencedSessions.isEmpty() || unfencedSessions.isEmpty())) {
       return this;
     }
-    int[][][] newStages = stages.clone();
+    TaskChunk[][] newStages = stages.clone();
     Map<Integer, List<Integer>> newUnfenced = new HashMap<>(unfencedSessions);
     Counts newCounts = counts.createCopy();
     for (TaskPlacement update : updates) {
       int stageKey = getStageKey(update.task());
       newStages = growArray(newStages, stageKey, EMPTY_STAGE);
-      int[] chunk = getWritableChunk(newStages, stageKey, update.task().index() / CHUNK_SIZE);
-      int offset = update.task().index() % CHUNK_SIZE * FIELD_COUNT;
+      TaskChunk chunk =
+          getWritableChunk(newStages, stageKey, update.task().index() / TaskChunk.TASK_COUNT);
+      int offset = update.task().index() % TaskChunk.TASK_COUNT;
       newCounts.countTask(chunk, offset, -1);
       writeFields(chunk, offset, update);
       newCounts.countTask(chunk, offset, 1);
@@ -147,27 +148,27 @@ final class TaskTable {
   }
 
   @SuppressWarnings("EnumOrdinal")
-  private static void writeFields(int[] chunk, int offset, TaskPlacement placement) {
+  private static void writeFields(TaskChunk chunk, int offset, TaskPlacement placement) {
     Successor successor = placement.successor();
-    chunk[offset + EPOCH] = placement.epoch();
-    chunk[offset + SESSION] = placement.session();
-    chunk[offset + LOOP] = placement.loop();
-    chunk[offset + SUCCESSOR_SESSION] = placement.getSuccessorSession();
+    chunk.setField(offset, EPOCH, placement.epoch());
+    chunk.setField(offset, SESSION, placement.session());
+    chunk.setField(offset, LOOP, placement.loop());
+    chunk.setField(offset, SUCCESSOR_SESSION, placement.getSuccessorSession());
     if (successor != null) {
-      chunk[offset + SUCCESSOR_LOOP] = successor.loop();
-      chunk[offset + SUCCESSOR_PHASE] = successor.phase().ordinal();
+      chunk.setField(offset, SUCCESSOR_LOOP, successor.loop());
+      chunk.setField(offset, SUCCESSOR_PHASE, successor.phase().ordinal());
     }
   }
 
   /** Returns a chunk of {@code newStages}, after copying every array that this table shares. */
-  private int[] getWritableChunk(int[][][] newStages, int stageKey, int chunkIndex) {
+  private TaskChunk getWritableChunk(TaskChunk[][] newStages, int stageKey, int chunkIndex) {
     if (newStages[stageKey] == getStage(stageKey)) {
       newStages[stageKey] = newStages[stageKey].clone();
     }
-    int[][] chunks = growArray(newStages[stageKey], chunkIndex, EMPTY_CHUNK);
+    TaskChunk[] chunks = growArray(newStages[stageKey], chunkIndex, EMPTY_CHUNK);
     newStages[stageKey] = chunks;
     if (chunks[chunkIndex] == getChunk(stageKey, chunkIndex)) {
-      chunks[chunkIndex] = chunks[chunkIndex].clone();
+      chunks[chunkIndex] = chunks[chunkIndex].createCopy();
     }
     return chunks[chunkIndex];
   }
@@ -182,16 +183,16 @@ final class TaskTable {
   }
 
   private int getField(TaskId task, int field) {
-    int[] chunk = getChunk(getStageKey(task), task.index() / CHUNK_SIZE);
-    return chunk[task.index() % CHUNK_SIZE * FIELD_COUNT + field];
+    TaskChunk chunk = getChunk(getStageKey(task), task.index() / TaskChunk.TASK_COUNT);
+    return chunk.getField(task.index() % TaskChunk.TASK_COUNT, field);
   }
 
-  private int[] getChunk(int stageKey, int chunkIndex) {
-    int[][] chunks = getStage(stageKey);
+  private TaskChunk getChunk(int stageKey, int chunkIndex) {
+    TaskChunk[] chunks = getStage(stageKey);
     return chunkIndex < chunks.length ? chunks[chunkIndex] : EMPTY_CHUNK;
   }
 
-  private int[][] getStage(int stageKey) {
+  private TaskChunk[] getStage(int stageKey) {
     return stageKey < stages.length ? stages[stageKey] : EMPTY_STAGE;
   }
 }
