@@ -34,17 +34,21 @@ public record JobShape(
     int sinkTaskCount) {
 
   public JobSubmission createSubmission(JobPlan plan) {
+    return createSubmission("job", plan);
+  }
+
+  JobSubmission createSubmission(String name, JobPlan plan) {
     InputTopic input = new InputTopic("events-id", listStartOffsets(partitionCount));
     List<ResultTopic> results =
         plan.sinks().stream()
             .map(
                 sink ->
                     new ResultTopic(
-                        sink.topic() + "-id",
+                        name + "-" + sink.topic() + "-id",
                         listStartOffsets(resultPartitionCount),
                         sinkTaskCount))
             .toList();
-    return new JobSubmission("job", plan, parallelism, hotKeyPolicy, input, results);
+    return new JobSubmission(name, plan, parallelism, hotKeyPolicy, input, results);
   }
 
   private List<Long> listStartOffsets(int count) {

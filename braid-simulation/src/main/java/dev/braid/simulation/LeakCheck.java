@@ -80,6 +80,16 @@ final class LeakCheck {
   }
 
   void deleteJob() {
+    deleteJobOfSharedCluster();
+    for (WorkerProcess worker : simulation.getCluster().listWorkers()) {
+      checkZero("buffer bytes on " + worker.getMachine(), worker.getBufferBudget().getUsedBytes());
+      checkZero(
+          "store bytes on " + worker.getMachine(), worker.getStoreResources().getUsedMemoryBytes());
+    }
+  }
+
+  /** Leaves out the workers' memory, which other jobs use too. */
+  void deleteJobOfSharedCluster() {
     // A write that lands after the deletion leaves an object that nothing could know of.
     simulation.getBucket().getService().applyLateRequests();
     simulation.runFor(RemoteService.TIMEOUT_NANOS);
@@ -97,11 +107,7 @@ final class LeakCheck {
         "the deletion completes", () -> outcomes.stream().anyMatch(JobTopology.class::isInstance));
     simulation.runFor(SECOND);
     checkZero("open Kafka clients", simulation.getKafka().countOpenClients());
-    for (WorkerProcess worker : simulation.getCluster().listWorkers()) {
-      checkZero("buffer bytes on " + worker.getMachine(), worker.getBufferBudget().getUsedBytes());
-      checkZero(
-          "store bytes on " + worker.getMachine(), worker.getStoreResources().getUsedMemoryBytes());
-    }
+
     checkZero(
         "objects",
         simulation.getBucket().listObjects("jobs/" + topology.uniqueName() + "/").size());

@@ -52,27 +52,36 @@ public final class ReadClient {
             keys.stream().map(KeyHistory::encodeKey).toList(),
             minimumVersion,
             timeoutNanos);
-    long requestNanos = context.getNanos();
-    WorkerProcess worker = loop.getWorker();
     Consumer<List<ReadResult>> onResults =
-        results -> {
-          for (int index = 0; index < keys.size() && worker.getProcess().isAlive(); index++) {
-            ReadResult result = results.get(index);
-            boolean hasRow = result.status() == ReadResult.Status.OK;
-            Observation.Read read =
-                new Observation.Read(
-                    keys.get(index),
-                    worker.getMachine(),
-                    requestNanos,
-                    minimumVersion,
-                    result,
-                    hasRow ? job.decodeResult(keys.get(index), result) : NO_ROW);
-            context.coverage().countPath("read " + result.status());
-            simulation.getCheckers().checkObservation(read);
-            onReply.accept(read);
-          }
-        };
+        createResultChecker(loop, keys, context.getNanos(), minimumVersion, onReply);
     loop.callHost(host -> host.read(request, onResults));
+  }
+
+  /** Returns a consumer of one result for each of {@code keys}. */
+  Consumer<List<ReadResult>> createResultChecker(
+      WorkerLoop loop,
+      List<KeyHistory> keys,
+      long requestNanos,
+      long minimumVersion,
+      Consumer<Observation.Read> onReply) {
+    WorkerProcess worker = loop.getWorker();
+    return results -> {
+      for (int index = 0; index < keys.size() && worker.getProcess().isAlive(); index++) {
+        ReadResult result = results.get(index);
+        boolean hasRow = result.status() == ReadResult.Status.OK;
+        Observation.Read read =
+            new Observation.Read(
+                keys.get(index),
+                worker.getMachine(),
+                requestNanos,
+                minimumVersion,
+                result,
+                hasRow ? job.decodeResult(keys.get(index), result) : NO_ROW);
+        context.coverage().countPath("read " + result.status());
+        simulation.getCheckers().checkObservation(read);
+        onReply.accept(read);
+      }
+    };
   }
 
   /** Reads every key through one worker, and returns the replies that arrive within 3 s. */
@@ -126,7 +135,7 @@ public final class ReadClient {
     return first.getEvents().size() >= second.getEvents().size() ? first : second;
   }
 
-  private WorkerLoop drawLoop() {
+  WorkerLoop drawLoop() {
     return random.chooseElement(
         random.chooseElement(simulation.getCluster().listWorkers()).getLoops());
   }

@@ -30,6 +30,7 @@ public record SeedRun(
 
   private static final int SEEDS_PER_RUN_WITH_ALL_AGGREGATES = 4;
   private static final int SEEDS_PER_RUN_WITH_WINDOWS = 5;
+  private static final int SEEDS_PER_RUN_WITH_LIFE_CYCLE = 3;
   private static final double SINGLE_FAULT_SHARE = 0.2;
   private static final long MAX_DAMAGE_DELAY_NANOS = 8 * SECOND;
 
@@ -48,7 +49,8 @@ public record SeedRun(
           context,
           seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0,
           seed % SEEDS_PER_RUN_WITH_WINDOWS == 2,
-          seed < 0);
+          seed < 0,
+          seed > 0 && seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0);
     } catch (Violation found) {
       violation = found;
     }
@@ -57,7 +59,11 @@ public record SeedRun(
   }
 
   private static void runPhases(
-      SimulationContext context, boolean hasAllAggregates, boolean hasWindows, boolean hasDamage) {
+      SimulationContext context,
+      boolean hasAllAggregates,
+      boolean hasWindows,
+      boolean hasDamage,
+      boolean hasLifeCycle) {
     SeededRandom random = context.random().split();
     boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE) && !hasDamage;
     Scenario scenario = Scenario.drawScenario(random, hasSingleFault, hasAllAggregates, hasWindows);
@@ -70,10 +76,16 @@ public record SeedRun(
             scenario.job().viewCount(),
             hasWindows);
     workload.produceRecords(random.chooseInt(0, 0, 20, 300));
-    simulation.submitJob();
+    JobLifeCycle lifeCycle = hasLifeCycle ? new JobLifeCycle(simulation, scenario.job()) : null;
+    boolean mayDeleteInput = lifeCycle == null || !lifeCycle.needsAllInput();
+    if (lifeCycle == null) {
+      simulation.submitJob();
+    } else {
+      lifeCycle.submitJobs(hasSingleFault);
+    }
     if (hasDamage) {
       scheduleDamage(simulation, random);
-    } else if (random.drawChance(0.7)) {
+    } else if (random.drawChance(0.7) && mayDeleteInput) {
       simulation.getMonitor().enableRetention();
     }
     workload.startProducing();
@@ -95,9 +107,15 @@ public record SeedRun(
     simulation.getFaults().healCluster();
     simulation.runFor(random.nextLong(SECOND));
     workload.stopProducing();
+    if (lifeCycle != null) {
+      lifeCycle.finishChanges();
+    }
     boolean hasConverged = simulation.runUntilConverged();
     if (hasConverged && random.drawChance(0.3)) {
       hasConverged = restartCluster(simulation, workload);
+    }
+    if (hasConverged && lifeCycle != null) {
+      hasConverged = lifeCycle.checkExportsAndSecondJob();
     }
     WindowShape window = scenario.job().window();
     if (hasConverged && window != null && window.retentionMillis() > 0 && random.nextBoolean()) {
@@ -106,7 +124,7 @@ public record SeedRun(
     }
     if (hasConverged && random.drawChance(0.3)) {
       LeakCheck leaks = new LeakCheck(simulation);
-      if (scenario.limits().task().checkpointIntervalNanos() < SECOND) {
+      if (scenario.limits().task().checkpointIntervalNanos() < SECOND && mayDeleteInput) {
         leaks.runUntilBuffersAreEmpty();
       }
       schedule.stopResumingJob();

@@ -8,6 +8,7 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.simulation.checker.Observation;
 import dev.braid.simulation.checker.PromiseCheckers;
 import dev.braid.simulation.cluster.CoordinatorProcess;
@@ -25,9 +26,10 @@ import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.IdentityJob;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One simulated cluster with one job, and the API that scripts and random runs drive it with. The
+ * One job on a simulated cluster, and the API that scripts and random runs drive it with. The
  * checkers are always on: any method that advances time may throw a {@link Violation}.
  */
 public final class Simulation {
@@ -43,8 +45,15 @@ public final class Simulation {
   private final PromiseCheckers checkers;
   private final ReadClient client;
   private final FaultInjector faults;
+  private final String jobName;
 
   public Simulation(Scenario scenario, SimulationContext context) {
+    this(scenario, context, "job", null);
+  }
+
+  private Simulation(
+      Scenario scenario, SimulationContext context, String jobName, @Nullable Simulation first) {
+    this.jobName = jobName;
     JobShape shape = scenario.job();
     this.scenario = scenario;
     this.context = context;
@@ -63,12 +72,20 @@ public final class Simulation {
     infrastructure =
         new Infrastructure(
             context,
-            new SimulatedNetwork(context),
-            new SimulatedBucket(context, scenario.storeLatencyNanos()),
+            first != null ? first.getNetwork() : new SimulatedNetwork(context),
+            first != null
+                ? first.getBucket()
+                : new SimulatedBucket(context, scenario.storeLatencyNanos()),
             kafka);
     producer = new EventProducer(context, kafka, job);
     monitor = new TaskMonitor(this, context);
-    cluster = new SimulatedCluster(infrastructure, scenario.cluster(), scenario.limits(), monitor);
+    if (first == null) {
+      cluster =
+          new SimulatedCluster(infrastructure, scenario.cluster(), scenario.limits(), monitor);
+    } else {
+      cluster = first.cluster;
+      cluster.getJobs().addJob(jobName, monitor, kafka);
+    }
     checkers =
         new PromiseCheckers(
             context, producer, job.getPlan().sinks(), cluster::updateMaxWallErrorMillis);
@@ -76,8 +93,18 @@ public final class Simulation {
     faults = new FaultInjector(cluster, monitor.getRegistry(), checkers, this::getTopology);
   }
 
+  /** Returns a job of the same shape on this cluster, with its own Kafka, events and checkers. */
+  Simulation createSecondJob() {
+    return new Simulation(scenario, context, "second", this);
+  }
+
   /** Starts all nodes, submits the job, and returns once the first worker knows of it. */
   public void submitJob() {
+    submitJob(job.getPlan());
+  }
+
+  /** Submits {@code plan}, which may lack the job's last views and sinks. */
+  void submitJob(JobPlan plan) {
     context.trace().recordEvent("simulation", scenario.toString());
     cluster.startMissingNodes();
     runUntil(
@@ -91,15 +118,20 @@ public final class Simulation {
             failure -> {
               throw new Violation(Simulation.class, "cannot submit the job: " + failure);
             });
-    JobSubmission submission = createSubmission();
+    JobSubmission submission = createSubmission(plan);
     cluster.listCoordinators().get(0).callCoordinator(node -> node.submitJob(submission, callback));
     runUntil("a worker knows the job", () -> monitor.findTopology() != null);
     monitor.startPolling();
     client.startReading();
   }
 
-  public JobSubmission createSubmission() {
-    return scenario.job().createSubmission(job.getPlan());
+  public JobSubmission createSubmission(JobPlan plan) {
+    return scenario.job().createSubmission(jobName, plan);
+  }
+
+  /** Returns all views and sinks, including those that have not been added yet. */
+  public JobPlan getPlan() {
+    return job.getPlan();
   }
 
   public void runFor(long durationNanos) {

@@ -79,7 +79,7 @@ public final class TaskMonitor implements TaskObserver {
   public void handleAssignment(WorkerLoop loop, HostAssignment assignment) {
     for (JobPlacement job : assignment.jobs()) {
       if (topology == null
-          || job.getTopology().countSources() > topology.countSources()
+          || job.getTopology().countTasks() > topology.countTasks()
           || job.getTopology().repairs().countChanges() > topology.repairs().countChanges()) {
         topology = job.getTopology();
       }
@@ -190,6 +190,9 @@ public final class TaskMonitor implements TaskObserver {
   }
 
   private void handleStatistics(WorkerLoop loop, TaskStatistics statistics) {
+    if (statistics.jobId() != simulation.getTopology().id()) {
+      return;
+    }
     TaskId task = statistics.task();
     if (statistics.epoch() == registry.getEpoch(task)) {
       for (TaskMetric metric : COVERED_METRICS) {

@@ -176,7 +176,7 @@ public final class AggregateTask
       }
       deadline = Math.min(deadline, output.step(nowNanos, isPublishing(), isCurrent()));
     }
-    if (pages.hasQueries() && isPublishing() && (expiry == null || !expiry.hasWithheldWindows())) {
+    if (pages.hasQueries() && isPublishing() && (expiry == null || expiry.isSettled())) {
       deadline = Math.min(deadline, pages.step(nowNanos, getCompleteThroughMillis()));
     }
     return deltas.isStarted() ? Math.min(deadline, checkpointer.step(nowNanos)) : deadline;

@@ -206,6 +206,10 @@ final class OwnedRows implements PageServer.Rows {
     return table.readRow(row, rowBuffer);
   }
 
+  @Nullable WindowExpiry getExpiry() {
+    return expiry;
+  }
+
   private boolean isExpired(byte[] key, int length) {
     return expiry != null && expiry.isExpired(key, 0, length);
   }

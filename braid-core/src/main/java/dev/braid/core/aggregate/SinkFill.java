@@ -3,6 +3,7 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.read.PageServer;
+import dev.braid.state.Horizon;
 import dev.braid.state.LazyTable;
 import dev.braid.state.PageRead;
 import dev.braid.state.RestoredCheckpoint;
@@ -32,6 +33,12 @@ final class SinkFill {
   /** The rows of the last page, pinned until they are loaded. */
   private final IntArrayList loadingRows = new IntArrayList(0);
 
+  /**
+   * Windows up to this end were sealed before the sink was added, and may have been reported as
+   * expired.
+   */
+  private final long omittedEndMillis;
+
   private final long restoredLimit;
   private long position;
   private long requestedLimit;
@@ -53,8 +60,14 @@ final class SinkFill {
     this.output = output;
     position = metadata.map(ByteReader::readLong).orElse(RowPage.START);
     long storedLimit = metadata.map(ByteReader::readLong).orElse(RowPage.START);
-    // A corrupt newer checkpoint may have held any limit.
-    boolean isNewest = store.getRestoredCheckpoint().map(RestoredCheckpoint::isNewest).orElse(true);
+    WindowExpiry expiry = ownedRows.getExpiry();
+    omittedEndMillis =
+        expiry == null
+            ? Horizon.NO_TIME
+            : metadata.map(ByteReader::readLong).orElse(expiry.getRestoredSealedMillis());
+    // A corrupt newer checkpoint, or one that a rebuild has dropped, may have held any limit.
+    boolean isNewest =
+        store.getRestoredCheckpoint().map(RestoredCheckpoint::isNewest).orElse(false);
     restoredLimit = isNewest ? storedLimit : RowPage.END;
     requestedLimit = restoredLimit;
     capturedLimit = position;
@@ -63,6 +76,12 @@ final class SinkFill {
 
   boolean isFinished() {
     return position == RowPage.END;
+  }
+
+  /** Ends the fill, because all rows are about to be sent for another reason. */
+  void skipRemainingRows() {
+    position = RowPage.END;
+    read = null;
   }
 
   boolean hasReached(byte[] key, int offset, int length) {
@@ -74,6 +93,11 @@ final class SinkFill {
     return position < restoredLimit;
   }
 
+  /** Returns a time that no window's end precedes which the fill has yet to queue. */
+  long getFirstPendingMillis() {
+    return isFinished() ? Long.MAX_VALUE : omittedEndMillis + 1;
+  }
+
   boolean needsCheckpoint() {
     return requestedLimit > capturedLimit;
   }
@@ -82,6 +106,9 @@ final class SinkFill {
     capturedLimit = requestedLimit;
     metadata.writeLong(position);
     metadata.writeLong(capturedLimit);
+    if (ownedRows.getExpiry() != null) {
+      metadata.writeLong(omittedEndMillis);
+    }
   }
 
   void handleConfirmation() {
@@ -121,7 +148,11 @@ final class SinkFill {
     }
     read = null;
     position = page.endHash();
+    WindowExpiry expiry = ownedRows.getExpiry();
     for (byte[] key : ownedRows.completePage(page, 0).keys()) {
+      if (expiry != null && expiry.getEndMillis(key) <= omittedEndMillis) {
+        continue;
+      }
       int row = table.acquireRow(key, 0, key.length);
       table.pinRow(row);
       loadingRows.add(row);

@@ -184,7 +184,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
             times.accept(keyTime.getTime(key.getArray(), 0, key.size()));
           });
     }
-    return times.getMin();
+    return fill == null ? times.getMin() : Math.min(times.getMin(), fill.getFirstPendingMillis());
   }
 
   void collectStatistics(TaskStatistics statistics) {
@@ -238,6 +238,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
   @Override
   public void handleResultOffsets(int edge, long[] offsets) {
     if (spilledRows.raiseTopicGeneration(edge, offsets)) {
+      if (fill != null) {
+        fill.skipRemainingRows();
+      }
       spilledRows.spillAllRows(edge);
       ownedRows.visitSplitKeys(
           key -> {

@@ -145,6 +145,19 @@ final class WindowExpiry {
     return withheldMillis > horizonMillis;
   }
 
+  /** Returns whether {@link #findRefusal} finds no window unavailable. */
+  boolean isSettled() {
+    return !hasWithheldWindows() && horizonMillis >= restoredSealedMillis;
+  }
+
+  long getRestoredSealedMillis() {
+    return restoredSealedMillis;
+  }
+
+  long getEndMillis(byte[] key) {
+    return windowEnd.getTime(key, 0, key.length);
+  }
+
   /** Returns the answer to a read of {@code key}, or null if that is the key's row. */
   @Nullable ReadResult findRefusal(byte[] key) {
     if (isExpired(key, 0, key.length)) {
@@ -235,7 +248,7 @@ final class WindowExpiry {
   }
 
   void collectStatistics(TaskStatistics statistics) {
-    if (!owner.isPublishing() || hasWithheldWindows() || horizonMillis < restoredSealedMillis) {
+    if (!owner.isPublishing() || !isSettled()) {
       return;
     }
     if (horizonMillis != Horizon.NO_TIME) {

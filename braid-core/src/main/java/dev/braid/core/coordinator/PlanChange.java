@@ -66,7 +66,7 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
   }
 
   /** Returns {@code job} with the additions, whose topics {@code update} describes. */
-  JobTopology applyTo(JobTopology job, JobUpdate update) {
+  public JobTopology applyTo(JobTopology job, JobUpdate update) {
     JobPlan plan = job.plan();
     List<ViewGroup> addedGroups =
         addedViews.isEmpty()

@@ -18,6 +18,7 @@ public final class ExactlyOnceChecker {
   private final EventProducer producer;
   private final BitSet partitionsWithLoss = new BitSet();
   private final List<SinkPlan> sinks;
+  private final BitSet lateSinks = new BitSet();
   private final Set<KeyHistory> expiredKeys = new HashSet<>();
   private final Map<KeyHistory, DecodedRow> lastReadRows = new HashMap<>();
   private final Map<TopicKey, DecodedRow> lastResultRows = new HashMap<>();
@@ -61,6 +62,10 @@ public final class ExactlyOnceChecker {
     partitionsWithLoss.set(partition);
   }
 
+  void recordLateSink(int sink) {
+    lateSinks.set(sink);
+  }
+
   /** Makes {@link #findOmission} ignore the reads so far. */
   public void forgetReads() {
     lastReadRows.clear();
@@ -85,7 +90,11 @@ public final class ExactlyOnceChecker {
         return "reads of " + key + " lack " + key.describeEvents(missing);
       }
       for (int sink = 0; sink < sinks.size(); sink++) {
-        missing = findMissingEvents(lastResultRows.get(new TopicKey(sink, key)), acknowledged);
+        DecodedRow lastRow = lastResultRows.get(new TopicKey(sink, key));
+        if (lastRow == null && lateSinks.get(sink) && expiredKeys.contains(key)) {
+          continue;
+        }
+        missing = findMissingEvents(lastRow, acknowledged);
         if (sinks.get(sink).view() == key.getView() && !missing.isEmpty()) {
           return "results" + sink + " of " + key + " lack " + key.describeEvents(missing);
         }

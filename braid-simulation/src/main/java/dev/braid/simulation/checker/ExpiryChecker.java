@@ -12,10 +12,12 @@ import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.InputEvent;
 import dev.braid.simulation.workload.KeyHistory;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ public final class ExpiryChecker {
   private final SimulationContext context;
   private final EventProducer producer;
   private final List<SinkPlan> sinks;
+  private final BitSet lateSinks = new BitSet();
   private final Map<KeyHistory, Long> expiredNanos = new HashMap<>();
   private final Map<KeyHistory, Long> highestVersions = new HashMap<>();
   private final Map<TopicKey, Long> resultVersions = new HashMap<>();
@@ -37,6 +40,10 @@ public final class ExpiryChecker {
     this.context = context;
     this.producer = producer;
     this.sinks = sinks;
+  }
+
+  void recordLateSink(int sink) {
+    lateSinks.set(sink);
   }
 
   public void checkObservation(Observation observation) {
@@ -110,6 +117,7 @@ public final class ExpiryChecker {
     }
     for (int sink = 0; sink < sinks.size(); sink++) {
       if (sinks.get(sink).view() == key.getView()
+          && (!lateSinks.get(sink) || resultVersions.containsKey(new TopicKey(sink, key)))
           && resultVersions.getOrDefault(new TopicKey(sink, key), 0L)
               < highestVersions.getOrDefault(key, 0L)) {
         throw new Violation(
@@ -120,7 +128,8 @@ public final class ExpiryChecker {
   }
 
   private boolean hasSink(int view) {
-    return sinks.stream().anyMatch(sink -> sink.view() == view);
+    return IntStream.range(0, sinks.size())
+        .anyMatch(sink -> sinks.get(sink).view() == view && !lateSinks.get(sink));
   }
 
   private long countUnpublishedEvents(int view) {

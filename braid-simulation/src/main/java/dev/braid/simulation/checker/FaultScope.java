@@ -14,6 +14,12 @@ public final class FaultScope {
   private final Set<String> machines = new HashSet<>();
   private final Set<String> drainedMachines = new HashSet<>();
   private boolean isBounded = true;
+  private Runnable onClusterFault = () -> {};
+
+  /** Removes this job's bound once a fault of {@code other} reaches beyond that job's tasks. */
+  public void shareClusterWith(FaultScope other) {
+    other.onClusterFault = this::removeBound;
+  }
 
   public void addTask(TaskId task) {
     tasks.add(task);
@@ -21,14 +27,17 @@ public final class FaultScope {
 
   public void addMachine(String machine) {
     machines.add(machine);
+    onClusterFault.run();
   }
 
   public void addDrainedMachine(String machine) {
     drainedMachines.add(machine);
+    onClusterFault.run();
   }
 
   public void removeBound() {
     isBounded = false;
+    onClusterFault.run();
   }
 
   public boolean isBounded() {

@@ -57,6 +57,15 @@ public final class PromiseCheckers {
     }
   }
 
+  /**
+   * Declares that {@code sink} is added after its view, and so lacks the windows that expired
+   * before.
+   */
+  public void recordLateSink(int sink) {
+    exactlyOnce.recordLateSink(sink);
+    expiry.recordLateSink(sink);
+  }
+
   public FaultScope getScope() {
     return scope;
   }

@@ -26,7 +26,7 @@ public final class SimulatedCluster {
   private final SimulationContext context;
   private final ClusterShape shape;
   private final NodeLimits limits;
-  private final TaskObserver observer;
+  private final JobDispatcher jobs;
   private final Map<String, WorkerProcess> workers = new LinkedHashMap<>();
   private final Map<String, CoordinatorProcess> coordinators = new LinkedHashMap<>();
 
@@ -43,7 +43,7 @@ public final class SimulatedCluster {
     this.context = infrastructure.context();
     this.shape = shape;
     this.limits = limits;
-    this.observer = observer;
+    this.jobs = new JobDispatcher(observer, infrastructure.kafka());
   }
 
   public Infrastructure getInfrastructure() {
@@ -58,8 +58,8 @@ public final class SimulatedCluster {
     return limits;
   }
 
-  TaskObserver getObserver() {
-    return observer;
+  public JobDispatcher getJobs() {
+    return jobs;
   }
 
   public List<String> listWorkerMachines() {

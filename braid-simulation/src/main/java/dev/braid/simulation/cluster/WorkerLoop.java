@@ -78,7 +78,7 @@ public final class WorkerLoop {
                 (destination, packet) -> cluster.sendPacket(thread, destination, packet),
                 new StoreOpener(),
                 background,
-                infrastructure.kafka().openConnectors(thread),
+                cluster.getJobs().openConnectors(thread),
                 new ReportForwarder(),
                 worker.getBufferBudget(),
                 worker.getChunkBudget(),
@@ -122,7 +122,7 @@ public final class WorkerLoop {
             sessionLease = new InterruptibleLease(assignment.lease(), thread);
           }
           Lease lease = sessionLease;
-          cluster.getObserver().handleAssignment(this, assignment);
+          cluster.getJobs().handleAssignment(this, assignment);
           host.applyAssignment(
               new HostAssignment(
                   lease, assignment.jobs(), assignment.tasks(), assignment.preloads()));
@@ -134,7 +134,7 @@ public final class WorkerLoop {
     @Override
     public TaskStore openStore(StoreSpecification specification, Runnable requestStep) {
       TaskStore store =
-          createStores(cluster.getObserver().handleStoreOpened(WorkerLoop.this, specification))
+          createStores(cluster.getJobs().handleStoreOpened(WorkerLoop.this, specification))
               .openStore(specification, requestStep);
       storesByPrefix.put(specification.prefix(), store);
       return store;
@@ -142,7 +142,7 @@ public final class WorkerLoop {
 
     @Override
     public StatePreloader openPreloader(StoreSpecification specification, Runnable requestStep) {
-      return createStores(cluster.getObserver().handleStoreOpened(WorkerLoop.this, specification))
+      return createStores(cluster.getJobs().handleStoreOpened(WorkerLoop.this, specification))
           .openPreloader(specification, requestStep);
     }
 
@@ -157,7 +157,7 @@ public final class WorkerLoop {
     @Override
     public void handleTaskReport(TaskReport report) {
       if (worker.getProcess().isAlive()) {
-        cluster.getObserver().handleTaskReport(WorkerLoop.this, report);
+        cluster.getJobs().handleTaskReport(WorkerLoop.this, report);
         worker.callAgent(agent -> agent.handleTaskReport(report));
       }
     }

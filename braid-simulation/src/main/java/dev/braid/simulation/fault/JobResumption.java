@@ -4,8 +4,8 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.coordinator.Coordinator;
-import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.placement.JobState;
 import dev.braid.simulation.Simulation;
 import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.runtime.Trace;
@@ -49,11 +49,13 @@ final class JobResumption {
     if (!isSubmitting) {
       return;
     }
-    JobSubmission submission = simulation.createSubmission();
+
     callAnyCoordinator(
         coordinator -> {
-          if (coordinator.getClusterState().findRunningJob(submission.name()) == null) {
-            coordinator.submitJob(submission, recordOutcome("resume"));
+          JobState job = coordinator.getClusterState().findJob(simulation.getTopology().name());
+          if (job != null && !job.isRunning()) {
+            coordinator.submitJob(
+                simulation.createSubmission(job.getTopology().plan()), recordOutcome("resume"));
           }
         });
     scheduleSubmission();

@@ -1,0 +1,131 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.core.job.TaskId;
+import dev.braid.core.read.PageRequest;
+import dev.braid.core.read.PageResult;
+import dev.braid.core.read.ReadResult;
+import dev.braid.core.routing.KeyRouter;
+import dev.braid.simulation.cluster.WorkerLoop;
+import dev.braid.simulation.runtime.SeededRandom;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.runtime.Violation;
+import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.state.RowPage;
+import dev.braid.state.table.Blobs;
+import dev.braid.state.table.KeyHash;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Exports one aggregate task again and again, each page through another worker. The checkers get a
+ * page as a read of every key in its range of hashes, so a missed key is one that is absent after
+ * it had a row.
+ */
+final class ExportClient {
+  private static final long TIMEOUT_NANOS = 3 * SECOND;
+  private static final ReadResult ABSENT =
+      new ReadResult(ReadResult.Status.ABSENT, new long[0], Blobs.NONE, 0, 0);
+
+  private final Simulation simulation;
+  private final SimulationContext context;
+  private final SeededRandom random;
+  private final TaskId owner;
+  private long fromHash = RowPage.START;
+  private int requestCount;
+  private int passCount;
+
+  ExportClient(Simulation simulation, TaskId owner) {
+    this.simulation = simulation;
+    this.context = simulation.getContext();
+    this.random = context.random().split();
+    this.owner = owner;
+  }
+
+  int getPassCount() {
+    return passCount;
+  }
+
+  void requestPage() {
+    WorkerLoop loop = simulation.getClient().drawLoop();
+    int requestNumber = ++requestCount;
+    long requestNanos = context.getNanos();
+    PageRequest request =
+        new PageRequest(
+            simulation.getTopology().id(),
+            owner,
+            fromHash,
+            random.chooseInt(1, 5, 100),
+            TIMEOUT_NANOS);
+    Runnable maybeRequestNext =
+        () -> {
+          if (requestNumber == requestCount) {
+            requestPage();
+          }
+        };
+    Consumer<PageResult> onPage =
+        page -> {
+          checkPage(loop, request, requestNanos, page);
+          if (requestNumber == requestCount) {
+            passCount += page.endHash() == RowPage.END ? 1 : 0;
+            fromHash = page.endHash() == RowPage.END ? RowPage.START : page.endHash();
+            context.scheduler().schedule(random.nextLong(200 * MILLISECOND), maybeRequestNext);
+          }
+        };
+    loop.callHost(host -> host.readPage(request, page -> page.ifPresent(onPage)));
+    context.scheduler().schedule(TIMEOUT_NANOS, maybeRequestNext);
+  }
+
+  private void checkPage(WorkerLoop loop, PageRequest request, long requestNanos, PageResult page) {
+    Map<String, ReadResult> rows = new TreeMap<>();
+    for (int index = 0; index < page.keys().size(); index++) {
+      rows.put(new String(page.keys().get(index), UTF_8), page.rows().get(index));
+    }
+    if (rows.size() < page.keys().size() || rows.size() > request.maxRowCount()) {
+      throw new Violation(
+          ExportClient.class,
+          request + " returns " + page.keys().size() + " rows of the keys " + rows.keySet());
+    }
+    // An export leaves out expired windows, of which this client cannot know.
+    boolean mayOmitKeys =
+        simulation.getPlan().views().get(owner.stage()).findExpiringWindow().isPresent();
+    List<KeyHistory> keys = new ArrayList<>();
+    List<ReadResult> results = new ArrayList<>();
+    for (KeyHistory key : listKeys(request.fromHash(), page.endHash())) {
+      ReadResult row = rows.remove(new String(key.encodeKey(), UTF_8));
+      if (row != null || !mayOmitKeys) {
+        keys.add(key);
+        results.add(row != null ? row : ABSENT);
+      }
+    }
+    if (!rows.isEmpty()) {
+      throw new Violation(
+          ExportClient.class, request + " returns keys outside its range: " + rows.keySet());
+    }
+    context.coverage().countPath("rows exported", page.keys().size());
+    simulation
+        .getClient()
+        .createResultChecker(loop, keys, requestNanos, 0, read -> {})
+        .accept(results);
+  }
+
+  private List<KeyHistory> listKeys(long firstHash, long endHash) {
+    KeyRouter router = new KeyRouter(simulation.getTopology());
+    return simulation.getProducer().getKeys().stream()
+        .filter(
+            key -> {
+              byte[] bytes = key.encodeKey();
+              long hash = KeyHash.hashKey(bytes, 0, bytes.length);
+              return hash >= firstHash
+                  && RowPage.isBefore(hash, endHash)
+                  && router.getOwner(key.getView(), bytes).equals(owner);
+            })
+        .toList();
+  }
+}
