@@ -52,14 +52,16 @@ final class DownloadQueue {
   long startDownloads(long nowNanos, boolean isReaderWaiting) {
     while (!queue.isEmpty()) {
       Segment segment = queue.element().segment();
-      if (isReaderWaiting && !segment.isInRecentRun) {
+      if (!segment.isInRecentRun
+          && (isReaderWaiting || !context.resources.fetchWindow.isIdle(Lane.RECENT_DOWNLOAD))) {
         announceRank(NO_RANK);
         return nowNanos + FetchSlots.POLL_NANOS;
       }
       announceRank(Long.SIZE - Long.numberOfLeadingZeros(segment.downloadPosition));
       int dataBytes = segment.descriptor.dataBytes();
+      Lane lane = segment.isInRecentRun ? Lane.RECENT_DOWNLOAD : Lane.DOWNLOAD;
       if (isLowerRankWaiting()
-          || !context.resources.fetchWindow.hasRoom(Lane.DOWNLOAD, nowNanos)
+          || !context.resources.fetchWindow.hasRoom(lane, nowNanos)
           || !context.resources.restoreBytes.tryAcquireUnits(
               nowNanos, dataBytes, getBurstNanos(segment))) {
         return nowNanos + FetchSlots.POLL_NANOS;
@@ -68,8 +70,7 @@ final class DownloadQueue {
       queue
           .remove()
           .start()
-          .accept(
-              context.slots.acquireSlot(Lane.DOWNLOAD, (int) Math.min(UNITS_PER_SEGMENT, units)));
+          .accept(context.slots.acquireSlot(lane, (int) Math.min(UNITS_PER_SEGMENT, units)));
     }
     announceRank(NO_RANK);
     return Clock.NEVER;

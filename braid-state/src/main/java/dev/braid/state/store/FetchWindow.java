@@ -1,5 +1,8 @@
 package dev.braid.state.store;
 
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -29,6 +32,11 @@ final class FetchWindow {
   enum Lane {
     /** Segments, which count once for each eighth of the full size. */
     DOWNLOAD(1),
+
+    /**
+     * The same for recent runs. Every active key waits for them, so delaying them gains nothing.
+     */
+    RECENT_DOWNLOAD(4),
     READER_LOOKUP(8),
     LOOKUP(4),
     /** Lookups that only anticipate a download, and that no reader or active key waits for. */
@@ -69,11 +77,14 @@ final class FetchWindow {
     }
   }
 
-  private final AtomicInteger downloadUnits = new AtomicInteger();
-  private final AtomicInteger readerLookupUnits = new AtomicInteger();
-  private final AtomicInteger lookupUnits = new AtomicInteger();
-  private final AtomicInteger optionalLookupUnits = new AtomicInteger();
+  private final Map<Lane, AtomicInteger> runningUnits = new EnumMap<>(Lane.class);
   private final AtomicReference<Estimate> estimate = new AtomicReference<>(Estimate.INITIAL);
+
+  FetchWindow() {
+    for (Lane lane : Lane.values()) {
+      runningUnits.put(lane, new AtomicInteger());
+    }
+  }
 
   int getLimit(long nowNanos) {
     return (int) estimate.updateAndGet(previous -> previous.advanceTo(nowNanos)).limit();
@@ -83,6 +94,10 @@ final class FetchWindow {
     return getCounter(lane).get() < Math.max(1, (int) (getLimit(nowNanos) * lane.limitFactor));
   }
 
+  boolean isIdle(Lane lane) {
+    return getCounter(lane).get() == 0;
+  }
+
   /** Counts {@code units} as running, or as finished if the number is negative. */
   void addUnits(Lane lane, int units) {
     getCounter(lane).addAndGet(units);
@@ -90,16 +105,11 @@ final class FetchWindow {
 
   /** Records a GET that was small enough for its size not to matter. */
   void recordLatency(long nowNanos, long latencyNanos) {
-    int units = downloadUnits.get() + readerLookupUnits.get() + lookupUnits.get();
+    int units = runningUnits.values().stream().mapToInt(AtomicInteger::get).sum();
     estimate.updateAndGet(previous -> previous.advanceTo(nowNanos).addSample(latencyNanos, units));
   }
 
   private AtomicInteger getCounter(Lane lane) {
-    return switch (lane) {
-      case DOWNLOAD -> downloadUnits;
-      case READER_LOOKUP -> readerLookupUnits;
-      case LOOKUP -> lookupUnits;
-      case OPTIONAL_LOOKUP -> optionalLookupUnits;
-    };
+    return Objects.requireNonNull(runningUnits.get(lane));
   }
 }
