@@ -210,7 +210,10 @@ public final class WorkerNode {
 
     @Override
     public void handlePreload(int jobId, TaskId task) {
+      // The preloader reports again after each refresh.
+      if (!warmUp.isDelayingHandovers()) {
       heartbeatLoop.execute(() -> agent.handlePreload(jobId, task));
+      }
     }
   }
 

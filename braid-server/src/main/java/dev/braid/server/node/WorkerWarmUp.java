@@ -47,6 +47,9 @@ final class WorkerWarmUp {
   private static final long SATURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** A worker that joins a running job delays handovers to it for at most this long. */
+  private static final long MAX_HANDOVER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
+
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
@@ -63,6 +66,7 @@ final class WorkerWarmUp {
   private long nextAttemptNanos = Clock.NEVER;
   private long startNanos;
   private long pauseEndNanos = Long.MIN_VALUE;
+  private volatile long handoverDelayEndNanos = Long.MIN_VALUE;
 
   WorkerWarmUp(
       EventLoop loop,
@@ -97,10 +101,17 @@ final class WorkerWarmUp {
           } else {
             if (topology == null) {
               scheduleAttempt(hasJoinedBeforeJob ? drawDelayNanos() : JOIN_DELAY_NANOS);
+              handoverDelayEndNanos =
+                  environment.clock().getNanos() + (hasJoinedBeforeJob ? 0 : MAX_HANDOVER_DELAY_NANOS);
             }
             topology = assignment.jobs().get(0).getTopology();
           }
         });
+  }
+
+  /** Returns whether a handover would end a new worker's warm-up, and run on uncompiled code. */
+  boolean isDelayingHandovers() {
+    return environment.clock().getNanos() < handoverDelayEndNanos;
   }
 
   private long step() {
@@ -165,6 +176,7 @@ final class WorkerWarmUp {
   }
 
   private void endWarmUp() {
+    handoverDelayEndNanos = Long.MIN_VALUE;
     loop.requestClose(
         () -> {
           if (job != null) {
