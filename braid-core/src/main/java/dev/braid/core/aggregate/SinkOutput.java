@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An owner's edges to the tasks of one sink, and their part of its checkpoint (R10). */
 final class SinkOutput implements UnconfirmedRows.Table {
-  /** {@code spillRowCount} is meant for keys up to this length, and shrinks for longer ones. */
-  private static final int SHORT_KEY_BYTES = 128;
-
   /** The mean key length covers about this many rows. */
   private static final int KEY_SAMPLE_COUNT = 64;
 
@@ -134,10 +131,13 @@ final class SinkOutput implements UnconfirmedRows.Table {
     if (isCurrent) {
       sender.markCurrent();
     }
-    int keyWeight = 1 + recentKeyBytes / KEY_SAMPLE_COUNT / SHORT_KEY_BYTES;
+    int keyWeight = SpilledRows.computeKeyWeight(recentKeyBytes / KEY_SAMPLE_COUNT);
     int spillRowCount = Math.max(1, context.getSettings().spillRowCount() / keyWeight);
+    // A round of wide rows can exceed a frame, so an edge that is still too full takes no more.
+    int maxRoundRows =
+        spillingEdges.intersects(readyEdges) ? 0 : 1 + context.getSettings().spillRowCount() / 4;
     boolean isScanning =
-        isPublishing && spilledRows.refillQueues(nowNanos, readyEdges, 1 + spillRowCount / 4);
+        isPublishing && spilledRows.refillQueues(nowNanos, readyEdges, maxRoundRows);
     long deadline = isPublishing ? sender.sendRows(nowNanos, 0) : Clock.NEVER;
     if (isPublishing && fill != null) {
       deadline = Math.min(deadline, advanceFill(fill, nowNanos, 1 + spillRowCount / 4));

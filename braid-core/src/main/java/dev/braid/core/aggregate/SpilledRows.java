@@ -27,6 +27,9 @@ final class SpilledRows {
   /** A mark counts fewer changes than this. */
   private static final long MARK_RANGE = 1L << 48;
 
+  /** Limits on rows are meant for keys up to this length. */
+  private static final int SHORT_KEY_BYTES = 128;
+
   private final LazyTable table;
   private final OwnedRows ownedRows;
   private final int mark;
@@ -56,7 +59,7 @@ final class SpilledRows {
   /** No checkpoint before this time has a mark that is still set. */
   private long firstMarkNanos;
 
-  private record Candidate(int edge, int row) {}
+  private record Candidate(int edge, int row, int weight) {}
 
   SpilledRows(
       LazyTable table,
@@ -73,6 +76,11 @@ final class SpilledRows {
     this.edgeFinder = edgeFinder;
     this.topicGenerations = new long[sender.getEdgeCount()];
     this.firstMarkNanos = nowNanos;
+  }
+
+  /** Returns as how many rows one with a key of {@code keyLength} bytes counts. */
+  static int computeKeyWeight(int keyLength) {
+    return 1 + keyLength / SHORT_KEY_BYTES;
   }
 
   /** Declares that the restored checkpoint has marks of the edge, of any age. */
@@ -190,16 +198,16 @@ final class SpilledRows {
         scannedEdges.stream().mapToLong(sender::getReadyNanos).min().orElse(roundNanos);
     if (readyNanos > roundNanos) {
       roundNanos = readyNanos;
-      roundRowCount = candidates.size();
+      roundRowCount = candidates.stream().mapToInt(Candidate::weight).sum();
     }
     for (byte[] key;
         roundRowCount < maxRoundRows && (key = running.pollKey()) != null;
-        roundRowCount++) {
+        roundRowCount += computeKeyWeight(key.length)) {
       int edge = edgeFinder.applyAsInt(key);
       if (scannedEdges.get(edge)) {
         int row = table.acquireRow(key, 0, key.length);
         table.pinRow(row);
-        candidates.add(new Candidate(edge, row));
+        candidates.add(new Candidate(edge, row, computeKeyWeight(key.length)));
       }
     }
   }

@@ -6,6 +6,8 @@ import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.state.table.KeyHash;
 import dev.braid.state.table.RowTable;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.BitSet;
 
 /**
@@ -13,6 +15,9 @@ import java.util.BitSet;
  * it during a scan, and it is only read afterwards.
  */
 final class WrittenVersions implements ResultWriter.RecordVisitor {
+  /** A longer key is represented by its SHA-512 digest, which has one more byte. */
+  private static final int MAX_STORED_KEY_BYTES = 63;
+
   private final KeyRouter router;
   private final BitSet ownerIndexes;
 
@@ -27,7 +32,7 @@ final class WrittenVersions implements ResultWriter.RecordVisitor {
   @Override
   public void visitRecord(byte[] key, byte[] value) {
     if (ownerIndexes.get(router.getOwnerIndex(key, 0, key.length))) {
-      int row = versions.findOrInsertRow(KeyHash.hashKey(key, 0, key.length), key, 0, key.length);
+      int row = findOrInsertRow(key);
       int word = versions.getValueOffset(row);
       versions.getWords()[word] =
           Math.max(versions.getWords()[word], RowFormatter.parseVersion(value));
@@ -36,15 +41,39 @@ final class WrittenVersions implements ResultWriter.RecordVisitor {
   }
 
   boolean isWritten(byte[] key, int offset, int length, long version) {
-    int row = versions.findRow(KeyHash.hashKey(key, offset, length), key, offset, length);
+    int row = findRow(key, offset, length);
     return row != RowTable.NO_ROW && versions.getWords()[versions.getValueOffset(row)] >= version;
   }
 
   /** Takes the place of {@link #isWritten} where versions may decrease. */
   boolean isLastValue(byte[] key, int offset, int length, ByteWriter value) {
-    int row = versions.findRow(KeyHash.hashKey(key, offset, length), key, offset, length);
+    int row = findRow(key, offset, length);
     return row != RowTable.NO_ROW
         && versions.getWords()[versions.getValueOffset(row) + 1]
             == KeyHash.hashKey(value.getArray(), 0, value.size());
+  }
+
+  private int findOrInsertRow(byte[] key) {
+    byte[] stored = key.length > MAX_STORED_KEY_BYTES ? computeDigest(key, 0, key.length) : key;
+    return versions.findOrInsertRow(KeyHash.hashKey(key, 0, key.length), stored, 0, stored.length);
+  }
+
+  private int findRow(byte[] key, int offset, int length) {
+    long hash = KeyHash.hashKey(key, offset, length);
+    if (length <= MAX_STORED_KEY_BYTES) {
+      return versions.findRow(hash, key, offset, length);
+    }
+    byte[] digest = computeDigest(key, offset, length);
+    return versions.findRow(hash, digest, 0, digest.length);
+  }
+
+  private static byte[] computeDigest(byte[] key, int offset, int length) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-512");
+      digest.update(key, offset, length);
+      return digest.digest();
+    } catch (NoSuchAlgorithmException unsupported) {
+      throw new IllegalStateException("this JVM has no SHA-512", unsupported);
+    }
   }
 }

@@ -80,8 +80,7 @@ final class Backfill {
     this.sender = sender;
     this.buffer = buffer;
     this.hotSets = new BackfillHotSets(context.getTopology(), context.getId().index(), history);
-    this.reader =
-        new BackfillReader(input, context.getSettings().backfillRecords(), context::requestStep);
+    this.reader = new BackfillReader(input, context.getSettings(), context::requestStep);
     this.liveStartOffset = sender.getEndOffset();
     this.refillNanos = context.getNanos() + context.getSettings().refillDelayNanos();
   }

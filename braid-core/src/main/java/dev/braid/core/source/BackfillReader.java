@@ -4,6 +4,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
+import dev.braid.core.task.TaskSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads ranges of a partition that mostly ascend, and keeps one Kafka reader open across them. */
 final class BackfillReader {
   /** One fetch of compressed records can expand to gigabytes. */
-  private static final int MAX_PIECE_BYTES = 16 << 20;
+  private final int maxPieceBytes;
 
   private final InputPartition input;
   private final int maxPieceOffsets;
@@ -20,9 +21,10 @@ final class BackfillReader {
   private @Nullable RecordBatch lastBatch;
   private long nextOffset;
 
-  BackfillReader(InputPartition input, int maxPieceOffsets, Runnable onAvailable) {
+  BackfillReader(InputPartition input, TaskSettings settings, Runnable onAvailable) {
     this.input = input;
-    this.maxPieceOffsets = maxPieceOffsets;
+    this.maxPieceOffsets = settings.backfillRecords();
+    this.maxPieceBytes = settings.getMaxDecodingJobBytes();
     this.onAvailable = onAvailable;
   }
 
@@ -37,7 +39,7 @@ final class BackfillReader {
     long stopOffset = Math.min(endOffset, fromOffset + maxPieceOffsets);
     long sizeBytes = 0;
     try {
-      for (long offset = fromOffset; offset < stopOffset && sizeBytes < MAX_PIECE_BYTES; ) {
+      for (long offset = fromOffset; offset < stopOffset && sizeBytes < maxPieceBytes; ) {
         RecordBatch batch = pollBatch(offset);
         if (batch == null) {
           break;

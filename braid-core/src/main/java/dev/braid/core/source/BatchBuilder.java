@@ -20,8 +20,8 @@ import java.util.Arrays;
  * use it, so they cannot route differently (R1).
  */
 final class BatchBuilder implements DeltaConsumer {
-  /** Keeps a frame far below the size limit of a packet, even with long keys or wide rows. */
-  private static final int MAX_BATCH_BYTES = 4 << 20;
+  /** G1 rounds an array of 512 KiB or more up to whole regions, which no budget would count. */
+  private static final int MAX_BATCH_BYTES = 400 << 10;
 
   private final int partition;
   private final int blockSize;

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * discard it. Chunks form only while records arrive faster than the source decodes them.
  */
 final class ChunkPipeline {
-  /** A chunk of large records has fewer blocks. */
-  private static final long MAX_CHUNK_BYTES = 8 << 20;
-
   private static final class PendingChunk {
     final long fromOffset;
     final long toOffset;
@@ -122,7 +119,8 @@ final class ChunkPipeline {
     for (RecordBatch batch : window.listBatches(fromOffset - 2L * blockSize, toOffset)) {
       sizeBytes += batch.computeValueBytes();
     }
-    while (window.getEndOffset() < toOffset && sizeBytes < MAX_CHUNK_BYTES) {
+    while (window.getEndOffset() < toOffset
+        && sizeBytes < context.getSettings().getMaxDecodingJobBytes()) {
       RecordBatch batch = window.pollBatch();
       if (batch == null) {
         return 0;

@@ -19,6 +19,9 @@ import java.util.Arrays;
 final class Combiner {
   private static final int END_OF_LIST = -1;
 
+  /** The typical size of a word of a delta, as a varint. */
+  private static final int ENCODED_WORD_BYTES = 2;
+
   private final int view;
   private final RowLayout layout;
   private final KeyRouter router;
@@ -56,7 +59,7 @@ final class Combiner {
 
   /**
    * Adds the deltas of {@code hotSet}'s keys for their owners' partial task {@code candidate}, and
-   * the others for their owners. Returns the bytes that this adds to the table.
+   * the others for their owners. Returns about the bytes that this adds to the batch.
    */
   int addDeltas(DeltaGroup group, HotSet hotSet, int candidate) {
     // The table compares the upper half of hashes, so this gives a key one row for each receiver.
@@ -80,7 +83,7 @@ final class Combiner {
       boolean isHot = rowHashes[index] != group.hashes[index];
       nextRows.add(
           firstRows.put(isHot ? findCandidate(owner, candidate) : firstOwner + owner, row));
-      sizeBytes = length + Long.BYTES * width;
+      sizeBytes = length + ENCODED_WORD_BYTES * width;
     }
     layout.merge(table.getWords(), table.getValueOffset(row), group.words, index * width);
     return blobBuffer.length == 0

@@ -78,6 +78,40 @@ public record TaskSettings(
     return checkpointIntervalNanos / 3;
   }
 
+  /** Below this heap size, {@link #forHeap} shrinks the limits in proportion. */
+  private static final long FULL_SIZE_HEAP_BYTES = 2L << 30;
+
+  private static final int FRAMES_PER_DECODING_JOB = 8;
+  private static final int MIN_DECODING_JOB_BYTES = 1 << 20;
+
+  /** Returns the defaults, with buffers that fit a worker with a heap of {@code heapBytes}. */
+  public static TaskSettings forHeap(long heapBytes) {
+    double scale = Math.min(1, (double) heapBytes / FULL_SIZE_HEAP_BYTES);
+    return new TaskSettings(
+        DEFAULT.flushIntervalNanos,
+        DEFAULT.maxBatchDeltas,
+        (int) (scale * DEFAULT.maxFrameBytes),
+        (int) (scale * DEFAULT.creditBytes),
+        DEFAULT.progressIntervalNanos,
+        DEFAULT.statusIntervalNanos,
+        DEFAULT.retryIntervalNanos,
+        DEFAULT.activityTimeoutNanos,
+        DEFAULT.checkpointIntervalNanos,
+        DEFAULT.minCheckpointIntervalNanos,
+        DEFAULT.replayBudget,
+        DEFAULT.backlogThresholdOffsets,
+        DEFAULT.backfillRecords,
+        DEFAULT.refillDelayNanos,
+        DEFAULT.crashHoldNanos,
+        (int) (scale * DEFAULT.spillRowCount),
+        DEFAULT.maxHotSetCount);
+  }
+
+  /** Returns the size of the records at which a chunk or a piece of a backfill ends. */
+  public int getMaxDecodingJobBytes() {
+    return Math.max(MIN_DECODING_JOB_BYTES, FRAMES_PER_DECODING_JOB * maxFrameBytes);
+  }
+
   /** Returns the longest delay of an exponential back-off. */
   public long getMaxRetryIntervalNanos() {
     return 16 * retryIntervalNanos;

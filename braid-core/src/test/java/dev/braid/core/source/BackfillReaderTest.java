@@ -21,12 +21,12 @@ class BackfillReaderTest {
 
   @Test
   void pieceOfLargeRecordsEndsAtTheSizeLimit() {
-    assertThat(pollPiece(1 << 20)).hasSize(16);
+    assertThat(pollPiece(1 << 20)).hasSize(8);
   }
 
   private static List<RecordBatch> pollPiece(int valueBytes) {
     return new BackfillReader(
-            new EndlessPartition(new byte[valueBytes]), MAX_RECORD_COUNT, () -> {})
+            new EndlessPartition(new byte[valueBytes]), TaskSettings.DEFAULT, () -> {})
         .pollPiece(0, Long.MAX_VALUE);
   }
 

@@ -138,7 +138,7 @@ public final class WorkerNode {
                 new ReportForwarder(),
                 bufferBudget,
                 chunkBudget,
-                TaskSettings.DEFAULT));
+                TaskSettings.forHeap(HEAP_BYTES)));
     loop.setStateMachine(host::step);
     resources.addResource(() -> loop.requestClose(host::close));
     return new HostLoop(loop, host);
@@ -212,7 +212,7 @@ public final class WorkerNode {
     public void handlePreload(int jobId, TaskId task) {
       // The preloader reports again after each refresh.
       if (!warmUp.isDelayingHandovers()) {
-      heartbeatLoop.execute(() -> agent.handlePreload(jobId, task));
+        heartbeatLoop.execute(() -> agent.handlePreload(jobId, task));
       }
     }
   }

@@ -47,6 +47,7 @@ final class WorkerWarmUp {
   private static final long SATURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** A worker that joins a running job delays handovers to it for at most this long. */
   private static final long MAX_HANDOVER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
 
@@ -102,7 +103,8 @@ final class WorkerWarmUp {
             if (topology == null) {
               scheduleAttempt(hasJoinedBeforeJob ? drawDelayNanos() : JOIN_DELAY_NANOS);
               handoverDelayEndNanos =
-                  environment.clock().getNanos() + (hasJoinedBeforeJob ? 0 : MAX_HANDOVER_DELAY_NANOS);
+                  environment.clock().getNanos()
+                      + (hasJoinedBeforeJob ? 0 : MAX_HANDOVER_DELAY_NANOS);
             }
             topology = assignment.jobs().get(0).getTopology();
           }

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -58,21 +60,7 @@ record Topics(String kafka) {
   /** Sends one value of any size that compresses to less than the topic's limit. */
   void sendCompressedValue(String topic, String value)
       throws ExecutionException, InterruptedException {
-    int limitBytes = 2 * value.length();
-    Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers",
-            kafka,
-            "compression.type",
-            "gzip",
-            "max.request.size",
-            limitBytes,
-            "buffer.memory",
-            limitBytes);
-    try (KafkaProducer<String, String> producer =
-        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-      producer.send(new ProducerRecord<>(topic, 0, null, value)).get();
-    }
+    sendCompressedValues(topic, 1, 1, index -> value);
   }
 
   /** Returns the offsets of {@code values} once they are acknowledged. */
@@ -90,6 +78,37 @@ record Topics(String kafka) {
         offsets[index] = results.get(index).get().offset();
       }
       return offsets;
+    }
+  }
+
+  /** Sends the values to the partitions in turn, without holding all of them in memory. */
+  void sendCompressedValues(
+      String topic, int partitionCount, int valueCount, IntFunction<String> values)
+      throws ExecutionException, InterruptedException {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(
+            Map.of(
+                "bootstrap.servers",
+                kafka,
+                "compression.type",
+                "zstd",
+                "batch.size",
+                500_000,
+                "max.request.size",
+                64 << 20,
+                "buffer.memory",
+                64 << 20),
+            new StringSerializer(),
+            new StringSerializer())) {
+      List<Future<RecordMetadata>> results = new ArrayList<>();
+      for (int index = 0; index < valueCount; index++) {
+        results.add(
+            producer.send(
+                new ProducerRecord<>(topic, index % partitionCount, null, values.apply(index))));
+      }
+      for (Future<RecordMetadata> result : results) {
+        result.get();
+      }
     }
   }
 
@@ -129,6 +148,12 @@ record Topics(String kafka) {
 
   /** Returns all committed records, in offset order within each partition. */
   List<ConsumerRecord<String, String>> readRecords(String topic) {
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    visitRecords(topic, records::add);
+    return records;
+  }
+
+  void visitRecords(String topic, Consumer<ConsumerRecord<String, String>> visitor) {
     Map<String, Object> settings =
         Map.of(
             "bootstrap.servers",
@@ -137,7 +162,6 @@ record Topics(String kafka) {
             "read_committed",
             "auto.offset.reset",
             "earliest");
-    List<ConsumerRecord<String, String>> records = new ArrayList<>();
     try (KafkaConsumer<String, String> consumer =
         new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
       List<TopicPartition> partitions =
@@ -147,11 +171,10 @@ record Topics(String kafka) {
       consumer.assign(partitions);
       for (Map.Entry<TopicPartition, Long> end : consumer.endOffsets(partitions).entrySet()) {
         while (consumer.position(end.getKey()) < end.getValue()) {
-          consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+          consumer.poll(Duration.ofMillis(100)).forEach(visitor);
         }
       }
     }
-    return records;
   }
 
   private void runRequest(Function<Admin, Future<?>> request)

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KafkaRecordReader implements RecordReader {
   private static final int MAX_BATCH_RECORDS = 4096;
-  private static final int MAX_BATCH_VALUE_BYTES = 4 << 20;
+  private static final int MAX_BATCH_VALUE_BYTES = 1 << 20;
 
   private final Prefetcher prefetcher;
   private final BufferSupplier decompressionBuffers = BufferSupplier.create();
@@ -48,6 +48,9 @@ final class KafkaRecordReader implements RecordReader {
   @Override
   public void close() {
     prefetcher.close();
+    if (cursor != null) {
+      cursor.close();
+    }
   }
 
   private RecordBatch readBatch(RecordCursor records) {

@@ -8,7 +8,9 @@ import java.util.Iterator;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the records of a fetch response in place. Kafka's own iterator allocates a record
@@ -19,12 +21,17 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  *          key length (-1: null) | key | value length (-1: null) | value | headers
  * </pre>
  */
-public final class RecordCursor {
-  /** A batch that exhausted the heap would end one worker after another. */
-  private static final int MAX_DECOMPRESSED_BATCH_BYTES =
+public final class RecordCursor implements AutoCloseable {
+  /** A record that exhausted the heap would end one worker after another. */
+  private static final int MAX_DECOMPRESSED_RECORD_BYTES =
       (int) Math.min(256 << 20, Math.max(20 << 20, Runtime.getRuntime().maxMemory() / 16));
 
   private static final int EXPECTED_COMPRESSION_RATIO = 4;
+  private static final int MAX_LENGTH_FIELD_BYTES = 5;
+
+  /** A compressed batch is read in windows of up to this size, or of one larger record. */
+  private static final int MAX_WINDOW_BYTES = 256 << 10;
+
   private static final int CACHE_LINE_BYTES = 64;
 
   private final FetchedRecords records;
@@ -32,9 +39,13 @@ public final class RecordCursor {
   private final BufferSupplier decompressionBuffers;
   private long remainingCount;
 
+  /** The part of a compressed batch that follows {@link #batchEnd}, if there is one. */
+  private @Nullable InputStream input;
+
   private byte[] array = new byte[0];
   private int position;
   private int batchEnd;
+  private long windowBytes;
   private int batchRemainingCount;
   private long baseOffset;
   private long batchEndOffset;
@@ -69,12 +80,23 @@ public final class RecordCursor {
       }
       remainingCount--;
       batchRemainingCount--;
-      parseRecord();
+      if (input == null) {
+        parseRecord();
+      } else {
+        decompressRecord();
+      }
       if (offset >= records.fromOffset()) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Frees the decompressor's native memory. That is implied by the end, and by a failure. */
+  @Override
+  public void close() {
+    Utils.closeQuietly(input, "decompressor");
+    input = null;
   }
 
   /** Returns an upper bound of the number of further records, which is exact after the first. */
@@ -182,7 +204,10 @@ public final class RecordCursor {
       batchEnd = position + recordBytes;
       prefetchBatch();
     } else if (batchRemainingCount > 0) {
-      decompressBatch(header, recordBytes);
+      input = header.recordInputStream(decompressionBuffers);
+      position = 0;
+      batchEnd = 0;
+      windowBytes = (long) recordBytes * EXPECTED_COMPRESSION_RATIO + MAX_LENGTH_FIELD_BYTES;
     }
   }
 
@@ -195,28 +220,51 @@ public final class RecordCursor {
     prefetchedSum = sum;
   }
 
-  private void decompressBatch(DefaultRecordBatch header, int compressedBytes) {
-    array = new byte[limitCapacity((long) compressedBytes * EXPECTED_COMPRESSION_RATIO + 1)];
-    position = 0;
-    try (InputStream input = header.recordInputStream(decompressionBuffers)) {
-      batchEnd = input.readNBytes(array, 0, array.length);
-      while (batchEnd == array.length) {
-        if (batchEnd > MAX_DECOMPRESSED_BATCH_BYTES) {
-          throw new InvalidRecordException(
-              "the batch at offset %d exceeds %d bytes when decompressed (a sixteenth of the heap, from 20 to 256 MiB)"
-                  .formatted(baseOffset, MAX_DECOMPRESSED_BATCH_BYTES));
-        }
-        array = Arrays.copyOf(array, limitCapacity(2L * array.length));
-        batchEnd += input.readNBytes(array, batchEnd, array.length - batchEnd);
+  private void decompressRecord() {
+    boolean hasMoreRecords = false;
+    try {
+      fillWindow(MAX_LENGTH_FIELD_BYTES);
+      int recordStart = position;
+      long recordLength = readVarint();
+      if (recordLength > MAX_DECOMPRESSED_RECORD_BYTES) {
+        throw new InvalidRecordException(
+            "a record of the batch at offset %d exceeds %d bytes when decompressed (a sixteenth of the heap, from 20 to 256 MiB)"
+                .formatted(baseOffset, MAX_DECOMPRESSED_RECORD_BYTES));
+      }
+      position = recordStart;
+      fillWindow(MAX_LENGTH_FIELD_BYTES + (int) Math.max(0, recordLength));
+      parseRecord();
+      hasMoreRecords = batchRemainingCount > 0;
+      if (!hasMoreRecords && input != null) {
+        // A decompressor verifies its own checksum at the end of the stream.
+        input.read();
       }
     } catch (IOException failure) {
       throw new InvalidRecordException(
           "the batch at offset " + baseOffset + " cannot be decompressed", failure);
+    } finally {
+      if (!hasMoreRecords) {
+        close();
+      }
     }
   }
 
-  private static int limitCapacity(long capacityBytes) {
-    return (int) Math.min(capacityBytes, MAX_DECOMPRESSED_BATCH_BYTES + 1);
+  /** Makes {@code byteCount} bytes from the position available, or all that the batch has left. */
+  private void fillWindow(int byteCount) throws IOException {
+    int keptBytes = batchEnd - position;
+    if (keptBytes >= byteCount || input == null) {
+      return;
+    }
+    windowBytes = Math.min(windowBytes, MAX_WINDOW_BYTES);
+    byte[] window = new byte[(int) Math.max(byteCount, windowBytes)];
+    windowBytes *= 2;
+    System.arraycopy(array, position, window, 0, keptBytes);
+    array = window;
+    position = 0;
+    batchEnd = keptBytes + input.readNBytes(window, keptBytes, window.length - keptBytes);
+    if (batchEnd < window.length) {
+      close();
+    }
   }
 
   private InvalidRecordException createMalformedFailure() {

@@ -89,10 +89,11 @@ final class ResultScan {
   }
 
   private void visitRecords(FetchedRecords records) {
-    RecordCursor cursor = new RecordCursor(records, decompressionBuffers);
-    while (cursor.advanceRecord() && cursor.getOffset() < toOffset) {
-      visitor.visitRecord(cursor.copyKey(), cursor.copyValue());
-      recordCount++;
+    try (RecordCursor cursor = new RecordCursor(records, decompressionBuffers)) {
+      while (cursor.advanceRecord() && cursor.getOffset() < toOffset) {
+        visitor.visitRecord(cursor.copyKey(), cursor.copyValue());
+        recordCount++;
+      }
     }
   }
 }

@@ -60,6 +60,22 @@ class FetchedRecordsTest {
   }
 
   @Test
+  void decompressesALargeBatchInSmallWindows() {
+    SimpleRecord[] expected = new SimpleRecord[1000];
+    Arrays.fill(expected, new SimpleRecord(new byte[32 << 10]));
+    RecordCursor cursor =
+        openCursor(
+            parseBatches(0, MemoryRecords.withRecords(Compression.zstd().build(), expected)));
+
+    for (SimpleRecord record : expected) {
+      assertThat(cursor.advanceRecord()).isTrue();
+      assertThat(cursor.getValueLength()).isEqualTo(record.value().remaining());
+      assertThat(cursor.getArray().length).isLessThanOrEqualTo(256 << 10);
+    }
+    assertThat(cursor.advanceRecord()).isFalse();
+  }
+
+  @Test
   void noticesOffsetsThatCompactionRemoved() {
     assertThat(parseBatches(1, createBatch(0, 1), createBatch(2)).hasMissingOffsets()).isFalse();
     assertThat(parseBatches(0, createBatch(1, 2)).hasMissingOffsets()).isTrue();

@@ -1,0 +1,51 @@
+package dev.braid.systemtests.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Distinct keys of nearly the maximum length, which together exceed a worker's heap. */
+class LongKeysIT {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster(
+          "--workers 2 --coordinators 1 --partitions 8 --worker-memory 512m --worker-threads 2");
+
+  private static final int KEY_COUNT = 20_000;
+  private static final int PARTITION_COUNT = 8;
+  private static final int NUMBER_LENGTH = 5;
+  private static final String KEY_SUFFIX = "x".repeat(16_370);
+
+  @Test
+  void everyKeyIsPublishedOnceAndNoWorkerExits() throws Exception {
+    MainJob job = new MainJob(CLUSTER);
+    job.submitJob();
+    Topics topics = new Topics(CLUSTER.readManifest().kafka());
+
+    topics.sendCompressedValues("events", PARTITION_COUNT, KEY_COUNT, LongKeysIT::formatEvent);
+
+    for (String topic : List.of("seller-counters", "item-counters")) {
+      Polling.waitUntilAsserted(() -> assertThat(countRowsByKey(topics, topic)).containsOnly(1));
+    }
+    assertThat(CLUSTER.openWorkerClients()).hasSize(2);
+  }
+
+  private static String formatEvent(int index) {
+    return "{\"type\":\"click\",\"seller_id\":\"%1$05d%2$s\",\"item_id\":\"%1$05d%2$s\"}"
+        .formatted(index, KEY_SUFFIX);
+  }
+
+  private static int[] countRowsByKey(Topics topics, String topic) {
+    int[] rowCounts = new int[KEY_COUNT];
+    topics.visitRecords(
+        topic,
+        record -> {
+          assertThat(record.key()).endsWith(KEY_SUFFIX);
+          assertThat(record.value()).contains("\"clicks\":1,");
+          rowCounts[Integer.parseInt(record.key().substring(0, NUMBER_LENGTH))]++;
+        });
+    return rowCounts;
+  }
+}
