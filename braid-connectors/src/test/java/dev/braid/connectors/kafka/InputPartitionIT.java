@@ -14,7 +14,6 @@ import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.localkafka.KafkaBroker;
-import dev.braid.localkafka.LocalKafka;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -33,26 +32,11 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.RetriableException;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class InputPartitionIT {
-  @TempDir static Path directory;
-  private static KafkaFixture fixture;
-
-  @BeforeAll
-  static void startKafka() throws IOException {
-    fixture = new KafkaFixture(LocalKafka.startCluster(directory, 1));
-  }
-
-  @AfterAll
-  static void stopKafka() throws IOException {
-    fixture.close();
-  }
+class InputPartitionIT extends SingleBrokerTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})

@@ -17,9 +17,6 @@ import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
 import dev.braid.localkafka.KafkaBroker;
-import dev.braid.localkafka.LocalKafka;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,26 +25,11 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ResultWriterIT {
-  @TempDir static Path directory;
-  private static KafkaFixture fixture;
-
-  @BeforeAll
-  static void startKafka() throws IOException {
-    fixture = new KafkaFixture(LocalKafka.startCluster(directory, 1));
-  }
-
-  @AfterAll
-  static void stopKafka() throws IOException {
-    fixture.close();
-  }
+class ResultWriterIT extends SingleBrokerTestBase {
 
   private final String topic = generateTopicName();
 

@@ -10,11 +10,8 @@ import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
-import dev.braid.localkafka.LocalKafka;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.FeatureUpdate;
@@ -24,24 +21,9 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class TopicAdministratorIT {
-  @TempDir static Path directory;
-  private static KafkaFixture fixture;
-
-  @BeforeAll
-  static void startKafka() throws IOException {
-    fixture = new KafkaFixture(LocalKafka.startCluster(directory, 1));
-  }
-
-  @AfterAll
-  static void stopKafka() throws IOException {
-    fixture.close();
-  }
+class TopicAdministratorIT extends SingleBrokerTestBase {
 
   private final String topic = generateTopicName();
 
