@@ -23,7 +23,10 @@ record StoredState(StateChange snapshot, List<StateChange> recentChanges) {
   static final String OBJECT_NAME = "cluster/state";
   static final int HEADER_BYTES = 1 + Long.BYTES;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** It has the same layout. Its job definitions lack the optional fields of version 2. */
+  private static final int OLDEST_FORMAT_VERSION = 1;
 
   byte[] encodeObject() {
     ByteWriter writer = new ByteWriter();
@@ -50,13 +53,22 @@ record StoredState(StateChange snapshot, List<StateChange> recentChanges) {
   /** Returns whether the first {@link #HEADER_BYTES} of the object carry {@code stateVersion}. */
   static boolean hasStateVersion(byte[] header, long stateVersion) {
     return header.length == HEADER_BYTES
-        && header[0] == FORMAT_VERSION
+        && isReadable(header[0])
         && readStateVersion(new ByteReader(header)) == stateVersion;
   }
 
   private static long readStateVersion(ByteReader reader) {
-    reader.checkFormatVersion(OBJECT_NAME, FORMAT_VERSION);
+    int formatVersion = reader.readByte();
+    if (!isReadable(formatVersion)) {
+      throw new FormatException(
+          "%s has format version %d, but this release reads versions %d to %d"
+              .formatted(OBJECT_NAME, formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
+    }
     return reader.readLong();
+  }
+
+  private static boolean isReadable(int formatVersion) {
+    return formatVersion >= OLDEST_FORMAT_VERSION && formatVersion <= FORMAT_VERSION;
   }
 
   private static int computeChecksum(byte[] bytes, int length) {
