@@ -15,7 +15,7 @@ two workers with 256 MiB of heap ran the main job while a script sent input at a
 | Bodies with 1,000 long keys, 980,000 tokens or a long job file; 60 clients with full batches; 17,000 idle connections; replies left unread | The worker kept serving | | The same |
 | Records of 16 MiB; of 17 MiB; nested 1,000 and 100,000 deep; empty; tombstones | Not run | | Counted, or rejected with the reason |
 | A record of 200 MiB in a small zstd batch | Not run; the limit was the whole heap | A sixteenth of the heap | The source stops and names the limit |
-| 20,000 distinct keys of 16 KiB in two views | Heaps of 256 MiB, 512 MiB and 1 GiB exhausted | See below | Exact with 1 GiB. 512 MiB is still exhausted. |
+| 20,000 distinct keys of 16 KiB in two views | Heaps of 256 MiB, 512 MiB and 1 GiB exhausted | See below | Exact with 256 MiB |
 
 Reading the code showed one more gap: a finished reply counted against its budget only when it was written, so replies could
 pile up behind one waiting read. They now count from their completion.
@@ -31,8 +31,19 @@ copies of each byte beyond the 64th was not enough by itself: 1 GiB was still ex
 key that the sink has not confirmed, up to 65,536 for each edge. That threshold now shrinks with the mean key length, and such
 keys spill without waiting for the sink to stall. The second change was not run without the first.
 
-What is left at 512 MiB is many buffers of 4 to 22 MiB, in sources and checkpoints, that no shared budget covers. With 1 GiB,
-the oversized batch still exhausted the heaps when it came right after those keys.
+That left 512 MiB exhausted. The next steps each began with a heap dump, summed by the field that retains each array. The
+input was a backlog of those keys in 8 partitions, compressed with zstd. Then it was sent again, and one of the two workers killed.
+
+| The dump showed | Change | Result with 512 MiB |
+| --- | --- | --- |
+| Up to 81 MB of decompressed batches, and 74 MB of builders' buffers | Decompression in windows of 256 KiB; batches of 1 MiB; frames and decoding jobs follow the heap; a sink's scan keeps digests of long keys. Not run apart. | The backlog passed, in 103 s. The survivor was exhausted. |
+| Only 231 MB live | G1 gave each batch of just over 1 MiB two regions. A batch now ends at about 400 KiB. I had also divided a round of spilled rows by the key length twice. | Exhausted sooner |
+| Checkpoint metadata of 16 to 28 MB | A round of spilled rows was larger than a frame, so the queue grew with each round. The slow rounds had hidden that. A full edge now takes none, and credit follows the heap. | Exact, in 11 s and 22 s |
+
+The last version was also exact with 384 MiB (uncompressed input) and with 256 MiB (20 s and 45 s). It is not pleasant: the
+survivor had 115 full collections with 512 MiB and 312 with 256 MiB, probably because segments and checkpoints are still humongous
+objects. The oversized record right after those keys, which had exhausted 1 GiB, was not run again. It is now refused from its
+length field, before any allocation.
 
 ## Decoders
 

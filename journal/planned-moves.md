@@ -73,6 +73,18 @@ of 104, ended with one task still on the worker. No node had logged an error, an
 After both changes 12,000 seeds pass, with about 7,000 accepted drains, 31,000 moves and 5,700 failovers to a
 standby or a move's target.
 
+## The pauses above 300 ms
+
+The same command on 12 pinned cores of a busy machine, one run each. The first has windows of 14 s.
+
+| | Longest pause of the first drain | Of the other two | Over 300 ms |
+| --- | --- | --- | --- |
+| With the S3 client's warm-up ([restore-cpu.md](restore-cpu.md)) | 168 | 322 | 1 of 31 |
+| A new worker takes a handover only after its warm-up job | 187 | 255 | 0 of 31 |
+
+The long pauses were in the drains that go partly to a JVM that has just started. Its first handover counted as a real recovery,
+and ended the warm-up job. In the logs of a black-box run that happened after 2 or 3 of 24 rounds.
+
 ## Not done
 
 - The state write, the LIST and the GET run one after another. If the stop report named the last checkpoint and

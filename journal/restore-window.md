@@ -41,12 +41,14 @@ tolerate S3's long tail. Only a synthetic distribution in `FetchWindowTest` has 
 
 ## The window alone, or with a binding budget
 
-[performance.md](../docs/performance.md#a-lost-rack) has three runs of each. With the true bandwidth declared, the
+These are medians of three runs of each, on commit fa0f3c9. With the true bandwidth declared, the
 restore ends 3 s later and active keys are no fresher (5,836 against 5,111), but cold reads are quicker (149 against 353).
 So the defaults stay, and the cluster's budget is an upper bound for large clusters, whose workers each have one download.
 Downloading first and standbys were not measured again.
 
-## What still misses
+## What still missed
+
+[restore-cpu.md](restore-cpu.md) continues from here.
 
 - At 3 GB, active keys in the topic (2,690) and cold reads (464). The topic's figure is worse than the single runs
   before the change (2,235 and 2,495). I suspect that active keys now wait for indexes behind the readers, and that the
