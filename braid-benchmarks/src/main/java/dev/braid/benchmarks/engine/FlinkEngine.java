@@ -125,6 +125,8 @@ final class FlinkEngine extends PeerEngine {
     settings.addDefault("jobmanager.rpc.port", restPort + 1);
     settings.addDefault(
         "execution.checkpointing.dir", getDirectory().resolve("checkpoints").toUri());
+    settings.addDefault(
+        "state.changelog.dstl.dfs.base-path", getDirectory().resolve("changelog").toUri());
   }
 
   private boolean hasAllTaskManagers() {
