@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Runs the tasks of one event loop. All methods must be called on that loop, and {@link #step} must
  * follow any other call or callback.
  *
- * <p>Everything that the tasks send waits in one {@link Outbox} until the end of the step, and
+ * <p>Everything that the tasks send waits in one {@link Outbox} until a step flushes it, and
  * leaves only if the lease holds then. That is R5 for every message: read the value, check the
  * lease, send.
  */
@@ -65,6 +65,7 @@ public final class TaskHost {
 
   private @Nullable Lease lease;
   private long recoverySliceEndNanos;
+  private boolean hasReadMessages;
 
   public TaskHost(HostEnvironment environment) {
     this.environment = environment;
@@ -130,6 +131,12 @@ public final class TaskHost {
    * call.
    */
   public long step() {
+    // Other loops wait for these, so they leave before this loop's own work (journal/reads.md).
+    if (hasReadMessages) {
+      hasReadMessages = false;
+      flushOutbox();
+    }
+    reads.completeAnsweredReads();
     Clock clock = environment.clock();
     boolean hasLease = hasLease();
     long deadline =
@@ -151,13 +158,7 @@ public final class TaskHost {
     }
     deadline = Math.min(deadline, reads.step(nowNanos));
     deadline = Math.min(deadline, pages.step(nowNanos));
-    if (!outbox.isEmpty()) {
-      if (hasLease()) {
-        outbox.flush(environment.network());
-      } else {
-        outbox.discardMessages();
-      }
-    }
+    flushOutbox();
     return deadline;
   }
 
@@ -166,6 +167,7 @@ public final class TaskHost {
    * each key.
    */
   public void read(ReadRequest request, Consumer<List<ReadResult>> onResults) {
+    hasReadMessages = true;
     reads.startRead(request, onResults);
   }
 
@@ -197,6 +199,16 @@ public final class TaskHost {
     stopAllTasks();
     reads.close();
     pages.close();
+  }
+
+  private void flushOutbox() {
+    if (!outbox.isEmpty()) {
+      if (hasLease()) {
+        outbox.flush(environment.network());
+      } else {
+        outbox.discardMessages();
+      }
+    }
   }
 
   private long stepRecoveringTasks(boolean hasLease) {
@@ -244,6 +256,7 @@ public final class TaskHost {
   private void handleMessage(Message message) {
     MessageType type = message.header().type();
     TaskRunner runner = runners.get(packKey(message.header().jobId(), message.target()));
+    hasReadMessages |= type == MessageType.READ_QUERY;
     if (type == MessageType.DELTA_NOTICES) {
       handleNotices(message);
     } else if (type == MessageType.READ_REPLY) {

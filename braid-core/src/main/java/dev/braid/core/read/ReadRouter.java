@@ -1,5 +1,7 @@
 package dev.braid.core.read;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
@@ -36,6 +38,8 @@ public final class ReadRouter {
   private final Long2ObjectLinkedOpenHashMap<PendingRead> reads =
       new Long2ObjectLinkedOpenHashMap<>();
 
+  private final Queue<PendingRead> answeredReads = new ArrayDeque<>();
+
   /** Starts at a random value, so that a late reply to an earlier process matches no read. */
   private long nextReadId;
 
@@ -68,10 +72,17 @@ public final class ReadRouter {
       read.recordReply(reply, nowNanos);
       if (nowNanos >= read.getEndNanos()) {
         reads.remove(reply.readId());
-        read.complete();
+        answeredReads.add(read);
       } else {
         scheduleSweep(read);
       }
+    }
+  }
+
+  /** Runs the callbacks that {@link #handleReply} deferred, because they write to sockets. */
+  public void completeAnsweredReads() {
+    while (!answeredReads.isEmpty()) {
+      answeredReads.remove().complete();
     }
   }
 
@@ -98,6 +109,7 @@ public final class ReadRouter {
 
   /** Ends every read with the results that it has. */
   public void close() {
+    completeAnsweredReads();
     while (!reads.isEmpty()) {
       reads.removeFirst().complete();
     }
