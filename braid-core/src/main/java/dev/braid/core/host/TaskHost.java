@@ -33,9 +33,9 @@ import org.jspecify.annotations.Nullable;
  * Runs the tasks of one event loop. All methods must be called on that loop, and {@link #step} must
  * follow any other call or callback.
  *
- * <p>Everything that the tasks send waits in one {@link Outbox} until a step flushes it, and
- * leaves only if the lease holds then. That is R5 for every message: read the value, check the
- * lease, send.
+ * <p>Everything that the tasks send waits in one {@link Outbox} until a step flushes it, and leaves
+ * only if the lease holds then. That is R5 for every message: read the value, check the lease,
+ * send.
  */
 public final class TaskHost {
   /** The cause in the reports of a task that {@link #restartTask} ended. */
@@ -132,10 +132,10 @@ public final class TaskHost {
    */
   public long step() {
     // Other loops wait for these, so they leave before this loop's own work (journal/reads.md).
-    if (hasReadMessages) {
-      hasReadMessages = false;
-      flushOutbox();
+    if (hasReadMessages && hasLease()) {
+      outbox.flush(environment.network());
     }
+    hasReadMessages = false;
     reads.completeAnsweredReads();
     Clock clock = environment.clock();
     boolean hasLease = hasLease();
@@ -158,7 +158,13 @@ public final class TaskHost {
     }
     deadline = Math.min(deadline, reads.step(nowNanos));
     deadline = Math.min(deadline, pages.step(nowNanos));
-    flushOutbox();
+    if (!outbox.isEmpty()) {
+      if (hasLease()) {
+        outbox.flush(environment.network());
+      } else {
+        outbox.discardMessages();
+      }
+    }
     return deadline;
   }
 
@@ -199,16 +205,6 @@ public final class TaskHost {
     stopAllTasks();
     reads.close();
     pages.close();
-  }
-
-  private void flushOutbox() {
-    if (!outbox.isEmpty()) {
-      if (hasLease()) {
-        outbox.flush(environment.network());
-      } else {
-        outbox.discardMessages();
-      }
-    }
   }
 
   private long stepRecoveringTasks(boolean hasLease) {

@@ -1,7 +1,5 @@
 package dev.braid.core.read;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
@@ -13,10 +11,12 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.routing.KeyRouter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;

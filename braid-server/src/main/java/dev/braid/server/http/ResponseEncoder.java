@@ -17,6 +17,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 final class ResponseEncoder {
   private static final byte[] ROW_HEAD =
       formatHead(Response.ofEncodedJson(HttpResponseStatus.OK, new byte[0]));
+  private static final byte[] ABSENT_HEAD =
+      formatHead(Response.ofEncodedJson(HttpResponseStatus.NOT_FOUND, new byte[0]));
   private static final byte[] HEAD_END = "\r\n\r\n".getBytes(US_ASCII);
   private static final byte[] CLOSING_HEAD_END = "\r\nconnection: close\r\n\r\n".getBytes(US_ASCII);
   private static final byte[] KEEP_ALIVE_HEAD_END =
@@ -43,7 +45,7 @@ final class ResponseEncoder {
   }
 
   static ByteBuf encodeReply(ByteBufAllocator allocator, Response reply, Framing framing) {
-    byte[] head = hasRowHead(reply) ? ROW_HEAD : formatHead(reply);
+    byte[] head = getHead(reply);
     byte[] length = Integer.toString(reply.body().length).getBytes(US_ASCII);
     byte[] openHeadEnd = framing.isKeepAliveDefault() ? HEAD_END : KEEP_ALIVE_HEAD_END;
     byte[] headEnd = framing.isLast() ? CLOSING_HEAD_END : openHeadEnd;
@@ -56,10 +58,17 @@ final class ResponseEncoder {
         .writeBytes(reply.body(), 0, bodyLength);
   }
 
-  private static boolean hasRowHead(Response reply) {
-    return reply.hasStatus(HttpResponseStatus.OK)
-        && HttpHeaderValues.APPLICATION_JSON.contentEquals(reply.contentType())
-        && reply.extraHeaders().isEmpty();
+  private static byte[] getHead(Response reply) {
+    if (HttpHeaderValues.APPLICATION_JSON.contentEquals(reply.contentType())
+        && reply.extraHeaders().isEmpty()) {
+      if (reply.hasStatus(HttpResponseStatus.OK)) {
+        return ROW_HEAD;
+      }
+      if (reply.hasStatus(HttpResponseStatus.NOT_FOUND)) {
+        return ABSENT_HEAD;
+      }
+    }
+    return formatHead(reply);
   }
 
   /** Returns the head up to the value of {@code content-length}. */
