@@ -41,7 +41,7 @@ class BlackBoxIT {
                 4,
                 1500,
                 SEED,
-                Set.of(Feature.EXPORT)),
+                Set.of(Feature.EXPORT, Feature.WINDOWS)),
             directory,
             run -> RandomFaults.injectEachFault(run.getInjector(), FAULTS, SEED));
     System.out.print(report.formatText());

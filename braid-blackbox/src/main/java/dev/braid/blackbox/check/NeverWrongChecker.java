@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 
 /** P5: every row is the aggregate of committed events, and absence and completeness are true. */
 final class NeverWrongChecker {
@@ -24,11 +25,11 @@ final class NeverWrongChecker {
   private final Findings findings = new Findings("NeverWrongChecker (P5)");
   private final ClockTolerance clockTolerance;
   private final boolean hasWindows;
-  private long absentCount;
-  private long unavailableCount;
-  private long splitKeyCount;
-  private long unsplitKeyCount;
-  private long nonPrefixRowCount;
+  private final LongAdder absentCount = new LongAdder();
+  private final LongAdder unavailableCount = new LongAdder();
+  private final LongAdder splitKeyCount = new LongAdder();
+  private final LongAdder unsplitKeyCount = new LongAdder();
+  private final LongAdder nonPrefixRowCount = new LongAdder();
 
   private NeverWrongChecker(ClockTolerance clockTolerance, boolean hasWindows) {
     this.clockTolerance = clockTolerance;
@@ -45,18 +46,22 @@ final class NeverWrongChecker {
   }
 
   private Findings checkKeys(Collection<KeyHistory> keys) {
-    keys.forEach(this::checkKey);
+    List.copyOf(keys).parallelStream().forEach(this::checkKey);
     findings.addFigure(
         "%d unsplit keys, %d split keys with %d rows that are no prefix; %d absent, %d unavailable"
             .formatted(
-                unsplitKeyCount, splitKeyCount, nonPrefixRowCount, absentCount, unavailableCount));
+                unsplitKeyCount.sum(),
+                splitKeyCount.sum(),
+                nonPrefixRowCount.sum(),
+                absentCount.sum(),
+                unavailableCount.sum()));
     return findings;
   }
 
   private void checkKey(KeyHistory key) {
     boolean isUnsplit = key.path != null && key.path.partials().isEmpty();
-    unsplitKeyCount += isUnsplit ? 1 : 0;
-    splitKeyCount += (key.path != null || hasWindows) && !isUnsplit ? 1 : 0;
+    unsplitKeyCount.add(isUnsplit ? 1 : 0);
+    splitKeyCount.add((key.path != null || hasWindows) && !isUnsplit ? 1 : 0);
     if (key.path == null && !hasWindows && !key.events.isEmpty()) {
       findings.addViolation("the paths route did not answer for a key", key.key);
     }
@@ -75,8 +80,8 @@ final class NeverWrongChecker {
     Map<String, Coverage> coverages = new HashMap<>();
     for (Observation observation : key.observations) {
       Row row = observation.row();
-      absentCount += observation.outcome() == Outcome.ABSENT ? 1 : 0;
-      unavailableCount += observation.outcome() == Outcome.UNAVAILABLE ? 1 : 0;
+      absentCount.add(observation.outcome() == Outcome.ABSENT ? 1 : 0);
+      unavailableCount.add(observation.outcome() == Outcome.UNAVAILABLE ? 1 : 0);
       if (row != null) {
         Coverage coverage =
             coverages.computeIfAbsent(
@@ -108,7 +113,7 @@ final class NeverWrongChecker {
     if (!coverage.isPrefix() && isUnsplit) {
       findings.addViolation("the row of an unsplit key is no prefix of a partition", observation);
     }
-    nonPrefixRowCount += coverage.isPrefix() ? 0 : 1;
+    nonPrefixRowCount.add(coverage.isPrefix() ? 0 : 1);
     long completeMicros =
         row.completeThroughMicros() - clockTolerance.getMaxAheadMicros(observation);
     if (completeMicros > coverage.firstMissingAcknowledgementMicros()) {

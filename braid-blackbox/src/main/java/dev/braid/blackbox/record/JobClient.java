@@ -137,6 +137,11 @@ public final class JobClient {
     return sendCommand("/v1/workers/" + workerId + "/drain");
   }
 
+  /** Returns whether a repair without loss was confirmed. */
+  public boolean repairJob() throws InterruptedException {
+    return sendCommand(jobPath + "/repair");
+  }
+
   private Map<String, Object> createSubmission() {
     TrackedJob job = settings.job();
     return Map.of(
@@ -153,7 +158,7 @@ public final class JobClient {
         .isPresent();
   }
 
-  private boolean hasState(String... states) throws InterruptedException {
+  public boolean hasState(String... states) throws InterruptedException {
     return getStatus()
         .filter(status -> List.of(states).contains(status.path("state").asText()))
         .isPresent();

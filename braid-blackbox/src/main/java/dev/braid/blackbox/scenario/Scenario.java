@@ -12,6 +12,7 @@ public enum Scenario {
   PARTIAL_HELD(TaskScenarios::holdPartialAndRestartOwner),
   LOCAL_RECOVERY(TaskScenarios::traceRecoveryReads),
   CHECKPOINT_CORRUPT(TaskScenarios::corruptNewestCheckpoints),
+  TASKS_REBUILT(TaskScenarios::rebuildTasks),
   SINK_KILLED(NodeScenarios::killSinkInTransaction),
   COORDINATOR_LOST(NodeScenarios::loseEachCoordinator),
   MAJORITY_LOST(NodeScenarios::loseMajority),

@@ -19,6 +19,10 @@ import java.util.stream.Stream;
 /** Scenarios in which single tasks fail. */
 final class TaskScenarios {
   private static final long HOLD_MILLIS = 20_000;
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  /** Every task with progress has a checkpoint after this time. */
+  private static final long FIRST_CHECKPOINT_MILLIS = 60_000;
 
   /** Rows that were in transit at a fault have arrived after this time. */
   private static final long TRANSIT_MILLIS = 2000;
@@ -68,8 +72,7 @@ final class TaskScenarios {
 
   /** Finds the objects that a recovery reads by their access times, which noatime disables. */
   static void traceRecoveryReads(LocalRun run) throws Exception {
-    // Every task with progress has a checkpoint after 60 s.
-    Thread.sleep(60_000);
+    Thread.sleep(FIRST_CHECKPOINT_MILLIS);
     Path storageDirectory = run.cluster.getStorageDirectory();
     for (String kind : STATEFUL_KINDS) {
       Task task = run.getInjector().getTasks(kind).get(0);
@@ -106,13 +109,44 @@ final class TaskScenarios {
                     List.of(),
                     List.of(task.id()),
                     false,
-                    () -> corruptNewestCheckpoint(run, task));
+                    () -> corruptCheckpoints(run, task, 1));
             run.getInjector().waitForRecovery();
           }
         });
   }
 
-  private static void corruptNewestCheckpoint(LocalRun run, Task task) throws Exception {
+  /** The first and the last task of each kind lose all their checkpoints. */
+  static void rebuildTasks(LocalRun run) throws Exception {
+    Thread.sleep(FIRST_CHECKPOINT_MILLIS);
+    for (String kind : STATEFUL_KINDS) {
+      List<Task> tasks = run.getInjector().getTasks(kind);
+      for (Task task : List.of(tasks.get(0), tasks.get(tasks.size() - 1))) {
+        run.getInjector()
+            .recordFault(
+                "rebuild " + task.id(),
+                List.of(),
+                List.of(task.id()),
+                false,
+                () -> rebuildTask(run, task));
+        Thread.sleep(2 * TRANSIT_MILLIS);
+      }
+    }
+    run.getInjector().killNodes(run.cluster.getNodes(), true, () -> {});
+  }
+
+  private static void rebuildTask(LocalRun run, Task task) throws Exception {
+    JobClient job = run.recorder.getJobClient();
+    corruptCheckpoints(run, task, Integer.MAX_VALUE);
+    run.checkFigure(
+        RecorderClock.waitUntil(TIMEOUT, () -> job.hasState("failed")), task.id() + " must fail");
+    long startMillis = RecorderClock.getMillis();
+    RecorderClock.waitUntil(TIMEOUT, () -> job.repairJob() || job.hasState("running"));
+    run.getInjector().waitForRecovery();
+    run.findings.addFigure(
+        "it ran " + (RecorderClock.getMillis() - startMillis) + " ms after the repair");
+  }
+
+  private static void corruptCheckpoints(LocalRun run, Task task, int maxCount) throws Exception {
     if (!run.recorder.getJobClient().restartTask(task.id(), 2 * TRANSIT_MILLIS)) {
       throw new IOException("The restart of " + task.id() + " was not confirmed");
     }
@@ -122,14 +156,18 @@ final class TaskScenarios {
             .filter(file -> file.toString().endsWith(".checkpoint"))
             .sorted()
             .toList();
-    Path newestFile = checkpoints.get(checkpoints.size() - 1);
-    byte[] bytes = Files.readAllBytes(newestFile);
-    for (int index = 0; index < bytes.length; index += 16) {
-      bytes[index] ^= 1;
+    int corruptCount = Math.min(maxCount, checkpoints.size());
+    for (Path file : checkpoints.subList(checkpoints.size() - corruptCount, checkpoints.size())) {
+      byte[] bytes = Files.readAllBytes(file);
+      for (int index = 0; index < bytes.length; index += 16) {
+        bytes[index] ^= 1;
+      }
+      Files.write(file, bytes);
     }
-    Files.write(newestFile, bytes);
-    run.findings.addFigure(
-        "corrupted the newest of " + checkpoints.size() + " checkpoints of " + task.id());
+    run.checkFigure(
+        corruptCount > 0,
+        "corrupted the newest %d of %d checkpoints of %s"
+            .formatted(corruptCount, checkpoints.size(), task.id()));
     Thread.sleep(TRANSIT_MILLIS);
   }
 
@@ -141,7 +179,7 @@ final class TaskScenarios {
   private static KeyPath findSplitKey(JobClient job) throws Exception {
     List<KeyPath> paths = new ArrayList<>();
     RecorderClock.waitUntil(
-        Duration.ofMinutes(1),
+        TIMEOUT,
         () -> {
           String key =
               job.getStatus().map(status -> status.at("/hot_keys/0/key").asText()).orElse("");
