@@ -53,7 +53,6 @@ public final class AggregateTask
   private final SinkOutput[] outputs;
   private final Checkpointer checkpointer;
   private final PageServer pages;
-  private final CheckpointedPublisher publisher = new CheckpointedPublisher();
   private final BitSet edgesAwaitingSnapshot = new BitSet();
   private final long[] partialCompleteThroughMillis;
 
@@ -171,13 +170,6 @@ public final class AggregateTask
     if (expiry != null) {
       deadline = Math.min(deadline, expiry.step(nowNanos));
     }
-    if (CheckpointedPublisher.IS_ENABLED && deltas.isStarted()) {
-      if (isCurrent()) {
-        publisher.markCurrent();
-      }
-      deadline = Math.min(deadline, checkpointer.step(nowNanos));
-      return Math.min(deadline, publisher.getDeadlineNanos(nowNanos));
-    }
     for (SinkOutput output : outputs) {
       if (deltas.isStarted() && !isPublishing() && !context.isFirstEpoch()) {
         output.announceSnapshots();
@@ -192,9 +184,6 @@ public final class AggregateTask
 
   @Override
   public boolean isPublishing() {
-    if (CheckpointedPublisher.IS_ENABLED) {
-      return deltas.isStarted();
-    }
     return deltas.hasPassedBarrier() && edgesAwaitingSnapshot.isEmpty();
   }
 
@@ -226,9 +215,6 @@ public final class AggregateTask
 
   @Override
   public Checkpointer.Urgency getUrgency() {
-    if (CheckpointedPublisher.IS_ENABLED && publisher.isCaptureDue(context.getNanos())) {
-      return Checkpointer.Urgency.IMMEDIATE;
-    }
     for (SinkOutput output : outputs) {
       if (output.needsFillLimit()) {
         return Checkpointer.Urgency.IMMEDIATE;
@@ -266,14 +252,6 @@ public final class AggregateTask
     if (expiry != null) {
       expiry.captureMetadata(metadata);
     }
-    if (CheckpointedPublisher.IS_ENABLED) {
-      long nowNanos = context.getNanos();
-      publisher.captureOutput(
-          nowNanos,
-          context.holdMessages(
-              () -> List.of(outputs).forEach(output -> output.step(nowNanos, true, isCurrent()))),
-          key -> ownedRows.readKey(key, getCompleteThroughMillis()));
-    }
     deltas.captureMetadata(metadata);
     resets.captureMetadata(metadata);
     // These stay last, because a sink that is added later appends its section.
@@ -287,7 +265,6 @@ public final class AggregateTask
     if (expiry != null) {
       expiry.handleConfirmation();
     }
-    publisher.publishCapturedOutput();
     deltas.handleConfirmation();
     for (SinkOutput output : outputs) {
       output.handleConfirmation();
@@ -308,9 +285,6 @@ public final class AggregateTask
 
   /** Reads the key before the barrier too, so that its value is loaded by then. */
   private ReadResult readKey(byte[] key) {
-    if (CheckpointedPublisher.IS_ENABLED) {
-      return publisher.readKey(key);
-    }
     ReadResult result = ownedRows.readKey(key, getCompleteThroughMillis());
     return isPublishing() ? result : ReadResult.UNAVAILABLE;
   }

@@ -220,11 +220,7 @@ public final class RowSender {
     ByteWriter entries = new ByteWriter();
     UnconfirmedRows.Taken taken =
         rows.takeRows(
-            edge,
-            snapshotRowCounts[edge],
-            (Long.getLong("braid.publishIntervalMillis", 0) > 0 ? 4 : 1)
-                * context.getSettings().maxFrameBytes(),
-            entries);
+            edge, snapshotRowCounts[edge], context.getSettings().maxFrameBytes(), entries);
     if (rows.countQueuedRows(edge) == queuedRowCount && !isFirstFrame) {
       return false;
     }

@@ -12,8 +12,6 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.routing.KeyRouter;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
@@ -30,8 +28,6 @@ public final class TaskContext {
   private JobTopology topology;
   private final long baseSubscriptionId;
   private boolean isClosed;
-  private boolean isHoldingMessages;
-  private final List<Runnable> heldMessages = new ArrayList<>();
 
   /**
    * Creates the context of one load of a checkpoint.
@@ -133,21 +129,7 @@ public final class TaskContext {
 
   public void sendMessage(
       Endpoint destination, MessageHeader header, TaskId target, Payload payload) {
-    if (isHoldingMessages) {
-      heldMessages.add(() -> sendMessage(destination, header, target, payload));
-    } else {
-      services.outbox().addMessage(destination, header, target, payload);
-    }
-  }
-
-  /** Runs {@code action}, and returns its messages as actions that send them. */
-  public List<Runnable> holdMessages(Runnable action) {
-    isHoldingMessages = true;
-    action.run();
-    isHoldingMessages = false;
-    List<Runnable> messages = List.copyOf(heldMessages);
-    heldMessages.clear();
-    return messages;
+    services.outbox().addMessage(destination, header, target, payload);
   }
 
   /** Runs {@code action} as an event of this task, unless the task has ended. */
