@@ -179,7 +179,7 @@ Another machine with 8 cores ran `braid cluster up` (4 workers, 3 coordinators, 
 node logged a warning, and the lag was 0 at the end. The counts were not checked.
 
 The goal was 30 minutes at 70% CPU, to test the shorter timeout for a broken link. The rate was too low for that: by
-`/proc/stat` the mean was 27%, and only the first 20 s were above 70%. That test remains to be done.
+`/proc/stat` the mean was 27%, and only the first 20 s were above 70%. [recovery-time.md](recovery-time.md#the-soak) has that test.
 
 ## Run 5: commit 94deaa8, the first pass
 

@@ -121,7 +121,7 @@ long again. Isolation is a promise (P3) and the catch-up a goal, so the change s
 In the third pair the VM waited 26 and 44 CPU-seconds for its host, against under 1 in the others. A first pair did not
 count: it gave 6,052 and 344 off the path over HTTP, and the generator fell 4 s behind in the former.
 
-### Not tried
+### Not tried at that time
 
 - Decoding a recovering source's backlog off the loop, as a backfill does. This addresses the largest phase.
 - More frequent checkpoints of busy sources, which would move that work to the backfill.
@@ -147,3 +147,100 @@ The first run was meant to overflow and only just filled the buffers, hence the 
 
 The hottest key's worst event waits for the whole hold, because R1 fixes its route. The key keeps advancing on the other
 events: in one busy run at 500,000 events/s its median over HTTP was 33 during a 20 s hold, and 34 before it.
+
+## The second round
+
+By `5c04bac`, recovering tasks yielded to running ones, a lagging source decoded on several cores, and workers warmed up. On the
+idle machine at 500,000 events/s, alternately with the first release, with the command in [the manual](../docs/performance.md):
+
+| | `v0.1.0` | `5c04bac` |
+| --- | --- | --- |
+| Steady p99, HTTP | 47, 42, 44 | 35, 36, 38 |
+| Steady p99, topic | 142, 135, 138 | 131, 130, 131 |
+| A source restarts, HTTP | 215, 187, 86 | 64, 87, 111 |
+| An owner restarts, HTTP | 94, 122, 136 | 49, 40, 55 |
+| Kill, HTTP | 994, 989, 1,016 | 888, 890, 989 |
+| Kill, topic | 1,216, 1,216, 1,186 | 1,014, 1,065, 1,185 |
+| Kill, off the path, HTTP | 215, 224, 149 | 109, 115, 107 |
+| Pause, with a new JVM as the successor, HTTP | 4,217, 3,777, 4,061 | 2,778, 2,469, 2,812 |
+| The same, topic | 4,693, 4,192, 4,421 | 3,005, 2,633, 2,900 |
+| Steady cores | 3.14, 3.41, 3.51 | 3.45, 3.73, 3.33 |
+
+### What peak load is
+
+The throughput benchmark drained about 4 million events/s, which suggested 2.8 million. But it commits every second. At the
+default interval of 100 ms, and while answering the probes, Braid used 6.2 cores at 2.0 million, 6.9 at 2.4 million and 7.5 at
+2.8 million. So peak load is 2.0 million. One kill at each rate, on `5c04bac`:
+
+| Million events/s | Steady worst, HTTP / topic | On the path | Off the path |
+| --- | --- | --- | --- |
+| 2.0 | 97 / 219 | 1,146 / 1,405 | 193 / 321 |
+| 2.4 | 339 / 667 | 1,072 / 1,750 | 222 / 405 |
+| 2.8 | 1,150 / 1,797 | 1,778 / 2,044 | 441 / 642 |
+
+In the last run the driver could not decode the hottest key's rows for 18 s after the start. The driver needed two changes: a
+producer for each 250,000 events/s, with which it was at most 33 ms behind at 2.8 million, and concurrent requests for the keys'
+paths. Sent one by one, those had once extended a warm-up by two minutes.
+
+### Where the time goes now
+
+At 2.0 million events/s, with the hottest key's owner on the lost worker. Times count from its last heartbeat, and come from
+the coordinators' record and the workers' logs.
+
+| Phase ends | Kill, one run | Pause, three runs on `9ffe5f7` | Floor |
+| --- | --- | --- | --- |
+| Detection and placement | 83 | 1,835, 1,878, 1,845 | Up to 150; for a pause the suspicion timeout of 1,800 |
+| Lease expiry | 905 | 1,845, 1,892, 1,856 | 900 |
+| Manifests loaded and checked | 949 | 1,884, 1,966, 1,953 | One LIST |
+| Replay and barrier: all tasks publish | 1,116 | 2,647, 2,835, 2,912 | See below |
+| The worst event in the topic, after that over HTTP | +259 | +325, +508, +328 | A commit interval |
+
+A kill hides most of its replay behind the lease. A pause cannot, because successors exist only after the revocation. Two sources
+then decode about 3 s of input, 1.5 million records, on the 1.3 to 1.8 cores that the background threads got. Collections paused a
+worker for 16 to 41 ms at a time. The compilers went from 0.2 to 0.7 cores after the kill.
+
+| Option | Outcome |
+| --- | --- |
+| A shorter suspicion timeout | Not done. By the table, each 100 ms would save about 130. A pause is at its goal, and a false revocation costs more. |
+| Successors that replay before the revocation | Not built. It would bring a pause to about 2.1 s, and needs a new kind of assignment. |
+| A lower priority (nice 8) for the background, store and compiler threads | Dropped, after one run each with every worker pinned to one core at 500,000 events/s. Off the path a kill took 141 against 161. But the steady p99 was still 1,741 against 76 after the warm-up, and a pause onto a new JVM took 11.1 s against 5.0 s. |
+
+That 5.0 s is the remaining weak case: a JVM that has just started, has one core, and gets three of eight sources. Events off the
+path took 155.
+
+### A backlog: the backfill was serial
+
+In the black-box scenario `backlog`, an owner that failed together with a source took 9 to 12 s to become readable. The first
+guess was an emit limit far ahead. A trace showed it 1.06 million offsets ahead, and reached after 1.7 s. The rest was a backfill of
+1.56 million offsets at 260,000 a second: one piece at a time, against three chunks of the same source's live reading. Now up to
+three pieces run at once, and take their permits from the chunks' budget. On 6 cores of the busy machine:
+
+| | One piece | Three pieces |
+| --- | --- | --- |
+| Readable after | 6,133, 4,451, 3,671 | 4,462, 2,501 |
+| The share of the backlog that passed meanwhile | 31%, 27%, 21% | 13%, 14% |
+| The whole backlog, in s | 18.2, 16.6, 17.6 | 28.1, 15.2 |
+
+The share is the better measure, since the machine's speed varied. The right column also has the changes below.
+
+### Changes whose gain alone is not timed
+
+- **Owners that fail together share a scan.** By default a sink's two owners run on the sink's worker. Their announcements arrive apart,
+  so the sink could read its partition twice. On real machines a sink ran up to 2.8 s after its owners. It now waits up
+  to 160 ms for owners that have not answered. `RecoveryWorkTest` counts the scanned records. A scan also fetches one range ahead.
+- **The warm-up pauses while a loop is saturated.** One black-box run broke P3 by 0.2 s while an overloaded worker warmed up. I did
+  not reproduce that. The price is a later end: at peak load on `9ffe5f7` it still ran 15 to 20 s after the start, with a steady
+  p99 of 162 to 190, where the one run on `5c04bac` had 58. The warm-up also gained work in between.
+- **Small jobs checkpoint after 25,000 offsets, not 100,000.** On real machines with 3,300 events/s in a partition, a checkpoint was 30 s
+  old, and sources ran 2 to 4 s after their placement. The price is up to four times as many PUTs, and at most one a second for
+  each task. Jobs with more than 64 receivers, and idle ones, are unchanged.
+
+### The soak
+
+The shorter timeout for a broken link had to show that it revokes no healthy worker. On `56d324f`, built before a rebase, 3 workers, 3
+coordinators, the broker and `braid load --rate 300000 --sellers 50000` shared 4 cores of the busy machine for 31 minutes and 558
+million events. The input had a retention of 2 minutes, and all data took at most 8 GB.
+
+The cores were 76% busy by `/proc/stat`: Braid used 27%, the broker and the load 34%, and unrelated work the rest. The load was once
+19 s behind its schedule. No worker was revoked, all 32 tasks kept epoch 1, no node logged a warning, and the lag was 0 at the end.
+The counts were not checked.

@@ -35,8 +35,8 @@ The price: no joins, no order-dependent functions, and decoding is frozen as a s
 Publishing only what is checkpointed would need about two checkpoints a second for each task to
 reach even 1 s of freshness: 80,000 PUTs/s at 40,000 tasks, against about 1,000 with lazy
 checkpoints. So a task publishes from memory, and its successor must get past everything that it
-could have published. That is the lease (R5, R6) and the barrier (R7). This is arithmetic; the two
-have not been measured against each other.
+could have published. That is the lease (R5, R6) and the barrier (R7). [publishing.md](publishing.md)
+measures the two against each other.
 
 ## Decisions made while designing the data plane
 
