@@ -40,6 +40,18 @@ checker had passed its first runs. [docs/black-box.md](../docs/black-box.md) is 
 | A truncated partition, a recreated result topic, a store without conditional writes | promises.md | Not covered |
 | Clock drift and jumps | promises.md | Only with `record` on machines whose clocks are changed |
 | A cancelled job resumes with exact counts | cli.md | `cancel-job`, with all checkers |
+| Every promise holds in a rolling restart, only the stopping worker's tasks move, and it exits with 143 | operations.md | `rolling-restart`, `terminate-worker` |
+| An event within the retention is in each of its windows. A later one is there or in `expired_count`, once. | P1, windows.md | `WindowChecker` |
+| A window is kept for its retention, despite bad timestamps and wrong clocks, and then answers only `expired` | windows.md | `WindowChecker` |
+| An expired window's last row is in the result topic | windows.md | `WindowChecker`, but not that it was there before the expiry |
+| The last windows are consecutive and newest first. A window's key is as documented in paths, batches and topics. | windows.md | `NeverWrongChecker` (invalid replies) |
+| An export has each existing key once, as a read would give it, and its cursor is valid on every node through failures | http.md | `--features export` |
+| An added view counts what a new job would, and restarts no task | jobs.md | `--features added-view` |
+| An added sink writes every row with rising versions, and restarts the owners as a planned move does | jobs.md | `--features added-sink` |
+| A rebuild keeps every promise, and restarts no other task | operations.md | `tasks-rebuilt` |
+| A used result topic and a changed view are refused | jobs.md | Tried by hand only |
+| `start_from`, accepted gaps, a recreated result topic's repair, the space that expiry frees | jobs.md, operations.md, storage.md | Not covered |
+| TLS and tokens | security.md | Used on real machines. Refusals are not covered. |
 | The limits, the SQL dialect, the `Origin` check | cli.md, http.md, sql.md | Not covered |
 
 ## How a row names its events
@@ -208,3 +220,31 @@ omitted key is a read of its absence. An added view or sink is checked as a copy
 | 24ab530 | An added sink restarted healthy owners while a partial task was held, so their keys were 4.6 s late (P3). Those restarts were not listed in `recoveries`. |
 
 `LocalRecoveryChecker` took the step from epoch 0 to 1 for a restart. That is the first start of an added task, and is now allowed.
+
+## Windows and rebuilds
+
+Each window counts as a key, so the checkers of P2 and P5 apply to it. Only P1 needed new rules, because a late event has two right outcomes.
+Its bit is either in the window's last row or not, and `expired_count` must equal the number of missing bits.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 52c3100 | Seed 4201 and `rolling-restart`, with windows | Pass |
+| b5b4d66 | `tasks-rebuilt`, with windows | **Wrong count.** The rebuilt owner counted the events of its expired windows again: `expired_count` ended at 54,560, not 13,707. P3 failed too, at a load of 7 to 10 for each core. |
+| b5b4d66 | Seeds 4203 and 4204, all features | Every row was right. **P3 failed** at a load of over 100, with up to 20 s outside the faults. **The bulk check failed.** |
+| b5b4d66 | Seeds 4205 and 4206, all features | Every row was right. **P4 failed** 4 times in the first, and **P3** for 70 events in the second. |
+
+The bulk check needed 500 consecutive replies within 100 ms each, and reported anything else as an inexact count. The brokers' kept logs
+showed all 500 keys exact in all three result topics. It now retries each key by itself, within the same two minutes, and prints the reply that differs.
+
+## Review of changed tests
+
+| Test | As strict as before? |
+| --- | --- |
+| `JobFileErrorTest` | Cases were replaced where the dialect grew. A sum of 100,000 terms was no longer tested, and is again. |
+| `FrameTest` | It had come to refuse only an older version. It now refuses a newer one too. |
+| `TransportTest`, `DashboardIT`, `MemoryBudgetTest` | Stricter: with TLS too, an exact number for a pattern, one more sample at the peak. The dashboard test no longer pins the buffer budget itself. |
+| `WorkerFailureTest` | Yes. Both times moved by the 2 s by which the detection became faster, so it covers the same part of the back-off. |
+| `LazyRestoreTest` | Yes. A real download competes where a reservation did, and the loaded keys are checked before and after memory shrinks. |
+| `KafkaStalls` | No, by design: for 60 s after a broker's fault, a stall of one partition excuses all. Its evidence is independent of Braid, and restarts are no longer excused. |
+| `--batch-timeout` | Yes. Waiting counts toward the unchanged limit, and a second reader keeps the number of samples. |
+| The simulation's 600 s to converge, for windows with the smallest credit and 64 KiB of memory | It applies only to a new workload. |

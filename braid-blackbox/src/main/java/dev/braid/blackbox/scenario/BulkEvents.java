@@ -58,23 +58,28 @@ final class BulkEvents {
 
   /** Fails the run unless every key's count and checksum become exact. No write may be running. */
   synchronized void checkRows() throws Exception {
-    run.checkFigure(
-        RecorderClock.waitUntil(CONVERGENCE_TIMEOUT, this::areRowsExact),
-        "the counts and checksums of "
-            + Arrays.stream(eventCounts).sum()
-            + " bulk events must be exact");
-  }
-
-  private boolean areRowsExact() throws InterruptedException {
-    for (int keyIndex = 0; keyIndex < KEY_COUNT; keyIndex++) {
-      Optional<JsonNode> row = readRow(formatKey(keyIndex));
-      if (row.isEmpty()
-          || row.get().path("version").asLong() != eventCounts[keyIndex]
-          || row.get().path("total").asLong() != amounts[keyIndex]) {
-        return false;
+    long deadlineMillis = RecorderClock.getMillis() + CONVERGENCE_TIMEOUT.toMillis();
+    for (int keyIndex : IntStream.range(0, KEY_COUNT).toArray()) {
+      Duration timeout = Duration.ofMillis(deadlineMillis - RecorderClock.getMillis());
+      if (!RecorderClock.waitUntil(timeout, () -> isRowExact(keyIndex))) {
+        run.findings.addViolation(
+            "a bulk key's row is not exact",
+            job.readRow(formatKey(keyIndex)),
+            "expected: version %d, total %d".formatted(eventCounts[keyIndex], amounts[keyIndex]));
+        return;
       }
     }
-    return true;
+    run.findings.addFigure(
+        "the counts and checksums of "
+            + Arrays.stream(eventCounts).sum()
+            + " bulk events are exact");
+  }
+
+  private boolean isRowExact(int keyIndex) throws InterruptedException {
+    return readRow(formatKey(keyIndex))
+        .filter(row -> row.path("version").asLong() == eventCounts[keyIndex])
+        .filter(row -> row.path("total").asLong() == amounts[keyIndex])
+        .isPresent();
   }
 
   private Optional<JsonNode> readRow(String key) throws InterruptedException {
