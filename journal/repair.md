@@ -22,6 +22,10 @@ Letting the operator type offsets was rejected: a wrong one counts events twice.
 A rebuilt task gets a new storage prefix. Deleting the old objects would race with a late PUT, and would destroy the
 evidence. Its sources lower their trim offset and backfill, after any ordinary recovery. R7 and R10 then keep P2 unchanged.
 
+`braid repair` of one aggregate task of the main job took 1.0 to 1.7 s after 1 million events, and 2.2 to 3.5 s after 20 million.
+Each is three runs with four workers on 12 cores of a shared machine, and includes the command's start. The sources' buffers
+may have served a part. The view's export was identical before and after.
+
 A partial task whose input is gone has three options:
 
 | Option | Verdict |

@@ -79,7 +79,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
             ownedRows,
             mark,
             sender,
-            key -> findEdge(key, 0, key.length),
+            this::findEdgeIfReached,
             context.getNanos());
     int commitIntervalMillis =
         context.getTopology().plan().sinks().get(sink).commitIntervalMillis();
@@ -244,7 +244,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
       spilledRows.spillAllRows(edge);
       ownedRows.visitSplitKeys(
           key -> {
-            if (findEdge(key, 0, key.length) == edge) {
+            if (findEdgeIfReached(key) == edge) {
               rows.addRow(edge, table.acquireRow(key, 0, key.length));
             }
           });
@@ -285,7 +285,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
         : nowNanos + context.getSettings().retryIntervalNanos();
   }
 
-  private int findEdge(byte[] key, int offset, int length) {
+  /** Returns -1 for a key that the fill has yet to queue, so that its row is sent only once. */
+ private int findEdgeIfReached(byte[] key) { return fill == null || fill.hasReached(key, 0, key.length) ? findEdge(key, 0, key.length) : -1; }
+
+ private int findEdge(byte[] key, int offset, int length) {
     if (sender.getEdgeCount() == 1) {
       return 0;
     }

@@ -204,7 +204,7 @@ final class SpilledRows {
         roundRowCount < maxRoundRows && (key = running.pollKey()) != null;
         roundRowCount += computeKeyWeight(key.length)) {
       int edge = edgeFinder.applyAsInt(key);
-      if (scannedEdges.get(edge)) {
+      if (edge >= 0 && scannedEdges.get(edge)) {
         int row = table.acquireRow(key, 0, key.length);
         table.pinRow(row);
         candidates.add(new Candidate(edge, row, computeKeyWeight(key.length)));

@@ -148,9 +148,15 @@ class RepairIT {
   @Test
   void recreatedInputTopicAddsToTheCounts() throws Exception {
     sendKeys(Collections.nCopies(5, "a"));
+    Files.writeString(
+        braid.directory().resolve(job + ".sql"),
+        "CREATE MATERIALIZED VIEW added AS SELECT k, COUNT(*) AS n FROM s GROUP BY k;",
+        StandardOpenOption.APPEND);
+    braid.runCommand("submit", "--update", job + ".sql").expectSuccess();
+    waitForRead("added", "a", 5);
     waitForCount("a", 5);
     topics.deleteTopic(job);
-    waitForFailure("was deleted", "--accept-loss");
+    waitForFailure("was deleted", "source-0", "source-added-0", "--accept-loss");
     assertThat(braid.runCommand("repair", job, "--accept-loss").expectFailure())
         .contains("does not exist");
     topics.createTopic(job, 1);
@@ -159,6 +165,7 @@ class RepairIT {
     acceptLoss("the records of the deleted topic");
 
     waitForCount("a", 8);
+    waitForRead("added", "a", 8);
     assertVersionsIncrease();
   }
 
@@ -250,15 +257,23 @@ class RepairIT {
   }
 
   private void waitForCount(String key, int count) {
-    String expected = "\"n\":" + count + ",";
+    waitForRead("v", key, count);
     Polling.waitUntilAsserted(
-        () -> {
-          assertThat(
-                  String.valueOf(
-                      client.getRows(job, "v", List.of(key), Duration.ofSeconds(1)).get(0).row()))
-              .contains(expected);
-          assertThat(topics.readLastValues(resultTopic).get(key)).contains(expected);
-        });
+        () ->
+            assertThat(topics.readLastValues(resultTopic).get(key))
+                .contains("\"n\":" + count + ","));
+  }
+
+  private void waitForRead(String view, String key, int count) {
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(
+                    String.valueOf(
+                        client
+                            .getRows(job, view, List.of(key), Duration.ofSeconds(1))
+                            .get(0)
+                            .row()))
+                .contains("\"n\":" + count + ","));
   }
 
   private void assertVersionsIncrease() throws IOException {
