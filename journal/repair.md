@@ -68,10 +68,13 @@ The first version failed 65 of 400 seeds with damage. Most were errors of the si
 | After a recreation, offsets below the job's start offset mapped to the old generation. | Such a gap starts at 0. |
 | After a loss, the sink dropped a row with new events, because its version was below the topic's. | It compares the last value in place of the highest version. |
 | That fix (tried) decided when the scan started, which can be before the repair. 5 of 400 seeds still failed. | The sender marks each row frame with `mayDecrease`. Owners use the same flag for slots. |
+| A recovering task waited for a head that Kafka had truncated, and never failed. | A source also compares its head with Kafka's end, and a barrier takes the lowest head. |
+| Found by reading: the fill of an added sink and the scan for a new topic could both send one version. | The scan leaves out the keys that the fill has not reached. |
 
 ## What remains
 
 - Without a backup, an aggregate task cannot be rebuilt exactly once retention has passed the job's start, which is normal for an old job. The
   result topic has its rows, but not their cursors or accumulators.
 - An idle sink notices a deleted topic only at its next row.
-- If a result topic is replaced while an added sink is still being filled, a row can be written twice with one version.
+- Between a truncation and the fetch that reveals it, `complete_through` can pass a new record at a reused offset. One of
+  2,000 seeds showed that.

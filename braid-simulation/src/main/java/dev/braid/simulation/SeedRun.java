@@ -50,7 +50,7 @@ public record SeedRun(
           seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0,
           seed % SEEDS_PER_RUN_WITH_WINDOWS == 2,
           seed < 0,
-          seed > 0 && seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0);
+          seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0);
     } catch (Violation found) {
       violation = found;
     }

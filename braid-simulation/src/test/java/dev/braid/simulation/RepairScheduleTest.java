@@ -4,6 +4,9 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.JobSubmission;
+import dev.braid.core.coordinator.JobUpdate;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -18,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a repair preserves. Random seeds check that it loses no more than was accepted. */
 class RepairScheduleTest {
-  private final ScriptedJob job = new ScriptedJob();
+  private ScriptedJob job = new ScriptedJob();
 
   @ParameterizedTest
   @CsvSource({
@@ -135,6 +138,63 @@ class RepairScheduleTest {
     job.restartTasks(job.owner);
 
     job.assertConverges();
+  }
+
+  @Test
+  void topicThatIsReplacedDuringAFillGetsEachRowOnce() {
+    job =
+        new ScriptedJob(
+            options -> {
+              options.startsWithoutSink = true;
+              options.spillRowCount = 4;
+            });
+    job.produceColdEvents(1, 200);
+    splitKeyAndCheckpoint();
+    job.simulation.getCheckers().getScope().removeBound();
+    job.simulation.getCheckers().recordLateSink(0);
+    // The added sink has the old topic's id, so its fill cannot pass the first page.
+    Damage.RECREATE_RESULT_TOPICS.inject(job.simulation, job.simulation.getContext().random());
+    JobSubmission whole = job.simulation.createSubmission(job.simulation.getPlan());
+    JobUpdate update =
+        new JobUpdate(
+            job.simulation.getTopology(),
+            whole.plan(),
+            whole.input().startOffsets(),
+            Map.of(whole.plan().sinks().get(0).name(), whole.results().get(0)));
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(
+            coordinator ->
+                coordinator.updateJob(
+                    update,
+                    Callback.of(
+                        updated -> {},
+                        failure -> {
+                          throw new AssertionError(failure);
+                        })));
+
+    startRepairing(false);
+    job.runUntilEpoch(job.sink, 2);
+
+    job.assertConverges();
+  }
+
+  @Test
+  void tasksWhoseHeadKafkaHasTruncatedDoNotWaitForIt() {
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.getInputLog().appendRecord(new byte[0], false);
+    job.restartTasks(ScriptedJob.SOURCE, job.owner);
+    job.simulation.runFor(SECOND);
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
+    job.getInputLog().truncateAt(0);
+    fetches.releaseItems();
+
+    startRepairing(true);
+
+    job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of SOURCE after DIVERGED")).isOne();
   }
 
   private void splitKeyAndCheckpoint() {

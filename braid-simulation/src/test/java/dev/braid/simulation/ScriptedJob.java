@@ -15,7 +15,9 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.simulation.checker.IsolationChecker;
@@ -60,6 +62,7 @@ final class ScriptedJob {
     int spillRowCount = TaskSettings.DEFAULT.spillRowCount();
     int maxHotSetCount = TaskSettings.DEFAULT.maxHotSetCount();
     double maxClockDrift;
+    boolean startsWithoutSink;
     WindowShape window;
 
     /** With windows, the owner, sink and partial tasks are those of the key in this one. */
@@ -90,7 +93,9 @@ final class ScriptedJob {
             createScenario(options),
             SimulationContext.createContext(1, System.out::println, false));
     faults = simulation.getFaults();
-    simulation.submitJob();
+    JobPlan plan = simulation.getPlan();
+    simulation.submitJob(
+        options.startsWithoutSink ? new JobPlan(plan.source(), plan.views(), List.of()) : plan);
     simulation.runUntilAllTasksRun();
     // A coordinator ignores the closed connection of a worker that it has not heard from yet.
     simulation.runFor(SECOND);
@@ -101,7 +106,10 @@ final class ScriptedJob {
             ? key
             : simulation.getProducer().getWindowKey(key, options.windowStartMillis);
     owner = router.getOwner(0, rowKey.encodeKey());
-    sink = router.getSinkTask(0, rowKey.encodeKey());
+    sink =
+        options.startsWithoutSink
+            ? new TaskId(TaskKind.SINK, 0, 0)
+            : router.getSinkTask(0, rowKey.encodeKey());
     partials = router.listCandidates(owner);
   }
 

@@ -75,12 +75,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     this.rows = sender.getRows();
     this.spilledRows =
         new SpilledRows(
-            table,
-            ownedRows,
-            mark,
-            sender,
-            this::findEdgeIfReached,
-            context.getNanos());
+            table, ownedRows, mark, sender, this::findEdgeIfReached, context.getNanos());
     int commitIntervalMillis =
         context.getTopology().plan().sinks().get(sink).commitIntervalMillis();
     this.stallTimeoutNanos =
@@ -286,9 +281,11 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   /** Returns -1 for a key that the fill has yet to queue, so that its row is sent only once. */
- private int findEdgeIfReached(byte[] key) { return fill == null || fill.hasReached(key, 0, key.length) ? findEdge(key, 0, key.length) : -1; }
+  private int findEdgeIfReached(byte[] key) {
+    return fill == null || fill.hasReached(key, 0, key.length) ? findEdge(key, 0, key.length) : -1;
+  }
 
- private int findEdge(byte[] key, int offset, int length) {
+  private int findEdge(byte[] key, int offset, int length) {
     if (sender.getEdgeCount() == 1) {
       return 0;
     }

@@ -30,6 +30,9 @@ final class Barrier {
     }
     if (heads[partition] == SourceProgress.UNKNOWN_HEAD) {
       heads[partition] = head;
+    } else if (head != SourceProgress.UNKNOWN_HEAD) {
+      // Every head is valid, and a truncated partition may never reach the first one.
+      heads[partition] = Math.min(heads[partition], head);
     }
     if (heads[partition] != SourceProgress.UNKNOWN_HEAD && cursor >= heads[partition]) {
       pendingPartitions.clear(partition);

@@ -181,7 +181,10 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     buffer.discardCoveredSections(receivers.size(), receivers::getNeededOffset);
     buffer.evictOverBudget();
     if (sender.isStarted()) {
-      deadline = Math.min(deadline, monitor.step(nowNanos, sender.getHighestSeenOffset()));
+      deadline =
+          Math.min(
+              deadline,
+              monitor.step(nowNanos, Math.max(initialHead, sender.getHighestSeenOffset())));
       deadline = Math.min(deadline, checkpointer.step(nowNanos));
     }
     return deadline;
