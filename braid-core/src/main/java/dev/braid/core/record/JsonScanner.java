@@ -21,6 +21,7 @@ final class JsonScanner {
   private final FieldIndex topLevelFields;
   private final boolean hasNestedFields;
   private final JsonStrings strings = new JsonStrings();
+  private final byte[] closingBrackets = new byte[RecordLimits.MAX_NESTING_DEPTH + 1];
 
   private int recordStart;
   private int end;
@@ -91,16 +92,37 @@ final class JsonScanner {
     }
   }
 
-  private int scanUndeclaredObject(byte[] bytes, int start, int depth) {
-    int position = start + 1;
-    for (boolean isFirst = true; position != FAILED; isFirst = false) {
-      position = skipWhitespace(bytes, position);
-      if (peekByte(bytes, position) == '}') {
-        return position + 1;
+  /** Scans an array, or an object without declared fields. Recursion could overflow the stack. */
+  private int scanUndeclaredContainer(byte[] bytes, int start, int startDepth) {
+    int depth = startDepth - 1;
+    int position = start;
+    do {
+      int first = peekByte(bytes, position);
+      boolean isOpening = first == '{' || first == '[';
+      if (isOpening) {
+        if (++depth > RecordLimits.MAX_NESTING_DEPTH) {
+          return failAt(position, "nesting beyond " + RecordLimits.MAX_NESTING_DEPTH + " levels");
+        }
+        closingBrackets[depth] = (byte) (first == '{' ? '}' : ']');
       }
-      position = scanMemberName(bytes, position, isFirst);
-      position = position == FAILED ? FAILED : scanValue(bytes, position, depth, null);
-    }
+      position = isOpening ? position + 1 : scanValue(bytes, position, depth, null);
+      if (position == FAILED) {
+        return FAILED;
+      }
+      position = skipWhitespace(bytes, position);
+      boolean isFirst = isOpening;
+      while (peekByte(bytes, position) == closingBrackets[depth]) {
+        if (depth-- == startDepth) {
+          return position + 1;
+        }
+        position = skipWhitespace(bytes, position + 1);
+        isFirst = false;
+      }
+      position =
+          closingBrackets[depth] == '}'
+              ? scanMemberName(bytes, position, isFirst)
+              : scanElementSeparator(bytes, position, isFirst);
+    } while (position != FAILED);
     return FAILED;
   }
 
@@ -125,25 +147,13 @@ final class JsonScanner {
         : failAt(position, "invalid JSON: expected ':'");
   }
 
-  private int scanArray(byte[] bytes, int start, int depth) {
-    int position = skipWhitespace(bytes, start + 1);
-    if (peekByte(bytes, position) == ']') {
-      return position + 1;
+  private int scanElementSeparator(byte[] bytes, int start, boolean isFirst) {
+    if (isFirst) {
+      return start;
     }
-    while (true) {
-      position = scanValue(bytes, position, depth, null);
-      if (position == FAILED) {
-        return FAILED;
-      }
-      position = skipWhitespace(bytes, position);
-      int separator = peekByte(bytes, position);
-      if (separator != ',') {
-        return separator == ']'
-            ? position + 1
-            : failAt(position, "invalid JSON: expected ',' or ']'");
-      }
-      position = skipWhitespace(bytes, position + 1);
-    }
+    return peekByte(bytes, start) == ','
+        ? skipWhitespace(bytes, start + 1)
+        : failAt(start, "invalid JSON: expected ',' or ']'");
   }
 
   /** Scans a value inside a container at {@code depth}, and stores it in {@code field} if any. */
@@ -192,19 +202,13 @@ final class JsonScanner {
   }
 
   private int scanContainer(byte[] bytes, int start, int depth, @Nullable Field field) {
-    if (depth > RecordLimits.MAX_NESTING_DEPTH) {
-      return failAt(start, "nesting beyond " + RecordLimits.MAX_NESTING_DEPTH + " levels");
-    }
     boolean isObject = bytes[start] == '{';
     if (field != null) {
       field.setJsonType(isObject ? JsonType.OBJECT : JsonType.ARRAY);
     }
-    if (!isObject) {
-      return scanArray(bytes, start, depth);
-    }
-    return field != null && field.members != null
+    return isObject && field != null && field.members != null
         ? scanDeclaredObject(bytes, start, depth, field.members)
-        : scanUndeclaredObject(bytes, start, depth);
+        : scanUndeclaredContainer(bytes, start, depth);
   }
 
   private int scanKeyword(byte[] bytes, int start, @Nullable Field field) {
