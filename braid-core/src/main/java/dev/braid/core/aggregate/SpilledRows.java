@@ -30,6 +30,8 @@ final class SpilledRows {
   /** Limits on rows are meant for keys up to this length. */
   private static final int SHORT_KEY_BYTES = 128;
 
+  private static final int KEY_BYTES_PER_ROW = 16;
+
   private final LazyTable table;
   private final OwnedRows ownedRows;
   private final int mark;
@@ -80,7 +82,7 @@ final class SpilledRows {
 
   /** Returns as how many rows one with a key of {@code keyLength} bytes counts. */
   static int computeKeyWeight(int keyLength) {
-    return 1 + keyLength / SHORT_KEY_BYTES;
+    return 1 + Math.max(0, keyLength - SHORT_KEY_BYTES) / KEY_BYTES_PER_ROW;
   }
 
   /** Declares that the restored checkpoint has marks of the edge, of any age. */

@@ -79,7 +79,7 @@ public record TaskSettings(
   }
 
   /** Below this heap size, {@link #forHeap} shrinks the limits in proportion. */
-  private static final long FULL_SIZE_HEAP_BYTES = 2L << 30;
+  private static final long FULL_SIZE_HEAP_BYTES = 1L << 30;
 
   private static final int FRAMES_PER_DECODING_JOB = 8;
   private static final int MIN_DECODING_JOB_BYTES = 1 << 20;
@@ -103,7 +103,7 @@ public record TaskSettings(
         DEFAULT.backfillRecords,
         DEFAULT.refillDelayNanos,
         DEFAULT.crashHoldNanos,
-        (int) (scale * DEFAULT.spillRowCount),
+        DEFAULT.spillRowCount,
         DEFAULT.maxHotSetCount);
   }
 
