@@ -2,11 +2,20 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.coordinator.JobUpdate;
+import dev.braid.core.coordinator.Recovery;
+import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.simulation.cluster.CoordinatorProcess;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A row reaches the result topic once, although its owner or sink fails on the way (R10). */
@@ -87,5 +96,34 @@ class SinkScheduleTest {
     ScriptedJob job = new ScriptedJob(options -> options.sinkTaskCount = sinkTaskCount);
     job.simulation.runFor(SECOND);
     return job;
+  }
+
+  @Test
+  void addedSinkRestartsOwnersOnlyOnceTheyCanPassTheirBarrier() {
+    ScriptedJob grown = new ScriptedJob(options -> options.startsWithoutSink = true);
+    Simulation simulation = grown.simulation;
+    JobPlan plan = simulation.getPlan();
+    ResultTopic topic = simulation.createSubmission(plan).results().get(0);
+    JobUpdate update =
+        new JobUpdate(simulation.getTopology(), plan, List.of(), Map.of("results0", topic));
+    CoordinatorProcess coordinator = simulation.getCluster().listCoordinators().get(0);
+    grown.faults.restartTask(grown.partials.get(0), 6 * SECOND);
+    grown.runWithLoad(SECOND);
+
+    coordinator.callCoordinator(
+        node -> node.updateJob(update, Callback.of(stored -> {}, failure -> {})));
+    grown.runWithLoad(4 * SECOND);
+    assertThat(simulation.getTopology().results()).hasSize(1);
+    assertThat(grown.getEpoch(grown.owner)).isEqualTo(1);
+    grown.assertConverges();
+
+    List<Recovery> recoveries = new ArrayList<>();
+    coordinator.callCoordinator(node -> recoveries.addAll(node.listRecoveries("job")));
+    simulation.runFor(SECOND);
+    assertThat(grown.getEpoch(grown.owner)).isEqualTo(2);
+    assertThat(recoveries)
+        .filteredOn(recovery -> recovery.tasks().contains(grown.owner))
+        .extracting(Recovery::cause)
+        .containsExactly(Recovery.Cause.PLANNED_MOVE);
   }
 }

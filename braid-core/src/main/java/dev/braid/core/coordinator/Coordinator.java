@@ -198,7 +198,7 @@ public final class Coordinator {
   }
 
   public void updateJob(JobUpdate update, Callback<JobTopology> callback) {
-    addOperation(new UpdateOperation(update), callback);
+    addOperation(new UpdateOperation(update, peers), callback);
   }
 
   /** Stops a job. Completes once its tasks are fenced and, if asked for, its objects deleted. */

@@ -88,6 +88,10 @@ final class MovePlanner {
     }
     ClusterState state = draft.getState();
     List<JobState> jobs = state.getJobs().stream().filter(JobState::isRunning).toList();
+    planHandoversInPlace(draft, state, jobs);
+    if (!draft.isEmpty()) {
+      return;
+    }
     if (jobs.stream().anyMatch(JobState::hasMoves)) {
       jobs.stream().filter(JobState::hasMoves).forEach(job -> advanceMoves(draft, job));
       return;
@@ -131,6 +135,30 @@ final class MovePlanner {
     for (TaskPlacement move : ready) {
       if (move.task().kind() == first.kind() && move.task().stage() == first.stage()) {
         draft.putTask(move.withSuccessor(Objects.requireNonNull(move.successor()).startHandover()));
+      }
+    }
+  }
+
+  /**
+   * Restarts the owners of a view that has gained a sink, once they can pass their barrier (P3).
+   */
+  private void planHandoversInPlace(StateDraft draft, ClusterState state, List<JobState> jobs) {
+    List<TaskPlacement> requests = reports.listHandoverRequests(state);
+    for (JobState job : jobs) {
+      // A draining worker's tasks get their next epoch elsewhere.
+      List<TaskPlacement> owners =
+          requests.stream()
+              .filter(owner -> owner.jobId() == job.getId())
+              .filter(
+                  owner -> !Objects.requireNonNull(state.findSession(owner.session())).isDraining())
+              .limit(MAX_DRAIN_MOVES)
+              .toList();
+      if (!owners.isEmpty() && !job.hasMoves() && isSteady(job)) {
+        owners.forEach(
+            owner ->
+                draft.putTask(
+                    owner.withSuccessor(
+                        new Successor(owner.session(), owner.loop(), Successor.Phase.HANDOVER))));
       }
     }
   }

@@ -57,6 +57,13 @@ final class PeerTracker {
     peers.keySet().removeIf(slot -> records.get(slot).node().address().equals(address));
   }
 
+  boolean isKnownToMajority(long stateVersion, ClusterState state) {
+    return peers.values().stream()
+            .filter(peer -> peer.status().stateVersion() >= stateVersion)
+            .count()
+        >= state.getMajorityCount();
+  }
+
   boolean isReachable(int slot) {
     return findRecentStatus(slot) != null;
   }

@@ -132,7 +132,7 @@ final class RecoveryLog {
     if (!current.isSessionActive(old.session())) {
       return Recovery.Cause.WORKER_LOST;
     }
-    return next.session() == old.session()
+    return next.session() == old.session() && old.getSuccessorSession() != old.session()
         ? Recovery.Cause.TASK_RESTART
         : Recovery.Cause.PLANNED_MOVE;
   }

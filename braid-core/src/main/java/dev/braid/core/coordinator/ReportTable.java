@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.host.TaskHost;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.placement.ClusterState;
@@ -10,7 +11,11 @@ import dev.braid.core.placement.TaskPlacement;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The last report of every task. Workers send theirs again to a coordinator that lacks some. */
@@ -20,6 +25,9 @@ final class ReportTable {
 
   /** The tasks whose last report says that the epoch has ended. */
   private final Map<Long, TaskReport> endReports = new LinkedHashMap<>();
+
+  /** The tasks that have asked for a handover. */
+  private final Set<Long> handoverKeys = new TreeSet<>();
 
   private final Map<Integer, Long> receivedSequences = new HashMap<>();
 
@@ -86,6 +94,15 @@ final class ReportTable {
     return endReports.values();
   }
 
+  /** Returns the tasks whose current epoch waits for a handover to feed an added sink. */
+  List<TaskPlacement> listHandoverRequests(ClusterState state) {
+    handoverKeys.retainAll(entries.keySet());
+    return handoverKeys.stream()
+        .flatMap(key -> Stream.ofNullable(state.findPlacement(key)))
+        .filter(placement -> findEntry(placement) != null)
+        .toList();
+  }
+
   private @Nullable Entry findEntry(TaskPlacement placement) {
     Entry entry = entries.get(placement.getKey());
     return entry != null && placement.isAssigned() && entry.report().epoch() == placement.epoch()
@@ -110,6 +127,11 @@ final class ReportTable {
       stopNanos = isSameEpoch ? Math.min(stopNanos, previous.stopNanos()) : stopNanos;
     }
     entries.put(key, new Entry(report, sequence, cause, stopNanos));
+    if (TaskHost.ADDED_SINK_CAUSE.equals(report.cause())) {
+      handoverKeys.add(key);
+    } else {
+      handoverKeys.remove(key);
+    }
     if (isEndReport(report)) {
       endReports.put(key, report);
     }

@@ -126,7 +126,7 @@ final class TaskPlanner {
       return stopped.startNextEpoch(stopped.session(), stopped.loop());
     }
     return detector.isHealthy(successor.session())
-        ? stopped.startNextEpoch(successor.session(), successor.loop())
+        ? stopped.withSuccessor(null).startNextEpoch(successor.session(), successor.loop())
         : stopped.withSuccessor(null).startNextEpoch(stopped.session(), stopped.loop());
   }
 

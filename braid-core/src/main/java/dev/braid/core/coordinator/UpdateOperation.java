@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class UpdateOperation implements Operation<JobTopology> {
   private final JobUpdate update;
+  private final PeerTracker peers;
+  private long storedVersion = Long.MAX_VALUE;
 
-  UpdateOperation(JobUpdate update) {
+  UpdateOperation(JobUpdate update, PeerTracker peers) {
+    this.peers = peers;
     this.update = update;
   }
 
@@ -32,7 +35,9 @@ final class UpdateOperation implements Operation<JobTopology> {
     }
     PlanChange change = PlanChange.comparePlans(job.getTopology(), update.plan());
     if (change.isEmpty()) {
-      return job.getTopology();
+      // A worker answers 404 for a view that a majority of the coordinators does not know.
+      storedVersion = Math.min(storedVersion, state.getVersion());
+      return peers.isKnownToMajority(storedVersion, state) ? job.getTopology() : null;
     }
     JobTopology updated = change.applyTo(job.getTopology(), update);
     try {

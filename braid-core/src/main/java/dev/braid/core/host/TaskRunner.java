@@ -46,9 +46,6 @@ final class TaskRunner {
   private long holdEndNanos;
   private long handoverRequestNanos;
 
-  /** Whether the epoch ends as soon as that is cheap: for a planned move, or for an added sink. */
-  private boolean isHandingOver;
-
   TaskRunner(
       HostEnvironment environment,
       LoopServices services,
@@ -60,7 +57,7 @@ final class TaskRunner {
     this.lease = lease;
     this.assignment = assignment;
     this.placement = placement;
-    this.isHandingOver = assignment.isHandingOver();
+
     sendReport();
   }
 
@@ -83,13 +80,19 @@ final class TaskRunner {
       // An idle sink task does not notice that its topic was deleted.
       restart(0, "its result topic was replaced");
     }
-    assignment = newAssignment;
-    placement = newPlacement;
-    handleLoadedEvent(current -> current.handlePlacement(newPlacement));
-    if (!isHandingOver) {
+    if (newAssignment.isHandingOver() && !assignment.isHandingOver()) {
       handoverRequestNanos = services.clock().getNanos();
     }
-    isHandingOver = assignment.isHandingOver() || (loaded != null && loaded.isOutdated());
+    assignment = newAssignment;
+    placement = newPlacement;
+    boolean hasReportedSink = needsHandover();
+    handleLoadedEvent(current -> current.handlePlacement(newPlacement));
+    if (needsHandover() && !hasReportedSink) {
+      sendReport();
+    } else if (!isRestored() && loaded != null && loaded.isOutdated()) {
+      // The task would be created with the sink, on a store that was opened without its mark.
+      restart(0, TaskHost.ADDED_SINK_CAUSE);
+    }
     deadlineNanos = 0;
   }
 
@@ -116,7 +119,7 @@ final class TaskRunner {
       }
       setState(TaskState.STOPPED);
     }
-    if (isHandingOver && !state.isPublishing() && state != TaskState.STOPPED) {
+    if (assignment.isHandingOver() && !state.isPublishing() && state != TaskState.STOPPED) {
       stop();
     }
     if (hasEnded() || !hasLease) {
@@ -181,7 +184,7 @@ final class TaskRunner {
     if (state == TaskState.RESTORING && assignment.isFenced()) {
       maybeStartTask(current, task);
     }
-    if (isHandingOver && task.prepareHandover(handoverRequestNanos)) {
+    if (assignment.isHandingOver() && task.prepareHandover(handoverRequestNanos)) {
       stop();
       return;
     }
@@ -272,6 +275,10 @@ final class TaskRunner {
     endEpoch(TaskState.FAILED, cause);
   }
 
+  private boolean needsHandover() {
+    return state.isPublishing() && loaded != null && loaded.isOutdated();
+  }
+
   private boolean hasEnded() {
     return state == TaskState.HELD || state == TaskState.STOPPED || state == TaskState.FAILED;
   }
@@ -312,7 +319,7 @@ final class TaskRunner {
                 getEpoch(),
                 state,
                 getRestoredBytes(),
-                endCause,
+                needsHandover() ? TaskHost.ADDED_SINK_CAUSE : endCause,
                 state == TaskState.FAILED ? diagnosis : Diagnosis.EXTERNAL));
   }
 

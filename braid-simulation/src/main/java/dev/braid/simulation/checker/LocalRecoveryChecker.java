@@ -4,6 +4,7 @@ import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.Violation;
@@ -30,7 +31,8 @@ public final class LocalRecoveryChecker {
   public void checkAssignment(JobTopology topology, WorkerLoop loop, TaskAssignment task) {
     int previousEpoch = epochs.getOrDefault(task.task(), task.epoch());
     if (task.isHandingOver()) {
-      if (!scope.permitsMoveFrom(loop.getWorker().getMachine())) {
+      if (!scope.permitsMoveFrom(loop.getWorker().getMachine())
+          && !hasAddedSink(topology, task.task())) {
         throw new Violation(
             LocalRecoveryChecker.class,
             topology.getTaskName(task.task()) + " moves without a drain or a join");
@@ -70,5 +72,11 @@ public final class LocalRecoveryChecker {
       throw new Violation(
           LocalRecoveryChecker.class, "the task of " + store.prefix() + " sends " + request);
     }
+  }
+
+  private static boolean hasAddedSink(JobTopology topology, TaskId task) {
+    return task.kind() == TaskKind.AGGREGATE
+        && topology.plan().sinks().stream()
+            .anyMatch(sink -> sink.addedLater() && sink.view() == task.stage());
   }
 }

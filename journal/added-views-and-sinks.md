@@ -1,0 +1,43 @@
+# Adding views and sinks to a running job, and exports
+
+## Views
+
+A source decodes each record once for all views. One failing expression rejects the record for all of them, and hot sets
+are stored for each view. An added view must change none of that for the old views, also in a replay across the change (R1).
+
+| Option | Verdict |
+| --- | --- |
+| Extend the running sources, with a start offset for each view | Not built. Users expect a new view to cover what Kafka has, and that history would come from the backfill, which always serves the lowest offset first. A recovering task of an old view would wait behind it (P3). It also needs every source to restart, and a new column would reject records for old views. |
+| The same, but only from now on | Not built. Its totals would silently differ from those of the view beside it. |
+| The views of each update get source tasks of their own | Chosen. Nothing that an old task reads changes. The new sources catch up like a new job, with chunks and emit limits, and may have more columns. |
+
+The price is one more fetch and decoding of the topic for each update, for good. Merging two groups once they are level is
+not built. A source sees a copy of the topology with only its group, so the hot loops know nothing of groups. The first
+run on real processes found the one caller that mixed the two numberings: the new sources crashed in a loop.
+
+## One scan for both
+
+Runs are sorted by key hash, and the memory table's index is sharded by the same hash. So a page is a range of hashes, and
+its end is a cursor that needs no state on any node. Reading each key through the table would have evicted the active
+rows, so a page merges blocks and rows by itself. It is evaluated in one step, against the runs that exist then. A page that was
+captured first and completed later would miss keys that appeared in between, which a sink cannot afford.
+
+## Sinks
+
+A row has one mark word for each sink, so an added sink widens the rows. Entries with blobs have no word count, so added
+marks follow the blobs, and old runs stay readable. The memory table cannot widen in place, so the owners restart once.
+
+After a crash, the pass repeats rows, and the sink has to find them in its topic (R10). Treating the whole pass as one
+snapshot would put a version of every key into the sink's memory. Instead the owner stores a limit about 260,000 rows ahead,
+and does not pass it until that checkpoint is confirmed, like a source's emit limit. After a fallback to an older checkpoint or a
+rebuild the limit is unknown, and the sink's memory is not bounded in this way.
+
+## What checks found
+
+- At first each owner restarted by itself as soon as it saw the sink. The black-box check added a sink while a partial task
+  was held: the owners could not pass their barrier, and healthy keys were down for 4.6 s. The simulation had missed it, since
+  it exempts these owners from P3. They now ask for a handover, which waits until all tasks run.
+- It also got 404 for a view whose update a cut-off coordinator had confirmed. An update now waits for a majority to know it.
+- The simulation found that a restarted owner exported windows, and wrote them to an added sink, that its predecessor had
+  reported as expired. Single reads had a rule for that, and pages lacked it.
+- The command line parsed JSON numbers as doubles, so `braid get` lost digits of a large `DECIMAL`. That was found by reading.
