@@ -83,22 +83,24 @@ final class OutputBuffer {
    * journal/output-buffer.md.
    *
    * @param getNeededOffset returns the lowest offset that a receiver may still ask for
+   * @return whether that was enough. Another source may exceed the budget again at any time.
    */
-  void discardCoveredSections(int receiverCount, IntToLongFunction getNeededOffset) {
+  boolean discardCoveredSections(int receiverCount, IntToLongFunction getNeededOffset) {
     while (budget.isExceeded(sizeBytes)) {
       Map.Entry<Long, DeltaBatch> entry = batchesByOffset.ceilingEntry(nextUncheckedOffset);
       if (entry == null) {
-        return;
+        return false;
       }
       DeltaBatch batch = entry.getValue();
       IntPredicate needsBatch =
           receiver -> getNeededOffset.applyAsLong(receiver) < batch.toOffset();
       if (2 * IntStream.range(0, receiverCount).filter(needsBatch).count() > receiverCount) {
-        return;
+        return false;
       }
       addBatch(batch.retainSections(needsBatch));
       nextUncheckedOffset = batch.fromOffset() + 1;
     }
+    return true;
   }
 
   /** Drops the oldest batches until the worker is within its budget. */

@@ -178,8 +178,9 @@ public final class SourceTask implements Task, Checkpointer.Subject {
       deadline = nowNanos;
     }
     deadline = Math.min(deadline, backfill.step(nowNanos));
-    buffer.discardCoveredSections(receivers.size(), receivers::getNeededOffset);
-    buffer.evictOverBudget();
+    if (!buffer.discardCoveredSections(receivers.size(), receivers::getNeededOffset)) {
+      buffer.evictOverBudget();
+    }
     if (sender.isStarted()) {
       deadline =
           Math.min(

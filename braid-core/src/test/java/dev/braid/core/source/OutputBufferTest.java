@@ -64,8 +64,8 @@ class OutputBufferTest {
     for (int index = 0; index < batchCount; index++) {
       long coveredOffset = 10L * index;
       buffer.addBatch(createTwoSectionBatch(index));
-      buffer.discardCoveredSections(3, receiver -> receiver == 1 ? 0 : coveredOffset);
-      buffer.evictOverBudget();
+      assertThat(buffer.discardCoveredSections(3, receiver -> receiver == 1 ? 0 : coveredOffset))
+          .isTrue();
     }
 
     assertThat(batchCount * createTwoSectionBatch(0).getMemoryBytes())
@@ -89,7 +89,7 @@ class OutputBufferTest {
       buffer.addBatch(createTwoSectionBatch(index));
     }
 
-    buffer.discardCoveredSections(3, receiver -> 0);
+    assertThat(buffer.discardCoveredSections(3, receiver -> 0)).isFalse();
     assertThat(buffer.findBatch(0, 0)).isNotNull();
     buffer.discardCoveredSections(3, receiver -> receiver == 1 ? 0 : 15);
     assertThat(buffer.findBatch(0, 0)).isNull();
