@@ -41,3 +41,25 @@ pinned for up to 500 ms.
 The refill starts 5 s after the restart. At once, it would compete with the replays that are on the
 critical path. In a busy cluster receivers have checkpointed past the gap by then, and nothing is
 read.
+
+## A full buffer drops sections first
+
+A full buffer used to drop its oldest batches whole, although a task that is down needs only its own section of each. By
+arithmetic, a hold of 10 minutes at 2 million events/s would fill 2 GiB after 4 minutes, and then need 700 million records from
+Kafka again, while eviction went on at the input's rate.
+
+Now a full buffer copies its oldest batches without the sections that checkpoints cover, and evicts only when that is not enough. A
+dropped section stays in the batch's index with no bytes, since a missing one would mean that the receiver has no deltas there.
+Nothing is copied below the budget.
+
+| A hold of 10 minutes, one run each on a busy machine | Events | Fullest buffers | Read again | Catch-up |
+| --- | --- | --- | --- | --- |
+| Whole batches, 1 million sellers | 90 million in the hold | 328 MiB | 27.3 million | 13.0 s |
+| Sections first, 200,000 sellers | 121 million in the run | 420 MiB | 6,983 | 2.5 s |
+
+The second run asked for 500,000 events/s at a load average of over 100. Its generator fell 411 s behind and 39,537 polls failed, so
+its delays off the path (16 s over HTTP, 77 s in the topic) are not usable. The 6,983 records are probably from a race that I
+found by reading and then removed: another source exceeded the shared budget between dropping sections and the check for eviction.
+
+A mutation that serves a dropped section as empty survived 1,351 simulation seeds, because an ordinary recovery never asks for one.
+Only `OutputBufferTest` covers that.

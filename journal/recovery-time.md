@@ -231,9 +231,23 @@ The share is the better measure, since the machine's speed varied. The right col
 - **The warm-up pauses while a loop is saturated.** One black-box run broke P3 by 0.2 s while an overloaded worker warmed up. I did
   not reproduce that. The price is a later end: at peak load on `9ffe5f7` it still ran 15 to 20 s after the start, with a steady
   p99 of 162 to 190, where the one run on `5c04bac` had 58. The warm-up also gained work in between.
-- **Small jobs checkpoint after 25,000 offsets, not 100,000.** On real machines with 3,300 events/s in a partition, a checkpoint was 30 s
-  old, and sources ran 2 to 4 s after their placement. The price is up to four times as many PUTs, and at most one a second for
-  each task. Jobs with more than 64 receivers, and idle ones, are unchanged.
+
+### Small jobs checkpoint sooner
+
+On real machines with 3,300 events/s in a partition, sources ran 2 to 4 s after their placement. The budget of 100,000 offsets let a
+checkpoint become 30 s old, and a worker has several sources. The budget is now halved for a job with at most 64 receivers, and again
+for at most 32. That costs up to four times the PUTs, still at most one a second for each task, and nothing in an idle job.
+
+This change alone, alternately on the busy machine, with each worker pinned to one core, and
+`--engine-cores 4 --partitions 16 --rate 60000 --sellers 20000 --warm-up 36s --steady 2s --window 5s --faults pause-worker`:
+
+| Budget | 100,000 | 50,000 |
+| --- | --- | --- |
+| On the path, HTTP | 3,263, 3,024 | 2,382, 2,370 |
+| Off the path, HTTP | 556, 517 | 236, 210 |
+| Off the path, topic | 1,029, 950 | 353, 351 |
+
+The fault came at the same time after the job's start in each run, so they sample one checkpoint age, not the mean.
 
 ### The soak
 
