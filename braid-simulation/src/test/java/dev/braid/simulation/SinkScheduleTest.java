@@ -102,16 +102,12 @@ class SinkScheduleTest {
   void addedSinkRestartsOwnersOnlyOnceTheyCanPassTheirBarrier() {
     ScriptedJob grown = new ScriptedJob(options -> options.startsWithoutSink = true);
     Simulation simulation = grown.simulation;
-    JobPlan plan = simulation.getPlan();
-    ResultTopic topic = simulation.createSubmission(plan).results().get(0);
-    JobUpdate update =
-        new JobUpdate(simulation.getTopology(), plan, List.of(), Map.of("results0", topic));
+
     CoordinatorProcess coordinator = simulation.getCluster().listCoordinators().get(0);
     grown.faults.restartTask(grown.partials.get(0), 6 * SECOND);
     grown.runWithLoad(SECOND);
 
-    coordinator.callCoordinator(
-        node -> node.updateJob(update, Callback.of(stored -> {}, failure -> {})));
+    addSink(simulation);
     grown.runWithLoad(4 * SECOND);
     assertThat(simulation.getTopology().results()).hasSize(1);
     assertThat(grown.getEpoch(grown.owner)).isEqualTo(1);
@@ -125,5 +121,34 @@ class SinkScheduleTest {
         .filteredOn(recovery -> recovery.tasks().contains(grown.owner))
         .extracting(Recovery::cause)
         .containsExactly(Recovery.Cause.PLANNED_MOVE);
+  }
+
+  @Test
+  void ownerThatCrashesBeforeItsFillIsStoredRepeatsNoRow() {
+    ScriptedJob grown = new ScriptedJob(options -> options.startsWithoutSink = true);
+    grown.runWithLoad(2 * SECOND);
+    addSink(grown.simulation);
+    grown.runUntilEpoch(grown.owner, 2);
+    var checkpoints = grown.holdStoreRequests(grown.owner, "put", ".checkpoint");
+    grown.runUntilHeld(checkpoints);
+    grown.simulation.runFor(2 * SECOND);
+
+    grown.restartTasks(grown.owner);
+    grown.runUntilRunning(grown.owner);
+    checkpoints.releaseItems();
+
+    grown.assertConverges();
+  }
+
+  private static void addSink(Simulation simulation) {
+    JobPlan plan = simulation.getPlan();
+    ResultTopic topic = simulation.createSubmission(plan).results().get(0);
+    JobUpdate update =
+        new JobUpdate(simulation.getTopology(), plan, List.of(), Map.of("results0", topic));
+    simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(node -> node.updateJob(update, Callback.of(stored -> {}, failure -> {})));
   }
 }
