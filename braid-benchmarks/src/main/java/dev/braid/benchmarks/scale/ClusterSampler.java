@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 
 /** Prints one line for each interval, with the rates and sizes in all nodes' {@code /metrics}. */
 final class ClusterSampler {
@@ -196,6 +197,7 @@ final class ClusterSampler {
 
   private static DoubleSummaryStatistics summarize(
       List<Interval> nodes, ToDoubleFunction<Interval> value) {
-    return nodes.stream().mapToDouble(value).summaryStatistics();
+    DoubleStream values = nodes.isEmpty() ? DoubleStream.of(0) : nodes.stream().mapToDouble(value);
+    return values.summaryStatistics();
   }
 }

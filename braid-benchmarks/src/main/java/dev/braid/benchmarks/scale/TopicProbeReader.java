@@ -1,6 +1,7 @@
 package dev.braid.benchmarks.scale;
 
 import dev.braid.benchmarks.scale.UniqueProbes.Channel;
+import dev.braid.cli.CommandException;
 import dev.braid.cli.pollenfeed.JobInstance;
 import dev.braid.cli.pollenfeed.ResultConsumers;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +34,10 @@ final class TopicProbeReader implements Runnable {
     String topic = JobInstance.ofName(jobName).getTopic(channel.view);
     consumer = ResultConsumers.createConsumer(kafka, "earliest", MAX_POLL_RECORDS);
     int partitionCount = consumer.partitionsFor(topic).size();
+    if (partitionCount == 0) {
+      consumer.close();
+      throw new CommandException("the topic " + topic + " does not exist: submit the job first");
+    }
     consumer.assign(
         IntStream.range(0, Math.min(partitionCount, partitionLimit))
             .mapToObj(partition -> new TopicPartition(topic, partition))

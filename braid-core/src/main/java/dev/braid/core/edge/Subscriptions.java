@@ -82,7 +82,7 @@ final class Subscriptions {
     unansweredEdges.set(edge);
     unsentEdges.set(edge);
     retryIntervalNanos = context.getCadence().getRetryIntervalNanos();
-    nextRetryNanos = context.getNanos() + retryIntervalNanos;
+    nextRetryNanos = context.getCadence().getNextRetryNanos(context.getNanos(), retryIntervalNanos);
   }
 
   /**
@@ -137,7 +137,7 @@ final class Subscriptions {
     if (nowNanos >= nextRetryNanos) {
       retryIntervalNanos =
           Math.min(2 * retryIntervalNanos, context.getCadence().getMaxRetryIntervalNanos());
-      nextRetryNanos = nowNanos + retryIntervalNanos;
+      nextRetryNanos = context.getCadence().getNextRetryNanos(nowNanos, retryIntervalNanos);
       unansweredEdges.stream().forEach(this::sendStatus);
     }
     return Math.min(nextStatusNanos, nextRetryNanos);

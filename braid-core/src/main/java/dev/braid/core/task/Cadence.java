@@ -89,7 +89,12 @@ public final class Cadence {
   }
 
   public long getMaxRetryIntervalNanos() {
-    return noticeFactor * settings.getMaxRetryIntervalNanos();
+    return settings.getMaxRetryIntervalNanos() * noticeFactor * noticeFactor;
+  }
+
+  /** In a large job hundreds of tasks wait for one sender, so a worker's retries share ticks. */
+  public long getNextRetryNanos(long nowNanos, long intervalNanos) {
+    return noticeFactor == 1 ? nowNanos + intervalNanos : findNextTick(nowNanos, intervalNanos);
   }
 
   /** Returns the first tick that is more than a quarter of an interval away. */

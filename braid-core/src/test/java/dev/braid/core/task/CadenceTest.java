@@ -48,6 +48,18 @@ class CadenceTest {
   }
 
   @Test
+  void retriesShareTicksOnlyInALargeCluster() {
+    long intervalNanos = 640 * MILLISECOND;
+    Cadence large = createCadence(3000, 300, "a:1");
+    long tickNanos = large.getNextRetryNanos(0, intervalNanos);
+
+    assertThat(large.getNextRetryNanos(tickNanos + 100 * MILLISECOND, intervalNanos))
+        .isEqualTo(tickNanos + intervalNanos);
+    assertThat(createCadence(8, 4, "a:1").getNextRetryNanos(7, intervalNanos))
+        .isEqualTo(7 + intervalNanos);
+  }
+
+  @Test
   void tasksOfOneWorkerMeetAtATickThatOtherWorkersDoNotShare() {
     long tickNanos = createCadence(8, 4, "a:1").getNextNoticeNanos(0);
     long nextTickNanos = tickNanos + 250 * MILLISECOND;

@@ -27,8 +27,15 @@ public final class EventLoop implements Executor, AutoCloseable {
   /** The heap that an inbox entry takes beside its payload. */
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
-  /** The longest time for which a busy inbox, or Netty's task queue, delays the other phases. */
+  /** The time for which a busy inbox, or Netty's task queue, may delay the other phases. */
   private static final long PHASE_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /**
+   * The inbox holds the writes to peers, and nothing limits the time for reading hundreds of ready
+   * sockets. So an inbox with a backlog gets as long as the sockets took, up to this. See
+   * journal/many-machines.md.
+   */
+  private static final long MAX_BACKLOG_PHASE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The selector rounds to the nearest millisecond, and would spin if it woke early. */
   private static final long ROUND_UP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -150,6 +157,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     long deadlineNanos = Clock.NEVER;
     while (!isClosed) {
       long nowNanos = clock.getNanos();
+      boolean hasBacklog = !inbox.isEmpty();
       if (deadlineNanos <= nowNanos) {
         ioLoop.runNow(PHASE_LIMIT_NANOS);
       } else {
@@ -162,7 +170,9 @@ public final class EventLoop implements Executor, AutoCloseable {
           busySinceNanos = clock.getNanos();
         }
       }
-      boolean hasRunEntries = runInbox();
+      long socketNanos =
+          hasBacklog ? Math.min(clock.getNanos() - nowNanos, MAX_BACKLOG_PHASE_NANOS) : 0;
+      boolean hasRunEntries = runInbox(Math.max(PHASE_LIMIT_NANOS, socketNanos));
       if (!isClosed && (hasRunEntries || deadlineNanos <= clock.getNanos())) {
         deadlineNanos = stateMachine.step();
       }
@@ -173,11 +183,11 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
   }
 
-  private boolean runInbox() {
+  private boolean runInbox(long durationNanos) {
     if (inbox.isEmpty()) {
       return false;
     }
-    long limitNanos = clock.getNanos() + PHASE_LIMIT_NANOS;
+    long limitNanos = clock.getNanos() + durationNanos;
     for (Runnable entry = inbox.poll(); entry != null; entry = inbox.poll()) {
       entry.run();
       if (isClosed || clock.getNanos() >= limitNanos) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,45 @@ class EventLoopTest {
     for (int entry = 1; entry <= 2_000; entry++) {
       loop.execute(() -> lastEntry[0]++);
       assertThat(seenByStep.take()).isEqualTo(entry);
+    }
+  }
+
+  @Test
+  void inboxWithABacklogGetsAsLongAsTheSocketsTook() {
+    AtomicLong nanos = new AtomicLong();
+    Clock clock =
+        new Clock() {
+          @Override
+          public long getNanos() {
+            return nanos.get();
+          }
+
+          @Override
+          public long getWallMillis() {
+            return 0;
+          }
+        };
+    int[] stepCount = {0};
+    try (EventLoop busyLoop = EventLoop.start("busy", clock)) {
+      CompletableFuture<Integer> result = new CompletableFuture<>();
+      busyLoop.execute(
+          () -> {
+            busyLoop.setStateMachine(
+                () -> {
+                  stepCount[0]++;
+                  busyLoop
+                      .getIoLoop()
+                      .execute(() -> nanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(100)));
+                  return Clock.NEVER;
+                });
+            for (int entry = 0; entry < 1000; entry++) {
+              busyLoop.execute(() -> nanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(1)));
+            }
+            busyLoop.execute(() -> result.complete(stepCount[0]));
+          });
+
+      // With 10 ms for each round, the entries would take 100 rounds.
+      assertThat(result.join()).isEqualTo(10);
     }
   }
 
