@@ -27,8 +27,9 @@ topics and not HTTP. All figures are single runs with seed 1. CPU times are from
 
 - **Ticks (`Cadence`).** All tasks of a worker send at the same instants, so their messages share packets. Intervals grow
   with the number of receivers: flushes from 10 to 80 ms, notices from 250 ms to 1 s, statuses from 2 to 32 s. That costs
-  56 ms of p99 here. Sharing and slowing were not measured apart. From 8,192 receivers on, `complete_through` can by
-  calculation be over 2 s old, which the black-box check would report. A lost frame can then go unnoticed for 1 s.
+  56 ms of p99 here. Sharing and slowing were not measured apart. From 8,192 receivers on, `complete_through` could by
+  calculation be 2.25 s old, so the longest notice interval is now 750 ms, and that of statuses 18 s. That gives 1.75 s. On real machines
+  its p99 was 1.96 s, and its maximum 2.5 s.
 - **`NoticeBatch`.** One message for each source, stage and event loop, with an entry of a few bytes for each receiver. An
   entry still names its subscription, so R2 is unchanged.
 - **Arrays.** Credit counters and the time of the last status are 32 bits and wrap. Senders' epochs come from the
@@ -43,7 +44,7 @@ I expected the messages to be the cost. The packets were: the ticks gave most of
 | --- | --- |
 | One notice for a loop that covers everybody who is subscribed there | A revoked epoch that still has its lease loses its subscription to its successor without knowing. It would advance past deltas that it never got. |
 | A checksum over a loop's cursors, with entries only after a mismatch | It removes the idle work for each pair, but no packet. It is the next step if entries limit. |
-| A two-hop shuffle | With packed sources a worker has 400 peers. It was not tried, nor were spread sources measured against packed ones. |
+| A two-hop shuffle | With packed sources a worker has 400 peers. It was not tried. |
 
 ## The full size
 
@@ -71,9 +72,28 @@ The heap grew by 145 KB for each task. By calculation about 48 KB of that are th
 leaves 97 KB. The run ended before the first checkpoint by age, so it has no figure for steady store requests, and a
 replay covered seconds where production's covers up to a minute.
 
+With the placement table in byte planes (`TaskChunk`), the same command gave **105 KB**, against a goal of 100. That run also had notices
+every 750 ms and flushes every 160 ms. An idle worker sent 224 packets a second and a loaded one 470, a loaded source worker 6,526, and the steady p99 was 265 ms.
+So at this low rate the longer flush saved no more packets than the notices added, and cost 72 ms. It is meant for the full rate, at which
+every flush reaches every worker, and which was not simulated. The rack's path took 2,286 ms.
+
+## Spread and packed sources
+
+`--sources 128 --tasks 5120 --rate 96000`, with one worker less than packing needs, and with just enough.
+
+| | Spread: 255 workers | Packed on 32 of 256 |
+| --- | --- | --- |
+| Packets a second in all, idle | 110,000 | 45,000 |
+| The same, loaded | 344,000 | 125,000 |
+| From a loaded worker with sources | 2,236 | 2,568 |
+| Steady p99 | 192 ms | 192 ms |
+| Rows on the path of a killed worker with sources | 1.2% | 3.2% |
+| Their slowest | 955 ms | 1,025 ms |
+
+Packing stays: it sends about a third of the packets, and a lost source worker affects nearly three times the events.
+
 ## What still grows too fast, by reading the code
 
 - A replay looks up every batch since the receiver's cursor, for each receiver of a lost rack.
-- An idle connection sends a ping every 700 ms. With 400 peers that is more packets than all of the above.
 - A job's status asks every worker for the statistics of all its tasks.
 - Each joining worker gets all sessions, and the writing coordinator encodes the whole state for each change.
