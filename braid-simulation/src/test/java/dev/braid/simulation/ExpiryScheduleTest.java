@@ -10,6 +10,8 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.read.ReadResult;
 import dev.braid.simulation.checker.Observation;
+import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SimulationContext;
@@ -218,6 +220,26 @@ class ExpiryScheduleTest {
     assertThat(job.partials)
         .allMatch(partial -> job.getMetric(partial, TaskMetric.SPLIT_ROWS) == 0);
     assertThat(countObjectsWithKey()).isZero();
+    job.assertConverges();
+  }
+
+  @Test
+  void rebuiltOwnerTakesItsHorizonFromThePartialTasksAndCountsFromZero() {
+    produceHotWindow();
+    runUntilExpired(OLD_MILLIS);
+    runAtTime(NEW_MILLIS, 3 * SECOND, 0, 1);
+
+    job.simulation.getCheckers().getExpiry().expectRepairs();
+    Damage.loseState(job.simulation, job.owner, false);
+    new RepairOperator(job.simulation, job.simulation.getContext().random().split(), false)
+        .startRepairing();
+    job.simulation.runFor(10 * SECOND);
+    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
+    produceEvents(0, 30, OLD_MILLIS);
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isEqualTo(30);
     job.assertConverges();
   }
 

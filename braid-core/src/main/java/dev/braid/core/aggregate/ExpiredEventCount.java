@@ -3,6 +3,7 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -22,6 +23,11 @@ final class ExpiredEventCount {
   private final long[] partialCounts;
   private long ownCount;
 
+  /** After {@link #restartCount}: the candidates whose next total counts as zero. */
+  private final BitSet restartedCandidates = new BitSet();
+
+  private boolean ignoresReplay;
+
   /** The events of this epoch that were left out before their window's seal was durable. */
   private long provisionalCount;
 
@@ -37,7 +43,21 @@ final class ExpiredEventCount {
     metadata.writeSizedWords(includedCounts);
   }
 
+  /** Starts from zero, without the events that are replayed until {@link #finishReplay}. */
+  void restartCount() {
+    ownCount = provisionalCount;
+    ignoresReplay = true;
+    restartedCandidates.set(0, partialCounts.length);
+  }
+
+  void finishReplay() {
+    ignoresReplay = false;
+  }
+
   void addEvents(long eventCount, boolean isProvisional) {
+    if (ignoresReplay) {
+      return;
+    }
     ownCount += eventCount;
     provisionalCount += isProvisional ? eventCount : 0;
   }
@@ -53,6 +73,10 @@ final class ExpiredEventCount {
 
   /** Takes the total of a partial task whose horizon equals the owner's. */
   void recordPartialCount(int candidate, long discardedEventCount) {
+    if (restartedCandidates.get(candidate)) {
+      restartedCandidates.clear(candidate);
+      includedCounts[candidate] = discardedEventCount;
+    }
     // The total is too low after a repair that lost events, and a notice may overtake another.
     long count = Math.max(0, discardedEventCount - includedCounts[candidate]);
     partialCounts[candidate] = Math.max(partialCounts[candidate], count);

@@ -183,7 +183,11 @@ final class WindowExpiry {
 
   /** Takes a partial task's report. The rows of its frame must be applied before the next step. */
   void handleReport(int candidate, ExpiryReport report) {
-    // That horizon is a predecessor's. After a rebuild, no checkpoint of this task has it.
+    if (report.horizonMillis() > sealedMillis) {
+      // Only a rebuild loses a seal. Its replay cannot tell which events were late.
+      expiredCount.restartCount();
+    }
+    // The reported horizon has taken effect, in this epoch or an earlier one.
     raiseHorizon(report.horizonMillis());
     if (report.progressMillis() != Horizon.NO_TIME) {
       partialProgressMillis[candidate] = report.progressMillis();
@@ -198,6 +202,7 @@ final class WindowExpiry {
     // Before the barrier, a row may lack events that a predecessor has published.
     if (owner.isPublishing()) {
       sealedMillis = Math.max(sealedMillis, durable.announcedMillis());
+      expiredCount.finishReplay();
     }
     if (horizonMillis < durable.sealedMillis() && nowNanos >= nextAttemptNanos) {
       nextAttemptNanos = nowNanos + context.getSettings().progressIntervalNanos();

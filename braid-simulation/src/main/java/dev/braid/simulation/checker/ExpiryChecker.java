@@ -35,6 +35,7 @@ public final class ExpiryChecker {
   private final Map<KeyHistory, Long> highestVersions = new HashMap<>();
   private final Map<TopicKey, Long> resultVersions = new HashMap<>();
   private final Map<TaskValue, Long> reportedValues = new HashMap<>();
+  private boolean expectsRepairs;
 
   public ExpiryChecker(SimulationContext context, EventProducer producer, List<SinkPlan> sinks) {
     this.context = context;
@@ -44,6 +45,11 @@ public final class ExpiryChecker {
 
   void recordLateSink(int sink) {
     lateSinks.set(sink);
+  }
+
+  /** Declares that a repair may restart horizons and counts, and empty the result topics. */
+  public void expectRepairs() {
+    expectsRepairs = true;
   }
 
   public void checkObservation(Observation observation) {
@@ -60,7 +66,7 @@ public final class ExpiryChecker {
     } else if (observation instanceof Observation.Result result) {
       resultVersions.put(result.getTopicKey(), result.row().version());
     }
-    if (expiredNanos.getOrDefault(key, Clock.NEVER) < startNanos) {
+    if (!expectsRepairs && expiredNanos.getOrDefault(key, Clock.NEVER) < startNanos) {
       throw new Violation(ExpiryChecker.class, observation + " follows the window's expiry");
     }
     highestVersions.merge(key, observation.row().version(), Math::max);
@@ -74,7 +80,7 @@ public final class ExpiryChecker {
         continue;
       }
       Long previous = reportedValues.put(new TaskValue(statistics.task(), metric), value);
-      if (previous != null && value < previous) {
+      if (!expectsRepairs && previous != null && value < previous) {
         throw new Violation(
             ExpiryChecker.class,
             "%s of %s fell from %d to %d".formatted(metric, statistics.task(), previous, value));
@@ -89,7 +95,7 @@ public final class ExpiryChecker {
    */
   public @Nullable String findMiscount(JobTopology topology, ToLongFunction<TaskId> expiredCounts) {
     for (int view = 0; view < topology.plan().views().size(); view++) {
-      if (topology.plan().views().get(view).findExpiringWindow().isEmpty()) {
+      if (expectsRepairs || topology.plan().views().get(view).findExpiringWindow().isEmpty()) {
         continue;
       }
       long reportedCount = 0;
@@ -115,7 +121,7 @@ public final class ExpiryChecker {
     if (context.getNanos() < key.getExpiryNanos()) {
       throw new Violation(ExpiryChecker.class, read + " within the retention");
     }
-    for (int sink = 0; sink < sinks.size(); sink++) {
+    for (int sink = 0; sink < sinks.size() && !expectsRepairs; sink++) {
       if (sinks.get(sink).view() == key.getView()
           && (!lateSinks.get(sink) || resultVersions.containsKey(new TopicKey(sink, key)))
           && resultVersions.getOrDefault(new TopicKey(sink, key), 0L)
