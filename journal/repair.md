@@ -69,7 +69,7 @@ The first version failed 65 of 400 seeds with damage. Most were errors of the si
 | After a loss, the sink dropped a row with new events, because its version was below the topic's. | It compares the last value in place of the highest version. |
 | That fix (tried) decided when the scan started, which can be before the repair. 5 of 400 seeds still failed. | The sender marks each row frame with `mayDecrease`. Owners use the same flag for slots. |
 | A recovering task waited for a head that Kafka had truncated, and never failed. | A source also compares its head with Kafka's end, and a barrier takes the lowest head. |
-| Found by reading: the fill of an added sink and the scan for a new topic could both send one version. | The scan leaves out the keys that the fill has not reached. |
+| Found by reading: the fill of an added sink and the scan for a new topic could both send one version. | A new topic ends the fill. |
 
 ## What remains
 
