@@ -41,3 +41,9 @@ rebuild the limit is unknown, and the sink's memory is not bounded in this way.
 - The simulation found that a restarted owner exported windows, and wrote them to an added sink, that its predecessor had
   reported as expired. Single reads had a rule for that, and pages lacked it.
 - The command line parsed JSON numbers as doubles, so `braid get` lost digits of a large `DECIMAL`. That was found by reading.
+- With the handover, a task whose store was still loading got the new sink but not its mark, and crashed. It now restarts at once.
+
+## Not measured
+
+`scripts/benchmark-job-changes` was written to time an export, an added sink and an added view, but has not been run. So the
+cost of the extra sources, the pause of the owners and the rate of an export are unknown.
