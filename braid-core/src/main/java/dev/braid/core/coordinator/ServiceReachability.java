@@ -48,6 +48,15 @@ final class ServiceReachability {
 
   /** Returns the sessions that should get no tasks, each with the services that it cannot reach. */
   Map<Integer, List<ExternalService>> findCutOffSessions(ClusterState state) {
+    return findCutOffSessions(state, false);
+  }
+
+  /**
+   * A confirmed cut starts later and ends sooner. Without those margins, a coordinator could move a
+   * task to a worker just before it, or another coordinator, revokes that worker for the task (P4).
+   */
+  private Map<Integer, List<ExternalService>> findCutOffSessions(
+      ClusterState state, boolean needsConfirmation) {
     long now = clock.getNanos();
     Map<Integer, List<ExternalService>> cutOff = new TreeMap<>();
     reports.forEach(
@@ -59,8 +68,11 @@ final class ServiceReachability {
           }
           periods.forEach(
               (session, period) -> {
-                if (period.getDurationNanos() >= confirmationNanos
-                    && now - period.lastNanos() < REPORT_TIMEOUT_NANOS) {
+                long ageNanos = now - period.lastNanos();
+                boolean isConfirmed =
+                    period.getDurationNanos() >= confirmationNanos
+                        && ageNanos < REPORT_TIMEOUT_NANOS / 2;
+                if (needsConfirmation ? isConfirmed : ageNanos < REPORT_TIMEOUT_NANOS) {
                   cutOff.computeIfAbsent(session, absent -> new ArrayList<>()).add(service);
                 }
               });
@@ -71,7 +83,7 @@ final class ServiceReachability {
 
   /** Returns a worker whose tasks need a service that it is cut off from, and can move, or null. */
   @Nullable WorkerSession selectWorkerToMove(ClusterState state) {
-    Map<Integer, List<ExternalService>> cutOff = findCutOffSessions(state);
+    Map<Integer, List<ExternalService>> cutOff = findCutOffSessions(state, true);
     if (cutOff.isEmpty()
         || state.listActiveSessions().stream()
             .noneMatch(session -> canTakeTasks(session) && !cutOff.containsKey(session.id()))) {
