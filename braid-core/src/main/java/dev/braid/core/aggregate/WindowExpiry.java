@@ -224,12 +224,12 @@ final class WindowExpiry {
     long boundMillis = computeBoundMillis();
     boolean isAdvancing =
         owner.isPublishing() && chooseAnnouncement(boundMillis) > durable.sealedMillis();
-    if (isAdvancing && boundMillis - durable.sealedMillis() - window.slideMillis() > maxLagMillis) {
+    boolean isOverdue = boundMillis - durable.sealedMillis() - window.slideMillis() > maxLagMillis;
+    if ((isAdvancing && isOverdue)
+        || expiredCount.getProvisionalCount() > durable.provisionalCount()) {
       return Checkpointer.Urgency.BY_VOLUME;
     }
-    return isAdvancing
-            || expiredCount.getProvisionalCount() > durable.provisionalCount()
-            || store.hasExpiredObjects()
+    return isAdvancing || store.hasExpiredObjects()
         ? Checkpointer.Urgency.BY_AGE
         : Checkpointer.Urgency.NONE;
   }

@@ -35,6 +35,9 @@ final class ResidentRows implements ResidentTable {
   private final BitSet changedRows = new BitSet();
   private @Nullable Section base;
 
+  /** Rows were removed since the last snapshot, whose checkpoint may still use or set the base. */
+  private boolean isBaseOutdated;
+
   /** The rows that checkpoints have written since the base. */
   private long rewrittenRowCount;
 
@@ -144,6 +147,10 @@ final class ResidentRows implements ResidentTable {
    * cost as much as that, unless the table has at most {@code maxRowsWithoutBase}.
    */
   Snapshot takeSnapshot(int maxRowsWithoutBase) {
+    if (isBaseOutdated) {
+      base = null;
+      isBaseOutdated = false;
+    }
     int rowCount = rows.getRowCount();
     rewrittenRowCount += changedRows.cardinality();
     boolean isLarge =
@@ -182,7 +189,7 @@ final class ResidentRows implements ResidentTable {
     BlobTable oldBlobs = blobs;
     rows = new RowTable(width);
     blobs = new BlobTable(blobBuffer.length);
-    base = null;
+    isBaseOutdated = true;
     changedRows.clear();
     for (int row = 0; row < newNumbers.length; row++) {
       if (newNumbers[row] != RowTable.NO_ROW) {

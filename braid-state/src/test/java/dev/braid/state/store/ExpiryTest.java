@@ -7,6 +7,8 @@ import dev.braid.state.KeyTime;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryTest {
   /** A key's time is its number. */
@@ -75,6 +77,28 @@ class ExpiryTest {
     task.close();
 
     assertThat(newNumbers).startsWith(-1, 0, 1, -1, 2);
+    worker.restoreTask().verifyAllRows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalDuringACheckpointAffectsOnlyTheNextOne(boolean writesBase) {
+    TestTask task = worker.restoreTask();
+    IntStream.range(0, 500).forEach(task::writeResidentKey);
+    if (!writesBase) {
+      task.completeCheckpoint();
+    }
+
+    task.beginCheckpoint();
+    task.store.getResidentTable().removeRows(row -> row >= 10);
+    task.reference.residentRows().keySet().removeIf(key -> key >= 10);
+    worker.loop.runUntil("the checkpoint is stored", () -> task.isStored);
+    task.store.confirmCheckpoint();
+    if (writesBase) {
+      task.completeCheckpoint();
+    }
+    task.close();
+
     worker.restoreTask().verifyAllRows();
   }
 
