@@ -15,7 +15,7 @@ two workers with 256 MiB of heap ran the main job while a script sent input at a
 | Bodies with 1,000 long keys, 980,000 tokens or a long job file; 60 clients with full batches; 17,000 idle connections; replies left unread | The worker kept serving | | The same |
 | Records of 16 MiB; of 17 MiB; nested 1,000 and 100,000 deep; empty; tombstones | Not run | | Counted, or rejected with the reason |
 | A record of 200 MiB in a small zstd batch | Not run; the limit was the whole heap | A sixteenth of the heap | The source stops and names the limit |
-| 20,000 distinct keys of 16 KiB in two views | Heaps of 256 MiB, 512 MiB and 1 GiB exhausted | See below | Exact with 256 MiB |
+| 20,000 distinct keys of 16 KiB in two views | Heaps of 256 MiB, 512 MiB and 1 GiB exhausted | See below | Exact with 512 MiB. For 256 MiB see below. |
 
 Reading the code showed one more gap: a finished reply counted against its budget only when it was written, so replies could
 pile up behind one waiting read. They now count from their completion.
@@ -40,10 +40,17 @@ input was a backlog of those keys in 8 partitions, compressed with zstd. Then it
 | Only 231 MB live | G1 gave each batch of just over 1 MiB two regions. A batch now ends at about 400 KiB. I had also divided a round of spilled rows by the key length twice. | Exhausted sooner |
 | Checkpoint metadata of 16 to 28 MB | A round of spilled rows was larger than a frame, so the queue grew with each round. The slow rounds had hidden that. A full edge now takes none, and credit follows the heap. | Exact, in 11 s and 22 s |
 
-The last version was also exact with 384 MiB (uncompressed input) and with 256 MiB (20 s and 45 s). It is not pleasant: the
+That version was also exact with 384 MiB (uncompressed input) and with 256 MiB (20 s and 45 s). It is not pleasant: the
 survivor had 115 full collections with 512 MiB and 312 with 256 MiB, probably because segments and checkpoints are still humongous
 objects. The oversized record right after those keys, which had exhausted 1 GiB, was not run again. It is now refused from its
 length field, before any allocation.
+
+That version shrank frames and the limit on pinned rows below 2 GiB, for short keys too. Black-box runs with 256 MiB on an
+overloaded machine then had rows 23 and 27 s late in the topic. I suspected early spilling, without proof. So the row limit is
+constant again, long keys weigh more against it, and frames shrink only below 1 GiB. The next run, on cores of its own, had at
+most 542 ms. With 512 MiB the long keys are still exact, in 15 s and 19 s. With 256 MiB the backlog passes, but **the survivor
+with all 40 tasks is exhausted again**. A dump of nearly that version has 16 MB of restored metadata that is never released,
+14 MB of lookups' keys and about 40 MB of the eight sources' own buffers.
 
 ## Decoders
 

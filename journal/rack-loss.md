@@ -38,6 +38,30 @@ all the time. What they buy is cold keys for half a minute after a rack loss, so
 A cold key that no reader asks for reaches the topic only with the download, unless the 3% of bytes for background
 lookups cover it. The scaled state makes that harsher than in production: 3% of 16 MB is 120 blocks.
 
+## All four on the same rack loss
+
+`bin/braid-benchmark rack-loss --directory /dev/shm` on the quiet machine, one run at a time, on commit e5af38d. That has the
+[window](restore-window.md), but not the changes of [restore-cpu.md](restore-cpu.md). Its driver could give workers unequal numbers
+of loops. Each time is the worst event or read.
+
+| Design | Active, HTTP | Active, topic | Cold read | Cold, topic | Off the path | All local | GETs | Healthy PUT |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Download first (3f80436 applied) | 25,040 | 25,109 | 223 | 25,089 | 865 | 25.5 s | 4,813 | 39 |
+| Lazy, `--no-restore-budget` | 3,430 | 3,951 | 293 | 25,768 | 1,625 | 26.0 s | 13,167 | 43 |
+| The same, with another seed | 3,851 | 4,055 | 340 | 25,889 | 1,488 | 26.0 s | 13,317 | 45 |
+| Lazy, with the default budget of 10 GiB/s | 5,245 | 5,495 | 599 | 25,727 | 1,721 | 25.9 s | 13,279 | 98 |
+| Lazy, with the true bandwidth as the budget (`--declare-bandwidth`) | 4,159 | 4,484 | 146 | 28,510 | 1,704 | 28.9 s | 17,053 | 52 |
+| `--standbys` | 2,188 | 2,575 | 47 | 2,575 | 935 | 2.7 s | 315 | 32 |
+| The default on commit 0cd6b64, median of three | 2,339 | 2,478 | 323 | 25,100 | 878 | 25.3 s | 13,248 | 45 |
+
+The default budget is 50 times this store's bandwidth, so its row and the two above it should be alike. Earlier runs of the default
+ranged from 4,125 to 5,130 in the topic, and I take the difference for noise. With six survivors the window alone prevents a storm,
+and a binding budget buys only quicker cold reads. It stays on for large clusters, where 300 workers each have a window of their own.
+That case was not measured.
+
+The default now matches the standbys' figures for active keys and events off the path, without their disk space and steady reads.
+Standbys were not measured again, and should have gained too. They remain the switch for cold keys.
+
 ## What the first runs found
 
 The first recovery of 750 MB (commit 61a9042, busy, load 48) took 17.7 s, where the bandwidth allows 1.9. At load 185 it

@@ -66,3 +66,12 @@ production a survivor gets one.
 | In the second run, 250 indexes still arrived in the first 700 ms. Readers of *active* keys asked for them while they waited for a recent run. | Such a reader fetches older indexes only while fewer than 16 are being read. |
 
 I had suspected that active keys waited behind the readers. They waited behind their own prefetching.
+
+The idle machine's figures also include other work on recoveries ([recovery-time.md](recovery-time.md)), and a correction of the
+driver, which had given workers unequal numbers of loops. So their gain is not that of these changes alone.
+
+## 75 MB on the busy machine
+
+Three runs on those 12 cores had 2,189, 1,846 and 1,905 in the topic, and cold reads of 560, 585 and 240. A fourth, profiled one had
+3,054 and 873. Its log shows block GETs of up to 650 ms inside the store, and Kafka's acknowledgements took a second: the driver, the
+broker and MinIO had run out of their four cores. The idle machine has cold reads of 31 ms.

@@ -97,6 +97,18 @@ The idle figures are differences over 200 tasks, and include the growth of the J
 bounds: the heap of an idle store alone is the 2 KB above. A smoke run with 500,000 keys gave 548,000 against 89,000
 updates a CPU-second, and first reads of 647 and 787 ms.
 
+One run each with 1 million keys, on an idle machine and commit 0cd6b64:
+
+| | This store | RocksDB |
+| --- | --- | --- |
+| Updates a CPU-second | 649,000 | 122,000 |
+| Updates a second | 1,153,000 | 126,000 |
+| First read after a restore | 231 ms | 417 ms |
+| Resident memory of an idle task | 85 KB | 253 KB |
+
+Alternating runs on 12 pinned cores of a busy machine gave 278,000, 416,000 and 321,000 updates a CPU-second, against 80,000 and
+64,000. RocksDB's third run did not end within the time limit of the series.
+
 The lead in updates shrinks from six times to two once the rows exceed memory. The first read is the difference that
 grows with the state, since RocksDB needs all of its files. [rack-loss.md](rack-loss.md) has what large state changed in
 this store.
