@@ -41,3 +41,9 @@ That took 7 to 9 s: 2 s of silence, 0.9 s for a failed attempt to connect, 3 s o
 against reports about a peer that had merely died or paused. But such reports are ignored anyway, since the peer's last
 heartbeat is older than a lease before the first of them. They now need to last 0.9 s, which is three reports. By that
 arithmetic a cut takes 5 s. The silence timeout stayed, because a busy network loop can cause it.
+
+## A move just before a revocation
+
+Five of 100,000 seeds (667, 21492, 48377, 66167, 82227) failed P4 in one way. Placement and revocation used the same test for being
+cut off. So as a cut was confirmed or expired, rebalancing moved a task to the worker, which was then revoked for having it. A worker
+now gets no tasks from its first report until 1 s after its last, and is revoked only on a report that is under 0.5 s old.

@@ -35,6 +35,15 @@ had been read, did not finish within two minutes.
 | A worker is killed | 1,032 / 1,146, 923 / 1,076 | 2,501 / 3,445 | 1,833 / 2,187 |
 | The store is away for 5 s | 89 / 208, 118 / 203 | 10,494 / 11,327 | 7,585 / 7,783 |
 
+On the idle machine, one run each, with 4 workers on 8 cores, no outage, and `--warm-up 10s --steady 4s --window 2500ms`:
+
+| | From memory | Every 500 ms | Back to back |
+| --- | --- | --- | --- |
+| Steady p99 | 32 / 127 | 680 / 691 | 327 / 483 |
+| PUTs a second, and their MB | 31, 2.0 | 58, 3.5 | 148, 6.4 |
+| An owner restarts, worst event | 146 / 255 | 798 / 1,274 | 614 / 629 |
+| A worker is killed | 906 / 970 | 1,554 / 2,000 | 1,328 / 1,504 |
+
 ## The choice
 
 From memory. I had expected the other design to win at least the recovery, for lack of a barrier. It answers sooner, but with old

@@ -249,6 +249,12 @@ This change alone, alternately on the busy machine, with each worker pinned to o
 
 The fault came at the same time after the job's start in each run, so they sample one checkpoint age, not the mean.
 
+### Runs without a result
+
+Two runs at peak load on `9ffe5f7`, with five faults and a million sellers, hit my script's limit of 190 s and printed nothing. A run
+with three faults and 200,000 sellers takes 137 s, and the five faults passed at 100,000 events/s, so the limit was probably too
+short. A cold successor therefore has no figure at peak load.
+
 ### The soak
 
 The shorter timeout for a broken link had to show that it revokes no healthy worker. On `56d324f`, built before a rebase, 3 workers, 3
