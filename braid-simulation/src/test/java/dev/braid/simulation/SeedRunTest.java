@@ -56,6 +56,13 @@ class SeedRunTest {
           "thread interrupted at AFTER_LEASE_CHECK",
           "off-path events checked for isolation");
 
+  /** In these seeds, an index was evicted between its segment's arrival and the disk write. */
+  @Test
+  void lookupsThatWaitForAnEvictedIndexEndAfterTheDownload() {
+    assertThat(SeedRun.runSeed(8533).violation()).isNull();
+    assertThat(SeedRun.runSeed(21_073).violation()).isNull();
+  }
+
   @Test
   void fixedSeedsKeepEveryPromiseAndReachEveryPath() {
     assertSeedsPass(LongStream.rangeClosed(1, SEED_COUNT), REQUIRED_PATHS);

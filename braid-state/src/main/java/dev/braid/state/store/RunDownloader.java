@@ -118,6 +118,7 @@ final class RunDownloader {
     context.addPendingBytes(-segment.descriptor.getSizeBytes());
     segment.setData(data);
     download.entries = new EntryCursor(data, 0, segment.descriptor.dataBytes());
+    segments.handleDownload(segment);
     blocks.handleDownload(segment, data);
   }
 

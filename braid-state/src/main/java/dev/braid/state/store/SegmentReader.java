@@ -120,6 +120,13 @@ final class SegmentReader {
             : () -> fetchRange(segment, range, onContent, () -> {}));
   }
 
+  /** Queues a fetch that was left to the download, whose index was evicted before it ended. */
+  void handleDownload(Segment segment) {
+    if (segment.isIndexFetchQueued) {
+      queueIndexFetch(segment);
+    }
+  }
+
   /** Reads from the disk cache or else the object store. A retired segment may give no result. */
   <T> void readRange(Segment segment, SegmentRange<T> range, Consumer<T> onRead) {
     cache.readRange(
