@@ -22,6 +22,7 @@ import java.util.zip.CRC32C;
 /** A cluster directory that a released version wrote. scripts/record-stored-sample makes one. */
 final class StoredSample {
   private static final Path SAMPLE_DIRECTORY = Path.of("src/test/resources/stored-samples");
+  static final Path EXTENDED_JOB = SAMPLE_DIRECTORY.resolve("extended.sql").toAbsolutePath();
   private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:([0-9]{5})");
 
   private StoredSample() {}

@@ -5,24 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cli.Json;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.client.KeyResult;
 import dev.braid.cli.cluster.LocalCluster;
 import dev.braid.cli.pollenfeed.Row;
 import dev.braid.localkafka.KafkaBroker;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Resumes the cluster directories that released versions wrote. */
 class StoredSampleIT {
@@ -35,8 +39,9 @@ class StoredSampleIT {
   Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = "3ae93be")
-  void jobOfAReleaseOpensWholeAndContinuesExactly(String release) throws Exception {
+  @CsvSource({"3ae93be, false", "version-2, true"})
+  void jobOfAReleaseOpensWholeAndContinuesExactly(String release, boolean hasExtendedJob)
+      throws Exception {
     Path clusterDirectory = directory.toRealPath().resolve("cluster");
     BraidScript braid = new BraidScript(directory);
     KafkaBroker broker = StoredSample.unpackSample(release, clusterDirectory);
@@ -69,6 +74,9 @@ class StoredSampleIT {
       }
       braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
       assertExactResults(client, topics);
+      if (hasExtendedJob) {
+        assertExactExtendedJob(braid, topics);
+      }
     } finally {
       braid.runCommand("cluster", "down", "--dir", "cluster");
       broker.stop();
@@ -85,6 +93,42 @@ class StoredSampleIT {
             assertThat(client.getJob(NAME).get("rejected_count").asLong())
                 .isPositive()
                 .isEqualTo(rejectedCount));
+  }
+
+  /** Compares the job of extended.sql with a run that starts from no stored state. */
+  private void assertExactExtendedJob(BraidScript braid, Topics topics) throws IOException {
+    Files.write(
+        directory.resolve("events.jsonl"), events.stream().map(JsonNode::toString).toList());
+    String runOutput =
+        braid
+            .runCommand("run", StoredSample.EXTENDED_JOB.toString(), "--input", "events.jsonl")
+            .expectSuccess();
+    for (String view : List.of("details", "seconds", "types")) {
+      List<JsonNode> expectedRows =
+          parseRows(
+              runOutput.lines().filter(line -> parseJson(line).get("view").asText().equals(view)));
+      Polling.waitUntilAsserted(
+          () -> {
+            assertThat(
+                    parseRows(braid.runCommand("export", "extended", view).expectSuccess().lines()))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(expectedRows);
+            if (view.equals("details")) {
+              assertThat(
+                      parseRows(
+                          topics.readRecords("seller-details").stream().map(ConsumerRecord::value)))
+                  .containsAll(expectedRows)
+                  .doesNotHaveDuplicates();
+            }
+          });
+    }
+  }
+
+  private static List<JsonNode> parseRows(Stream<String> lines) {
+    return lines
+        .<JsonNode>map(
+            line -> ((ObjectNode) parseJson(line)).remove(List.of("view", "complete_through")))
+        .toList();
   }
 
   private void assertExactView(BraidClient client, Topics topics, String entity) {
