@@ -59,6 +59,9 @@ starts again from zero, so a rebuild loses that count.
 | After a planned move, withheld windows were unavailable for over 2 s. | A read or a sink that needs one causes checkpoints at once. |
 | With credit for one byte and 64 KiB of memory, two seeds were still draining after 60 s, one of them without a retention. | Windowed seeds with those limits get the throttled timeout. |
 | The mutation that seals before the barrier survived. | The script had delayed only the source of the hot events. It delays both. |
+| **Lost events**, first in seed 8,527, after 5,500 seeds and all scripts had missed it. Expiry dropped the resident table's base while a checkpoint was being encoded, so that checkpoint lacked live rows, or the next brought expired ones back. | The base is dropped at the next snapshot. Six of 100,000 seeds had wrong rows or counts, and pass with this change. |
+| The last late events were counted only after two checkpoints by age. | They cause checkpoints. |
+| Eight windowed seeds of 100,000, all with 4 KiB of memory, do not converge in 60 s. Six do in 600 s. Seeds 41,387 (no retention) and 57,292 do not. | None. The cause is unknown. |
 | With one row a frame and 4 KiB of memory, a restarted owner reported no count within 60 s (seed 1352). | None. The seed passes on later code. The likely cause is that the count waits for spilled rows. |
 
 ## Leaving the store
