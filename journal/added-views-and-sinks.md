@@ -43,7 +43,7 @@ rebuild the limit is unknown, and the sink's memory is not bounded in this way.
 - The command line parsed JSON numbers as doubles, so `braid get` lost digits of a large `DECIMAL`. That was found by reading.
 - With the handover, a task whose store was still loading got the new sink but not its mark, and crashed. It now restarts at once.
 
-## Not measured
+## Times
 
-`scripts/benchmark-job-changes` was written to time an export, an added sink and an added view, but has not been run. So the
-cost of the extra sources, the pause of the owners and the rate of an export are unknown.
+[docs/performance.md](../docs/performance.md#job-changes-and-exports) has them. The worst gap is the export: at 93,000 rows
+a second it is four times slower than an added sink, which uses the same scan. It has not been profiled.
