@@ -122,6 +122,24 @@ published a wrong row. `SeedRunTest` now runs both.
 
 With both fixes, on `fbeeee3`, seeds 1 to 100,000 passed: 961,000 simulated seconds in 382 s on 20 threads.
 
+## The third 100,000
+
+On `d4ae782`, with windows, job updates and cuts from Kafka, 27 seeds failed. The 500 fixed ones had passed.
+
+| Seeds | Cause |
+| --- | --- |
+| 7, such as 8527 | The expiry of windows, which could lose rows ([windows.md](windows.md)). |
+| 5, such as 667 | A task moved to a worker that was then revoked for its cut from Kafka. |
+| 7, such as 21073 | A lookup left its index to a download that had already delivered it. The index had been evicted before the disk write ended, so keys stayed unavailable for good. |
+| 8 | Timeouts |
+
+For the third cause I first suspected starvation by readers, then the segment inside the checkpoint object. Printing the
+store's counters at each step showed a finished download beside one index read that never ended.
+
+On `f38108c` the last 8 remain: 14307, 16882, 37188, 67017, 73462, 85052, 89487 and 93477. Six have windows and a state budget of
+4 KiB, and 37188 has two jobs and one byte of credit. With a longer timeout, as a diagnosis, those seven converged exactly after 90
+to 190 simulated seconds. In 89487 an export needs 87 s. The limit of 60 s is unchanged, and why they are so slow is not known.
+
 ## Cost
 
 A seed simulates about 9 s. In a profile the event queue is the largest single cost, so there was
