@@ -248,3 +248,16 @@ showed all 500 keys exact in all three result topics. It now retries each key by
 | `KafkaStalls` | No, by design: for 60 s after a broker's fault, a stall of one partition excuses all. Its evidence is independent of Braid, and restarts are no longer excused. |
 | `--batch-timeout` | Yes. Waiting counts toward the unchanged limit, and a second reader keeps the number of samples. |
 | The simulation's 600 s to converge, for windows with the smallest credit and 64 KiB of memory | It applies only to a new workload. |
+
+## Scenarios at f38108c
+
+One run each. The findings on updates have fixes, of which only the first was confirmed under faults. A run on 20 machines and a
+local random run were both stopped before they had a verdict.
+
+| Scenarios | Result |
+| --- | --- |
+| `paused-worker`, `checkpoint-corrupt`, `sink-killed`, `backlog` (4.0 s) | Pass, on idle virtual machines |
+| `disk-faults` | Pass |
+| `racks-lost`, `workers-added-and-drained`, `large-state` | **P3 fails.** P1, P2, P4 and P5 pass. |
+
+The last four ran with seed 7301, side by side on 6 cores each. The cause of the failures is not known.
