@@ -1,7 +1,7 @@
 # The benchmark against Flink and Kafka Streams
 
-**The tuning is unfinished, and no figure here supports a ratio to Braid.** Each is one run, on 8 pinned cores of a
-32-core VM that other builds kept busy, with the data in `/dev/shm`. Every run was exact.
+[Performance](../docs/performance.md#throughput) has the current figures. Up to "Tuning on an idle VM", each figure here is
+one exact run, on 8 pinned cores of a 32-core VM that other builds kept busy, with the data in `/dev/shm`.
 
 ## The problem
 
@@ -83,8 +83,52 @@ The harness's best Flink, with 1 s checkpoints, had a worst event of 7.0 s after
 - Its hottest key's rows could not be decoded for 8.5 s, so that key's 14.7 s is an overstatement.
 - The driver's reader was up to 224,000 rows behind `flink-heap`, and 115,000 behind `flink-rocksdb`.
 
+The fixes: a fault waits until the previous window's probes have rows. A further search decodes rows while all sources lag,
+which cut the longest undecoded run to 1.8 s, though not to zero. And a peer's rows are timed when the reader learns of their commit.
+
+## Tuning on an idle VM
+
+All throughput figures are thousands of events per CPU-second on `celebrity`. Before the tuning, on 94b6e23 with 50 million events,
+three runs each (Braid's workers [may have been uneven](cost-per-event.md#an-uneven-benchmark)):
+
+| Commits | Braid, first job | Second | `flink-heap`, first job | Second |
+| --- | --- | --- | --- | --- |
+| 1 s | 268, 428, 430 | 489, 580, 586 | 308, 315, 341 | 434, 500, 493 |
+| 10 s | 353, 412, 382 | 611, 695, 730 | 367, 410, 428 | 605, 618, 518 |
+
+Four jobs in a row of `flink-heap`, one run each:
+
+| JVM options | Jobs 1 to 4 |
+| --- | --- |
+| The TaskManagers' earlier options | 310, 462, 503, 543 |
+| Braid's compiler thresholds and processor count (**adopted**) | 377, 485, 663, 646 |
+| Also `MaxTenuringThreshold=0` (**adopted**), and no buffer debloating (not adopted) | 369, 546, 652, 668 |
+
+Flink stops rising at its third job. Later jobs of the second row gave 653 with fetches of 4 MiB, 615 with sorted keys, 426 with
+30,000 partial rows, 471 without debloating and with polls of 1,000, **483 with no change**, and 633 with commits every 10 s. The
+control fell by 27%, so an idle VM drifts too, and no job setting was adopted. My time limit ended that run before 10 s with
+2 million partial rows, so Flink is not tuned for 10 s.
+
+The other peers, one run each. The time limit ended the first two after the jobs listed.
+
+| Engine | Jobs in turn |
+| --- | --- |
+| `flink-rocksdb`, 20 million events | 229, 275 |
+| `streams`, 20 million | 178, 266, 224. In memory (**adopted**): 332, 327. Without transactional stores: 230. Larger fetches: 209. It committed only every 2 s. |
+| `flink-sql`, 15 million, **busy machine** | 55, 72. Smaller mini-batches: 79. No debloating and 500 ms mini-batches: 85. No sink shuffle and larger fetches: 91. No change: 93, so nothing was adopted. |
+
+### The shortest interval
+
+With 100 ms at 500,000 events/s, the steady p99 was 392 and 442 ms for `flink-heap`, on 7.4 and 7.2 cores, and 807 for
+`flink-rocksdb` on 7.8, which gains nothing over 500 ms. Flink's changelog backend had 313 and 196, and `streams` 631 and 501. The
+worst event after a kill took 4,745 and 4,102 with the changelog, and 9,020 and 8,714 in `streams`. None beats the 3,581 above, of
+RocksDB at 500 ms. 100 ms is adopted.
+
+One run of the changelog backend **with local recovery was wrong**: 22,953 violations after a kill and a pause, with versions that
+fell. Its logs have failed restores and commits. I did not find whether the job or Flink is at fault. Both runs without local recovery
+were exact. The changelog is off by default.
+
 ## Not tried
 
-Intervals below 500 ms, Flink's changelog backend, shorter failure timeouts, a paused worker, 10 s commits, 75 events/s
-a task, Braid's compiler thresholds for the peers, any tuning of `flink-sql` and `streams`, and the workloads `keyed`,
-`wide` and `one-partition`. `cold-uuid` ran only in `EnginesIT`. The `plot` command has not been run.
+Intervals below 100 ms, shorter failure timeouts, equal real commit rates, `flink-rocksdb`, `flink-sql` and `streams` on other
+workloads than `celebrity`, and alternating runs of the current Braid with the tuned Flink and with `v0.1.0`.

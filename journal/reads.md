@@ -44,3 +44,19 @@ four times as frequent, and the p99 was 18 and 44 ms. So that is not the lever, 
 The remaining suspects are not tested. The engine is at 87% of its cores with more busy threads than cores. And a read visits
 event loops three times, each of which may be in a 10 ms slice of ingest. Shorter slices would cost throughput. Clients that send
 each key to its owner would save the hop between workers, but need the placement.
+
+## Sending before the loop's own work
+
+A query or an answer waited in the outbox while its loop wrote other replies and stepped its tasks. Socket writes alone
+were 22% of a profile. A step now sends those messages first, then writes the completed replies, then steps the tasks. One run of
+each on an idle VM, as p50 / p99 / max in milliseconds:
+
+| Load | Before | After |
+| --- | --- | --- |
+| 200,000 single keys/s | 90 / 311 / 333, at 192,000/s | 5 / 26 / 52 |
+| 2 million keys/s in batches | 17 / 114 / 156 | 10 / 101 / 150 |
+
+That does not prove a gain. Both runs used over 7 of the 8 cores, where a small difference in speed moves the tail a lot, and their
+workers [may have been uneven](cost-per-event.md#an-uneven-benchmark). Both are worse than the figures above, and the cause is not
+known. A guess for batches: at 5,000 requests/s a worker, the compiler's threshold of 100,000 calls is reached just as the window
+starts. The head of a 404 is now precomputed too, which was 0.5% of the profile.
