@@ -1,7 +1,5 @@
 package dev.braid.server.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -61,7 +59,7 @@ final class ExportPage {
         0,
         TARGET_REPLY_BYTES,
         () -> {
-          writeText("{\"rows\":[");
+          ViewCodec.writeRaw("{\"rows\":[", json);
           requestPage(
               SystemClock.INSTANCE.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
           return reply;
@@ -98,7 +96,8 @@ final class ExportPage {
       requestPage(deadlineNanos);
       return;
     }
-    writeText("],\"next_cursor\":" + (isAtEnd ? "null" : '"' + cursor.formatCursor() + '"') + "}");
+    ViewCodec.writeRaw(
+        "],\"next_cursor\":" + (isAtEnd ? "null" : '"' + cursor.formatCursor() + '"') + "}", json);
     reply.complete(Response.ofEncodedJson(HttpResponseStatus.OK, json.toByteArray()));
   }
 
@@ -110,9 +109,5 @@ final class ExportPage {
       codec.writeRow(page.keys().get(index), page.rows().get(index), json);
     }
     cursor = cursor.advanceTo(page.endHash());
-  }
-
-  private void writeText(String text) {
-    ViewCodec.writeRaw(text.getBytes(UTF_8), json);
   }
 }

@@ -1,6 +1,5 @@
 package dev.braid.server.api;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.braid.base.bytes.ByteWriter;
@@ -61,15 +60,15 @@ record LastWindows(WindowPlan plan, long latestStartMillis, List<byte[]> encoded
   /** {@code results} are those of {@link #encodedKeys}. */
   Response formatReply(List<ReadResult> results, ViewCodec codec) {
     ByteWriter json = new ByteWriter();
-    writeText("{\"windows\":[", json);
+    ViewCodec.writeRaw("{\"windows\":[", json);
     for (int index = 0; index < results.size(); index++) {
       long startMillis = getStartMillis(index);
-      writeText((index == 0 ? "{" : ",{") + "\"window_start\":" + startMillis, json);
-      writeText(",\"window_end\":" + (startMillis + plan.sizeMillis()), json);
+      ViewCodec.writeRaw((index == 0 ? "{" : ",{") + "\"window_start\":" + startMillis, json);
+      ViewCodec.writeRaw(",\"window_end\":" + (startMillis + plan.sizeMillis()), json);
       codec.writeStatusAndRow(encodedKeys.get(index), results.get(index), json);
       json.writeByte('}');
     }
-    writeText("]}", json);
+    ViewCodec.writeRaw("]}", json);
     return Response.ofEncodedJson(HttpResponseStatus.OK, json.toByteArray());
   }
 
@@ -105,9 +104,5 @@ record LastWindows(WindowPlan plan, long latestStartMillis, List<byte[]> encoded
               .formatted(text));
     }
     return millis;
-  }
-
-  private static void writeText(String text, ByteWriter json) {
-    ViewCodec.writeRaw(text.getBytes(US_ASCII), json);
   }
 }

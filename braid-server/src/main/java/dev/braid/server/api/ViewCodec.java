@@ -69,6 +69,10 @@ final class ViewCodec {
     }
   }
 
+  static void writeRaw(String asciiText, ByteWriter json) {
+    writeRaw(asciiText.getBytes(US_ASCII), json);
+  }
+
   static void writeRaw(byte[] text, ByteWriter json) {
     json.writeBytes(text, 0, text.length);
   }

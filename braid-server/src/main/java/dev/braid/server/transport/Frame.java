@@ -22,7 +22,7 @@ record Frame(int stream, byte[] payload) {
   static final int PING_STREAM = 0xFFFE;
   static final Frame PING = new Frame(PING_STREAM, new byte[0]);
 
-  /** Answers a ping. Release 0.1.0 sends none, but pings whenever it has been idle for 700 ms. */
+  /** Answers a ping. */
   static final Frame PING_REPLY = new Frame(PING_STREAM, new byte[1]);
 
   private static final int HEADER_BYTES = 10;
