@@ -1,0 +1,13 @@
+package dev.braid.core.plan;
+
+/**
+ * A version of everything that rule R1 covers: how a record is decoded, when it is rejected, and
+ * which task gets it. A replay must apply to each offset the version that was first applied to it,
+ * so a released version never changes.
+ */
+public enum InputRules {
+  /** The rules of jobs that were stored with versions 1 and 2 of the cluster state. */
+  V1,
+  /** The rules of new jobs. */
+  V2
+}
