@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.function.FunctionLibrary;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
@@ -44,7 +45,7 @@ final class LocalView {
     JobPlan plan = MAPPER.readValue(stored, JobPlan.class);
     plan.linkFunctions(library);
     view = plan.views().get(0);
-    evaluator = new RecordEvaluator(plan);
+    evaluator = new RecordEvaluator(plan, InputRules.V2);
   }
 
   /** Returns null, or the reason for the record's rejection. */

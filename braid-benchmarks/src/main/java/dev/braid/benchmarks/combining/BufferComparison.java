@@ -7,6 +7,7 @@ import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.record.DeltaConsumer;
 import dev.braid.core.record.RecordEvaluator;
@@ -74,7 +75,7 @@ final class BufferComparison {
   }
 
   private void evaluateRecords(boolean isLogged) {
-    RecordEvaluator evaluator = new RecordEvaluator(SourceSetup.PLAN);
+    RecordEvaluator evaluator = new RecordEvaluator(SourceSetup.PLAN, InputRules.V2);
     ByteWriter entry = new ByteWriter();
     DeltaConsumer appender =
         (view, key, offset, length, delta, blobs) -> {

@@ -1,6 +1,7 @@
 package dev.braid.cli.run;
 
 import dev.braid.base.bytes.ByteWords;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.record.DeltaConsumer;
 import dev.braid.core.record.RecordEvaluator;
@@ -23,7 +24,7 @@ final class ChunkEvaluator {
 
   ChunkEvaluator(JobPlan plan, List<ViewTotals> totals) {
     this.totals = totals;
-    evaluator = new RecordEvaluator(plan);
+    evaluator = new RecordEvaluator(plan, InputRules.V2);
     localRows = plan.views().stream().map(ViewRows::new).toArray(ViewRows[]::new);
     deltas =
         (view, key, offset, length, delta, blobs) ->

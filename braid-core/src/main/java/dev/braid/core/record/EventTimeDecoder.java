@@ -1,5 +1,6 @@
 package dev.braid.core.record;
 
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.state.Horizon;
@@ -10,8 +11,8 @@ public final class EventTimeDecoder {
   private final ExpressionProgram program;
   private final Value time;
 
-  public EventTimeDecoder(SourcePlan source, WindowPlan window) {
-    decoder = new RecordDecoder(source);
+  public EventTimeDecoder(SourcePlan source, WindowPlan window, InputRules rules) {
+    decoder = new RecordDecoder(source, rules);
     program = new ExpressionProgram(decoder);
     time = program.addStoredValue(window.time()).value;
   }

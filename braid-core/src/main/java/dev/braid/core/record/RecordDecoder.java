@@ -1,6 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import org.jspecify.annotations.Nullable;
@@ -10,11 +11,17 @@ final class RecordDecoder {
   private final Field[] fields;
   private final JsonScanner scanner;
   private final boolean strictTypes;
+  private final InputRules rules;
 
-  RecordDecoder(SourcePlan source) {
+  RecordDecoder(SourcePlan source, InputRules rules) {
+    this.rules = rules;
     fields = source.columns().stream().map(Field::new).toArray(Field[]::new);
     scanner = new JsonScanner(fields);
     strictTypes = source.strictTypes();
+  }
+
+  InputRules getRules() {
+    return rules;
   }
 
   /** Returns the holder in which each later accepted record leaves its value of {@code column}. */

@@ -1,6 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.core.plan.Aggregate;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
 import java.util.LinkedHashMap;
@@ -9,8 +10,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a JSON record into at most one delta for each view. The result depends only on the plan and
- * the record's bytes (R1). An instance is not thread-safe.
+ * Turns a JSON record into at most one delta for each view. The result depends only on the plan,
+ * the rules and the record's bytes (R1). An instance is not thread-safe.
  */
 public final class RecordEvaluator {
   private final RecordDecoder decoder;
@@ -19,8 +20,8 @@ public final class RecordEvaluator {
   private final DeltaEvaluator[] deltaEvaluators;
   private final FailureCheck[] failureChecks;
 
-  public RecordEvaluator(JobPlan plan) {
-    decoder = new RecordDecoder(plan.source());
+  public RecordEvaluator(JobPlan plan, InputRules rules) {
+    decoder = new RecordDecoder(plan.source(), rules);
     program = new ExpressionProgram(decoder);
     views = new ViewEvaluator[plan.views().size()];
     // Views that differ only in their keys and filters share a delta.

@@ -7,6 +7,7 @@ import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.record.DeltaConsumer;
 import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.routing.HotSet;
@@ -59,7 +60,7 @@ final class BatchBuilder implements DeltaConsumer {
     this.blockSize = topology.hotKeyPolicy().blockSize();
     this.router = new KeyRouter(topology);
     this.gaps = new PartitionGaps(topology, partition);
-    this.evaluator = new RecordEvaluator(topology.plan());
+    this.evaluator = new RecordEvaluator(topology.plan(), InputRules.V1);
     this.combiners = new Combiner[topology.plan().views().size()];
     Arrays.setAll(combiners, view -> new Combiner(topology, view));
     this.groups = new DeltaGroup[combiners.length];

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EventTime;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.EventTimeDecoder;
@@ -33,7 +34,7 @@ final class PartitionClock {
 
   PartitionClock(
       SourcePlan source, WindowPlan window, Optional<ByteReader> metadata, long nowNanos) {
-    decoder = new EventTimeDecoder(source, window);
+    decoder = new EventTimeDecoder(source, window, InputRules.V1);
     timeMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
     sample = new LongArrayList(metadata.map(ByteReader::readSizedWords).orElse(new long[0]));
     lastRecordNanos = nowNanos;

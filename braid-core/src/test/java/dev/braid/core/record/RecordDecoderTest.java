@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import java.math.BigInteger;
@@ -180,7 +181,8 @@ class RecordDecoderTest {
                 path ->
                     new SourceColumn(String.join(".", path), ColumnType.VARCHAR, true, path, 0, 0))
             .toList();
-    RecordDecoder decoder = new RecordDecoder(new SourcePlan("s", "k", "t", columns, false));
+    RecordDecoder decoder =
+        new RecordDecoder(new SourcePlan("s", "k", "t", columns, false), InputRules.V1);
     List<Value> values = List.of(decoder.getColumnValue(0), decoder.getColumnValue(1));
     byte[] bytes = (record + " ".repeat(32)).getBytes(UTF_8);
 
@@ -202,7 +204,8 @@ class RecordDecoderTest {
   private static String decodeColumn(
       ColumnType type, boolean nullable, boolean strictTypes, byte[] record) {
     List<SourceColumn> columns = List.of(new SourceColumn("c", type, nullable));
-    RecordDecoder decoder = new RecordDecoder(new SourcePlan("s", "k", "t", columns, strictTypes));
+    RecordDecoder decoder =
+        new RecordDecoder(new SourcePlan("s", "k", "t", columns, strictTypes), InputRules.V1);
     Value value = decoder.getColumnValue(0);
     String reason = decoder.decodeRecord(record, 0, record.length);
     if (reason != null || value.isNull) {

@@ -3,6 +3,7 @@ package dev.braid.core.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.SamplePlans;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RecordEvaluatorTest {
-  private final RecordEvaluator evaluator = new RecordEvaluator(SamplePlans.createMainJob());
+  private final RecordEvaluator evaluator =
+      new RecordEvaluator(SamplePlans.createMainJob(), InputRules.V1);
   private final List<String> deltas = new ArrayList<>();
 
   @Test
