@@ -33,6 +33,7 @@ final class PartitionInput {
         /* leaderEpoch= */ 0,
         count,
         LongStream.range(0, count).toArray(),
+        /* timestamps= */ new long[count],
         values,
         new int[count],
         Arrays.stream(values).mapToInt(value -> value.length).toArray());

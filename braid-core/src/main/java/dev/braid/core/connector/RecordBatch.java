@@ -11,6 +11,7 @@ import java.util.Arrays;
  *
  * @param leaderEpoch the Kafka leader epoch in which every offset of the range was written. Two
  *     logs that have the same epoch at an offset are equal up to that offset.
+ * @param timestamps Kafka's timestamp of each record in milliseconds, or a negative number
  */
 public record RecordBatch(
     long fromOffset,
@@ -18,6 +19,7 @@ public record RecordBatch(
     int leaderEpoch,
     int recordCount,
     long[] offsets,
+    long[] timestamps,
     byte[][] valueArrays,
     int[] valueStarts,
     int[] valueLengths) {

@@ -16,7 +16,7 @@ import java.util.Objects;
 
 /**
  * Everything that determines a job's tasks and routing. During the job's life it only gains
- * partitions, views, sinks and repairs. A repair may also replace the id of a topic.
+ * partitions, views, sinks, repairs and rule switches. A repair may also replace the id of a topic.
  *
  * @param id unique within the cluster, and never reused
  * @param uniqueName {@code name} with a random suffix, unique among all clusters; it names the
@@ -24,6 +24,7 @@ import java.util.Objects;
  * @param results one entry for each of the plan's sinks
  * @param addedGroups the views that were added after the submission. Group 0 has the others, with
  *     the source of {@code plan} and the offsets of {@code input}.
+ * @param ruleSwitches where the sources of a job from an earlier release take the current rules
  */
 public record JobTopology(
     int id,
@@ -36,10 +37,18 @@ public record JobTopology(
     List<ResultTopic> results,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<ViewGroup> addedGroups,
-    Repairs repairs) {
-  /** The first release stored no {@code repairs}. */
+    Repairs repairs,
+    RuleSwitches ruleSwitches) {
+  /**
+   * Version 1 of the cluster state has no {@code repairs}, and versions 1 and 2 have no {@code
+   * ruleSwitches}.
+   */
   public JobTopology {
     repairs = Objects.requireNonNullElse(repairs, Repairs.NONE);
+    ruleSwitches =
+        Objects.requireNonNullElseGet(
+            ruleSwitches,
+            () -> RuleSwitches.createPending(1 + addedGroups.size(), input.startOffsets().size()));
   }
 
   /** Creates a job whose views all start together. */
@@ -62,7 +71,8 @@ public record JobTopology(
         input,
         results,
         List.of(),
-        Repairs.NONE);
+        Repairs.NONE,
+        RuleSwitches.NONE);
   }
 
   /** Returns the number of source tasks in each group, which is that of the input partitions. */
@@ -129,7 +139,8 @@ public record JobTopology(
             selected.startOffsets(),
             topics,
             List.of())
-        .withRepairs(input.topicId(), topics, repairs.selectGroup(group));
+        .withRepairs(input.topicId(), topics, repairs.selectGroup(group))
+        .withRuleSwitches(ruleSwitches.selectGroup(group));
   }
 
   /**
@@ -164,7 +175,8 @@ public record JobTopology(
         new InputTopic(input.topicId(), startOffsets),
         newResults,
         newGroups,
-        repairs);
+        repairs,
+        ruleSwitches);
   }
 
   public JobTopology withRepairs(
@@ -179,7 +191,23 @@ public record JobTopology(
         new InputTopic(inputTopicId, input.startOffsets()),
         newResults,
         addedGroups,
-        newRepairs);
+        newRepairs,
+        ruleSwitches);
+  }
+
+  public JobTopology withRuleSwitches(RuleSwitches newSwitches) {
+    return new JobTopology(
+        id,
+        name,
+        uniqueName,
+        plan,
+        parallelism,
+        hotKeyPolicy,
+        input,
+        results,
+        addedGroups,
+        repairs,
+        newSwitches);
   }
 
   /** Returns all tasks: sources, then each view's partial and aggregate tasks, then sinks. */

@@ -76,6 +76,7 @@ public final class ChunkDecoder {
         batch.leaderEpoch(),
         indexes.length,
         Arrays.stream(indexes).mapToLong(index -> offsets[index]).toArray(),
+        Arrays.stream(indexes).mapToLong(index -> batch.timestamps()[index]).toArray(),
         Arrays.stream(indexes).mapToObj(index -> batch.valueArrays()[index]).toArray(byte[][]::new),
         Arrays.stream(indexes).map(index -> batch.valueStarts()[index]).toArray(),
         Arrays.stream(indexes).map(index -> batch.valueLengths()[index]).toArray());

@@ -96,6 +96,7 @@ public final class RepairedPartition implements InputPartition {
           RecordBatch.UNKNOWN_LEADER_EPOCH,
           0,
           new long[0],
+          new long[0],
           new byte[0][],
           new int[0],
           new int[0]);
@@ -129,6 +130,7 @@ public final class RepairedPartition implements InputPartition {
           batch.leaderEpoch(),
           offsets.length,
           offsets,
+          batch.timestamps(),
           batch.valueArrays(),
           batch.valueStarts(),
           batch.valueLengths());

@@ -27,6 +27,7 @@ public final class SampleRecords {
         /* leaderEpoch= */ 0,
         offsets.length,
         offsets,
+        /* timestamps= */ new long[offsets.length],
         values,
         new int[offsets.length],
         lengths);

@@ -46,6 +46,7 @@ class BackfillReaderTest {
               /* leaderEpoch= */ 0,
               1,
               new long[] {offset},
+              /* timestamps= */ new long[1],
               new byte[][] {value},
               new int[1],
               new int[] {value.length});

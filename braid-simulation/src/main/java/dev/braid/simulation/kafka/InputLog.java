@@ -145,7 +145,15 @@ public final class InputLog {
       }
     }
     return new RecordBatch(
-        fromOffset, toOffset, batchEpoch, recordCount, offsets, arrays, new int[capacity], lengths);
+        fromOffset,
+        toOffset,
+        batchEpoch,
+        recordCount,
+        offsets,
+        /* timestamps= */ new long[capacity],
+        arrays,
+        new int[capacity],
+        lengths);
   }
 
   private void appendValue(byte @Nullable [] value) {

@@ -56,6 +56,7 @@ final class KafkaRecordReader implements RecordReader {
   private RecordBatch readBatch(RecordCursor records) {
     int capacity = (int) Math.min(records.getRemainingCount(), MAX_BATCH_RECORDS);
     long[] offsets = new long[capacity];
+    long[] timestamps = new long[capacity];
     byte[][] valueArrays = new byte[capacity][];
     int[] valueStarts = new int[capacity];
     int[] valueLengths = new int[capacity];
@@ -66,6 +67,7 @@ final class KafkaRecordReader implements RecordReader {
           && valueBytes < MAX_BATCH_VALUE_BYTES
           && records.advanceRecord()) {
         offsets[recordCount] = records.getOffset();
+        timestamps[recordCount] = records.getTimestamp();
         valueArrays[recordCount] = records.getArray();
         valueStarts[recordCount] = records.getValueStart();
         valueLengths[recordCount] = records.getValueLength();
@@ -94,6 +96,7 @@ final class KafkaRecordReader implements RecordReader {
         records.getRecords().lastLeaderEpoch(),
         recordCount,
         offsets,
+        timestamps,
         valueArrays,
         valueStarts,
         valueLengths);

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Iterator;
 import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -49,8 +50,13 @@ public final class RecordCursor implements AutoCloseable {
   private int batchRemainingCount;
   private long baseOffset;
   private long batchEndOffset;
+  private long baseTimestamp;
+
+  /** Is 0 if the broker's append time replaces the records' own timestamps, and otherwise -1. */
+  private long timestampDeltaMask;
 
   private long offset;
+  private long timestamp;
   private int keyStart;
   private int keyLength;
   private int valueStart;
@@ -117,6 +123,10 @@ public final class RecordCursor implements AutoCloseable {
     return offset;
   }
 
+  long getTimestamp() {
+    return timestamp;
+  }
+
   /** Returns the array that holds the record. It is never modified or reused. */
   byte[] getArray() {
     return array;
@@ -144,7 +154,7 @@ public final class RecordCursor implements AutoCloseable {
     int recordLength = readLength();
     int recordEnd = position + recordLength;
     position++;
-    readVarint();
+    timestamp = baseTimestamp + (readVarint() & timestampDeltaMask);
     offset = baseOffset + readVarint();
     keyLength = readLength();
     keyStart = position;
@@ -196,6 +206,9 @@ public final class RecordCursor implements AutoCloseable {
     DefaultRecordBatch header = batch.header();
     baseOffset = header.baseOffset();
     batchEndOffset = header.nextOffset();
+    boolean hasAppendTime = header.timestampType() == TimestampType.LOG_APPEND_TIME;
+    baseTimestamp = hasAppendTime ? header.maxTimestamp() : header.baseTimestamp();
+    timestampDeltaMask = hasAppendTime ? 0 : -1;
     batchRemainingCount = header.countOrNull();
     int recordBytes = header.sizeInBytes() - DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     if (header.compressionType() == CompressionType.NONE) {

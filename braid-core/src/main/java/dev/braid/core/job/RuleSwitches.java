@@ -1,0 +1,49 @@
+package dev.braid.core.job;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Where the sources that an earlier release created switch to the current input rules. See
+ * journal/input-rule-switch.md.
+ *
+ * @param offsets the {@link PartitionRules#switchOffset} of each such source, by {@link
+ *     TaskId#pack}. Any other source applies the current rules to all offsets.
+ */
+public record RuleSwitches(Map<Integer, Long> offsets) {
+  public static final RuleSwitches NONE = new RuleSwitches(Map.of());
+
+  /** Sorts {@code offsets}, so that equal values have the same stored form. */
+  public RuleSwitches {
+    offsets = Collections.unmodifiableMap(new TreeMap<>(offsets));
+  }
+
+  /** Returns a pending switch for each source of a job. */
+  public static RuleSwitches createPending(int groupCount, int partitionCount) {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    for (int group = 0; group < groupCount; group++) {
+      for (int partition = 0; partition < partitionCount; partition++) {
+        offsets.put(TaskId.ofSource(group, partition).pack(), PartitionRules.PENDING_OFFSET);
+      }
+    }
+    return new RuleSwitches(offsets);
+  }
+
+  public PartitionRules getRules(TaskId source) {
+    return new PartitionRules(offsets.getOrDefault(source.pack(), 0L));
+  }
+
+  /** Returns the switches of one group's sources, as those of group 0. */
+  RuleSwitches selectGroup(int group) {
+    Map<Integer, Long> selected = new TreeMap<>();
+    offsets.forEach(
+        (packedSource, offset) -> {
+          TaskId source = TaskId.unpack(packedSource);
+          if (source.stage() == group) {
+            selected.put(TaskId.ofSource(source.index()).pack(), offset);
+          }
+        });
+    return new RuleSwitches(selected);
+  }
+}
