@@ -23,7 +23,7 @@ record StoredState(StateChange snapshot, List<StateChange> recentChanges) {
   static final String OBJECT_NAME = "cluster/state";
   static final int HEADER_BYTES = 1 + Long.BYTES;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = StateCodec.FORMAT_VERSION;
 
   /** It has the same layout. Its job definitions lack the optional fields of version 2. */
   private static final int OLDEST_FORMAT_VERSION = 1;
@@ -46,8 +46,10 @@ record StoredState(StateChange snapshot, List<StateChange> recentChanges) {
         != computeChecksum(content, bodyLength)) {
       throw new FormatException(OBJECT_NAME + " is corrupt: its checksum does not match");
     }
+    int formatVersion = content[0];
     return new StoredState(
-        StateCodec.readChange(reader), FieldCodec.readList(reader, StateCodec::readChange));
+        StateCodec.readChange(reader, formatVersion),
+        FieldCodec.readList(reader, changes -> StateCodec.readChange(changes, formatVersion)));
   }
 
   /** Returns whether the first {@link #HEADER_BYTES} of the object carry {@code stateVersion}. */

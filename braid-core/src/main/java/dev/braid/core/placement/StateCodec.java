@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * version.
  */
 public final class StateCodec {
+  /** The version that this release writes. */
+  public static final int FORMAT_VERSION = 3;
+
   private StateCodec() {}
 
   public static void writeChange(ByteWriter writer, StateChange change) {
@@ -26,6 +29,11 @@ public final class StateCodec {
   }
 
   public static StateChange readChange(ByteReader reader) {
+    return readChange(reader, FORMAT_VERSION);
+  }
+
+  /** Reads a change that was stored with {@code formatVersion}. */
+  public static StateChange readChange(ByteReader reader, int formatVersion) {
     return new StateChange(
         reader.readVarLong(),
         reader.readVarLong(),

@@ -22,7 +22,7 @@ public final class Checkpointer {
   public static final int PARTIAL_RESETS_VERSION = 2;
 
   private static final int OLDEST_METADATA_VERSION = 1;
-  private static final int METADATA_VERSION = 2;
+  private static final int METADATA_VERSION = 3;
   private static final long NOT_STORED = -1;
 
   /** How much a task needs a checkpoint. */

@@ -24,7 +24,7 @@ class PacketFormatTest {
   @Test
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
-        .isEqualTo("0203613a3102010780060628051204010000060800090a0a06016b020081d8040500080f0506");
+        .isEqualTo("0303613a3102010780060628051204010000060800090a0a06016b020081d8040500080f0506");
   }
 
   @Test
