@@ -8,11 +8,15 @@ import dev.braid.base.runtime.Callback;
  *
  * <p>Every request completes. A {@link dev.braid.base.runtime.PermanentFailureException} means that
  * the topic was recreated or has gained partitions. After any other failure the caller initializes
- * again; the writer never does so by itself. One scan may overlap with one other request.
+ * again; the writer never does so by itself. Scans and lookups may overlap with any request.
  */
 public interface ResultWriter {
+  /** Denotes a partition's current leader epoch in {@link #findEpochEnds}. */
+  int CURRENT_EPOCH = Integer.MAX_VALUE;
+
   /**
    * Receives the records of a scan, on any one thread. The arrays are valid during the call only.
+   * An exception from the visitor fails the scan.
    */
   interface RecordVisitor {
     void visitRecord(byte[] key, byte[] value);
@@ -36,6 +40,14 @@ public interface ResultWriter {
    */
   void scanRecords(
       long[] fromOffsets, long[] toOffsets, RecordVisitor visitor, Callback<Long> callback);
+
+  /**
+   * Looks up each partition's history of leaders. The result has the highest leader epoch of its
+   * log that is at most the one in {@code leaderEpochs}, and the offset at which that epoch's
+   * records end. If the log has only later epochs, it has the requested epoch and the log's start
+   * offset.
+   */
+  void findEpochEnds(int[] leaderEpochs, Callback<ResultPosition> callback);
 
   void close();
 }

@@ -3,6 +3,7 @@ package dev.braid.core.sink;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
@@ -42,6 +43,18 @@ record RepairedResultWriter(ResultWriter writer, long baseOffset) implements Res
         shiftOffsets(toOffsets, -baseOffset),
         visitor,
         callback);
+  }
+
+  @Override
+  public void findEpochEnds(int[] leaderEpochs, Callback<ResultPosition> callback) {
+    writer.findEpochEnds(
+        leaderEpochs,
+        Callback.of(
+            ends ->
+                callback.handleSuccess(
+                    new ResultPosition(
+                        shiftOffsets(ends.offsets(), baseOffset), ends.leaderEpochs())),
+            callback::handleFailure));
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -99,6 +100,11 @@ final class WarmUpConnectors implements Connectors {
     public void scanRecords(
         long[] fromOffsets, long[] toOffsets, RecordVisitor visitor, Callback<Long> callback) {
       loop.accept(() -> callback.handleSuccess(0L));
+    }
+
+    @Override
+    public void findEpochEnds(int[] leaderEpochs, Callback<ResultPosition> callback) {
+      loop.accept(() -> callback.handleSuccess(new ResultPosition(new long[1], new int[1])));
     }
 
     @Override

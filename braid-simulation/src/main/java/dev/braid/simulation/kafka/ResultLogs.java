@@ -1,6 +1,7 @@
 package dev.braid.simulation.kafka;
 
 import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
@@ -9,6 +10,10 @@ import dev.braid.simulation.runtime.Violation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /** The result partitions of one sink task, and the broker's state of its transactional id. */
 final class ResultLogs {
@@ -21,6 +26,10 @@ final class ResultLogs {
   private final SimulatedKafka.ResultListener listener;
   private final List<ResultRecord> committedRecords = new ArrayList<>();
   private final List<ResultRecord> openRecords = new ArrayList<>();
+
+  /** For each partition, the offset at which each of its leader epochs starts. */
+  private final List<NavigableMap<Integer, Long>> epochStartOffsets = new ArrayList<>();
+
   private int producerEpoch;
 
   ResultLogs(JobTopology job, TaskId sinkTask, SimulatedKafka.ResultListener listener) {
@@ -30,6 +39,8 @@ final class ResultLogs {
     this.endOffsets = Arrays.stream(partitions).mapToLong(topic.startOffsets()::get).toArray();
     this.topicId = topic.topicId();
     this.listener = listener;
+    Arrays.stream(partitions)
+        .forEach(unused -> epochStartOffsets.add(new TreeMap<>(Map.of(0, 0L))));
   }
 
   String getTopicId() {
@@ -94,6 +105,20 @@ final class ResultLogs {
       }
     }
     return recordCount;
+  }
+
+  ResultPosition findEpochEnds(int[] leaderEpochs) {
+    long[] offsets = new long[partitions.length];
+    int[] foundEpochs = new int[partitions.length];
+    for (int index = 0; index < partitions.length; index++) {
+      NavigableMap<Integer, Long> startOffsets = epochStartOffsets.get(index);
+      Map.Entry<Integer, Long> next = startOffsets.higherEntry(leaderEpochs[index]);
+      offsets[index] = next == null ? endOffsets[index] : next.getValue();
+      foundEpochs[index] =
+          Objects.requireNonNullElse(
+              startOffsets.floorKey(leaderEpochs[index]), leaderEpochs[index]);
+    }
+    return new ResultPosition(offsets, foundEpochs);
   }
 
   /** Appends a marker to each partition of the open transaction. */

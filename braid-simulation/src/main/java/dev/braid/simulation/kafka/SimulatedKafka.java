@@ -63,8 +63,8 @@ public final class SimulatedKafka {
 
   /**
    * Returns the request path. Its operations are {@code fetch}, {@code listOffsets}, {@code
-   * initialize}, {@code produce}, {@code commit} and {@code scan}, and its targets are task names.
-   * A worker's {@code probe} has an empty target.
+   * initialize}, {@code produce}, {@code commit}, {@code scan} and {@code findEpochEnds}, and its
+   * targets are task names. A worker's {@code probe} has an empty target.
    */
   public RemoteService getService() {
     return service;

@@ -2,6 +2,7 @@ package dev.braid.simulation.kafka;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.simulation.runtime.SimulationContext;
@@ -81,23 +82,36 @@ final class SimulatedResultWriter implements ResultWriter {
       long[] fromOffsets, long[] toOffsets, RecordVisitor visitor, Callback<Long> callback) {
     long[] from = fromOffsets.clone();
     long[] to = toOffsets.clone();
-    boolean[] hasFailed = {false};
+    // A late or repeated attempt must not reach the visitor after the scan has completed.
+    boolean[] isComplete = {false};
     Callable<Long> scan =
         () -> {
           kafka.checkResultTopic(logs.getTopicId());
-          long recordCount = hasFailed[0] ? 0 : logs.scanRecords(from, to, visitor);
+          long recordCount = isComplete[0] ? 0 : logs.scanRecords(from, to, visitor);
           context.coverage().countPath("result records scanned by a sink", recordCount);
           return recordCount;
         };
-    Consumer<Exception> onFailure =
-        failure -> {
-          hasFailed[0] = true;
-          callback.handleFailure(failure);
+    Callback<Long> completion =
+        Callback.of(
+            recordCount -> {
+              isComplete[0] = true;
+              callback.handleSuccess(recordCount);
+            },
+            failure -> {
+              isComplete[0] = true;
+              callback.handleFailure(failure);
+            });
+    kafka.getService().sendRequest(thread, "scan", taskName, scan, completion);
+  }
+
+  @Override
+  public void findEpochEnds(int[] leaderEpochs, Callback<ResultPosition> callback) {
+    Callable<ResultPosition> lookup =
+        () -> {
+          kafka.checkResultTopic(logs.getTopicId());
+          return logs.findEpochEnds(leaderEpochs);
         };
-    kafka
-        .getService()
-        .sendRequest(
-            thread, "scan", taskName, scan, Callback.of(callback::handleSuccess, onFailure));
+    kafka.getService().sendRequest(thread, "findEpochEnds", taskName, lookup, callback);
   }
 
   /** Requests that are under way continue, as those that a producer has already sent do. */

@@ -9,6 +9,7 @@ import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.ResultTopic;
 import java.time.Duration;
@@ -101,6 +102,12 @@ public final class KafkaResultWriter implements ResultWriter {
             Futures.collectResults(scans.stream().map(ResultScan::startScan).toList())
                 .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum()),
         callback);
+  }
+
+  @Override
+  public void findEpochEnds(int[] leaderEpochs, Callback<ResultPosition> callback) {
+    EpochEndLookup lookup = new EpochEndLookup(client, partitions, leaderEpochs);
+    startRequest(() -> repeatWhileOpen(lookup::findEpochEnds), callback);
   }
 
   /** A transaction that has started is completed, so that it does not block consumers. */
