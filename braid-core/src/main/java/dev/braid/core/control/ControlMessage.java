@@ -1,6 +1,7 @@
 package dev.braid.core.control;
 
 import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.WorkerRegistration;
@@ -50,6 +51,9 @@ public sealed interface ControlMessage {
 
   /** A worker has seen more partitions in a job's input topic than the job lists. */
   record PartitionCount(int jobId, int partitionCount) implements ControlMessage {}
+
+  /** A source of a job from an earlier release is ready to take the current input rules. */
+  record RuleSwitchRequest(SwitchProposal proposal) implements ControlMessage {}
 
   /** A worker has just refreshed the preloads of the tasks with these placement keys. */
   record PreloadedTasks(int session, List<Long> taskKeys) implements ControlMessage {}

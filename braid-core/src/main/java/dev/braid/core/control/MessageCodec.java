@@ -11,6 +11,7 @@ import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PeerStatus;
 import dev.braid.core.control.ControlMessage.PreloadedTasks;
+import dev.braid.core.control.ControlMessage.RuleSwitchRequest;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.StoredChange;
@@ -19,6 +20,7 @@ import dev.braid.core.control.ControlMessage.UnreachableServices;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.placement.FieldCodec;
@@ -61,6 +63,21 @@ public final class MessageCodec {
                 writer.writeVarLong(count.partitionCount());
               },
               reader -> new PartitionCount(reader.readVarInt(), reader.readVarInt())),
+          new Format<>(
+              RuleSwitchRequest.class,
+              (writer, request) -> {
+                writer.writeVarLong(request.proposal().jobId());
+                writer.writeVarLong(request.proposal().source().pack());
+                writer.writeVarLong(request.proposal().epoch());
+                writer.writeVarLong(request.proposal().switchOffset());
+              },
+              reader ->
+                  new RuleSwitchRequest(
+                      new SwitchProposal(
+                          reader.readVarInt(),
+                          TaskId.unpack(reader.readVarInt()),
+                          reader.readVarInt(),
+                          reader.readVarLong()))),
           new Format<>(
               BrokenLinks.class,
               (writer, links) -> {

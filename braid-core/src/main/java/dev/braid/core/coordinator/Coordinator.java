@@ -154,6 +154,8 @@ public final class Coordinator {
       publisher.handleStateRequest(sender, request.knownVersion());
     } else if (message instanceof PartitionCount count) {
       planner.recordPartitionCount(count, getClusterState());
+    } else if (message instanceof ControlMessage.RuleSwitchRequest request) {
+      planner.recordSwitchProposal(request, getClusterState());
     } else if (message instanceof BrokenLinks links) {
       planner.recordBrokenLinks(links);
     } else if (message instanceof UnreachableServices report) {

@@ -19,6 +19,7 @@ final class Planner {
   private final ServiceReachability services;
   private final SessionPlanner sessions;
   private final TaskPlanner tasks;
+  private final RuleSwitchPlanner ruleSwitches = new RuleSwitchPlanner();
   private final MovePlanner moves;
   private final JobCleaner cleaner;
   private final WriteScheduler scheduler;
@@ -61,6 +62,10 @@ final class Planner {
     tasks.recordPartitionCount(message, state);
   }
 
+  void recordSwitchProposal(ControlMessage.RuleSwitchRequest request, ClusterState state) {
+    ruleSwitches.recordProposal(request.proposal(), state);
+  }
+
   void recordUnreachableServices(ControlMessage.UnreachableServices report) {
     services.recordReport(report);
   }
@@ -85,6 +90,7 @@ final class Planner {
     cleaner.editDraft(draft);
     sessions.editDraft(draft, state);
     tasks.editDraft(draft, state);
+    ruleSwitches.editDraft(draft, state);
     if (rank == 0) {
       // Moves are not urgent, and a single planner cannot disagree with another.
       moves.editDraft(draft, tasks::listCandidates);

@@ -1,5 +1,6 @@
 package dev.braid.core.host;
 
+import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 
 /** Receives an event loop's notifications, on that loop's thread. */
@@ -11,6 +12,9 @@ public interface HostListener {
    * Called repeatedly while the input topic has more partitions than the job's metadata lists (R1).
    */
   void handlePartitionCount(int jobId, int partitionCount);
+
+  /** Called repeatedly while a source's switch to the current input rules is not stored (R1). */
+  void handleSwitchProposal(SwitchProposal proposal);
 
   /** Called after each refresh of a task that is preloaded here, once it is ready to move. */
   void handlePreload(int jobId, TaskId task);

@@ -125,7 +125,8 @@ final class LoadedTask {
               partitionCount ->
                   environment
                       .listener()
-                      .handlePartitionCount(context.getTopology().id(), partitionCount));
+                      .handlePartitionCount(context.getTopology().id(), partitionCount),
+              environment.listener()::handleSwitchProposal);
     };
   }
 

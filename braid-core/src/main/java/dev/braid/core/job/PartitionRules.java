@@ -11,6 +11,11 @@ import dev.braid.core.plan.InputRules;
 public record PartitionRules(long switchOffset) {
   public static final long PENDING_OFFSET = Long.MAX_VALUE;
 
+  /** {@code topology} is that of {@linkplain JobTopology#selectGroup one group}. */
+  public static PartitionRules of(JobTopology topology, int partition) {
+    return topology.ruleSwitches().getRules(TaskId.ofSource(partition));
+  }
+
   public InputRules getRules(long offset) {
     return offset < switchOffset ? InputRules.V1 : InputRules.V2;
   }

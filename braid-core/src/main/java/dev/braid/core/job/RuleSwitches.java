@@ -1,6 +1,7 @@
 package dev.braid.core.job;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -32,6 +33,12 @@ public record RuleSwitches(Map<Integer, Long> offsets) {
 
   public PartitionRules getRules(TaskId source) {
     return new PartitionRules(offsets.getOrDefault(source.pack(), 0L));
+  }
+
+  public RuleSwitches withSwitches(List<SwitchProposal> proposals) {
+    Map<Integer, Long> updated = new TreeMap<>(offsets);
+    proposals.forEach(proposal -> updated.put(proposal.source().pack(), proposal.switchOffset()));
+    return new RuleSwitches(updated);
   }
 
   /** Returns the switches of one group's sources, as those of group 0. */

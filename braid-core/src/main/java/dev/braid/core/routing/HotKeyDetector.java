@@ -3,6 +3,7 @@ package dev.braid.core.routing;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.job.HotKeyPolicy;
+import dev.braid.core.plan.InputRules;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 public final class HotKeyDetector {
   private static final int COUNT_BUCKETS = 512;
 
+  private final HotKeyThreshold threshold;
   private final HotKeyPolicy policy;
   private final long startOffset;
   private final HotSetHistory history;
@@ -22,20 +24,24 @@ public final class HotKeyDetector {
   /** For each view, the hashes of the sampled keys of the incomplete block. */
   private final LongArrayList[] samples;
 
+  /** Kafka's timestamps of the sampled records of the incomplete block. */
+  private final LongArrayList timestamps = new LongArrayList();
+
   /**
    * Creates the detector of a partition whose first record for the job is at {@code startOffset}.
    */
-  public HotKeyDetector(HotKeyPolicy policy, int viewCount, long startOffset) {
+  public HotKeyDetector(HotKeyThreshold threshold, int viewCount, long startOffset) {
     this(
-        policy,
+        threshold,
         viewCount,
         startOffset,
-        HotSetHistory.startAt(startOffset / policy.blockSize(), viewCount));
+        HotSetHistory.startAt(startOffset / threshold.policy().blockSize(), viewCount));
   }
 
   private HotKeyDetector(
-      HotKeyPolicy policy, int viewCount, long startOffset, HotSetHistory history) {
-    this.policy = policy;
+      HotKeyThreshold threshold, int viewCount, long startOffset, HotSetHistory history) {
+    this.threshold = threshold;
+    this.policy = threshold.policy();
     this.startOffset = startOffset;
     this.history = history;
     this.samples = new LongArrayList[viewCount];
@@ -56,14 +62,25 @@ public final class HotKeyDetector {
     samples[view].add(keyHash);
   }
 
-  /** Derives the hot set of {@code block + 1}, once every offset of {@code block} has been read. */
-  public void completeBlock(long block) {
+  /** Records the timestamps of {@code count} records whose offsets are sampled. */
+  public void addTimestamps(long[] sampledTimestamps, int count) {
+    timestamps.addElements(timestamps.size(), sampledTimestamps, 0, count);
+  }
+
+  /**
+   * Derives the hot set of {@code block + 1}, once every offset of {@code block} has been read.
+   *
+   * @param rules those of {@code block}. A source that waits for its switch does not know those of
+   *     the next block yet.
+   */
+  public void completeBlock(long block, InputRules rules) {
     boolean isWholeBlock = block * policy.blockSize() >= startOffset;
     long[][] hotHashes = new long[samples.length][];
     for (int view = 0; view < samples.length; view++) {
-      hotHashes[view] = isWholeBlock ? selectHotHashes(samples[view]) : new long[0];
+      hotHashes[view] = isWholeBlock ? selectHotHashes(samples[view], rules) : new long[0];
       samples[view].clear();
     }
+    timestamps.clear();
     history.append(block + 1, new HotSet(hotHashes));
   }
 
@@ -87,22 +104,36 @@ public final class HotKeyDetector {
     for (LongArrayList sample : samples) {
       writer.writeSizedWords(sample.toLongArray());
     }
+    writer.writeSizedWords(timestamps.toLongArray());
   }
 
+  /** {@code hasTimestamps} is false for checkpoint metadata before version 3. */
   public static HotKeyDetector readFrom(
-      ByteReader reader, HotKeyPolicy policy, int viewCount, long startOffset) {
+      ByteReader reader,
+      boolean hasTimestamps,
+      HotKeyThreshold threshold,
+      int viewCount,
+      long startOffset) {
     HotKeyDetector detector =
         new HotKeyDetector(
-            policy, viewCount, startOffset, HotSetHistory.readFrom(reader, viewCount));
+            threshold, viewCount, startOffset, HotSetHistory.readFrom(reader, viewCount));
     for (LongArrayList sample : detector.samples) {
       sample.addElements(0, reader.readSizedWords());
+    }
+    if (hasTimestamps) {
+      detector.timestamps.addElements(0, reader.readSizedWords());
     }
     return detector;
   }
 
-  private long[] selectHotHashes(LongArrayList sample) {
-    int requiredCount =
-        Math.max(policy.minimumSampleCount(), sample.size() * policy.thresholdPercent() / 100 + 1);
+  private long[] selectHotHashes(LongArrayList sample, InputRules rules) {
+    int countByShare = threshold.computeCountByShare(sample.size(), rules);
+    long[] hashes = selectFrequentHashes(sample, countByShare);
+    long countByRate = hashes.length == 0 ? 0 : threshold.computeCountByRate(timestamps, rules);
+    return countByRate > countByShare ? selectFrequentHashes(sample, countByRate) : hashes;
+  }
+
+  private static long[] selectFrequentHashes(LongArrayList sample, long requiredCount) {
     long[] hashes = sample.elements();
     // A key's count is at most that of all keys with its lowest hash bits, which rules out most.
     int[] bucketCounts = new int[COUNT_BUCKETS];

@@ -5,6 +5,7 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.PartitionRules;
 import dev.braid.core.routing.HotSetHistory;
 import dev.braid.core.task.TaskContext;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
@@ -264,6 +265,7 @@ final class Backfill {
         idleBuilders.isEmpty()
             ? new BatchBuilder(context.getTopology(), context.getId().index())
             : idleBuilders.removeLast();
+    pieceBuilder.setRules(PartitionRules.of(context.getTopology(), context.getId().index()));
     hotSets.preparePiece(pieceBuilder, fromOffset, toOffset);
     long previousRecordCount = pieceBuilder.getRecordCount();
     LongSortedSet cuts = listCursorsBetween(fromOffset, toOffset);

@@ -7,7 +7,9 @@ import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
+import dev.braid.core.job.PartitionRules;
 import dev.braid.core.plan.InputRules;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.core.record.DeltaConsumer;
 import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.routing.HotSet;
@@ -28,11 +30,12 @@ final class BatchBuilder implements DeltaConsumer {
   private final int blockSize;
   private final KeyRouter router;
   private final PartitionGaps gaps;
-  private final RecordEvaluator evaluator;
+  private final JobPlan plan;
   private final DeltaGroup[] groups;
   private final Combiner[] combiners;
 
   private final ByteWriter sectionBytes = new ByteWriter();
+  private final long[] sampledTimestamps;
 
   /**
    * Of one final class, since a second one would deoptimize the loop of every source of the JVM.
@@ -40,6 +43,9 @@ final class BatchBuilder implements DeltaConsumer {
   private PartitionObserver observer;
 
   private HotSetHistory history;
+  private PartitionRules rules;
+  private InputRules evaluatorRules;
+  private RecordEvaluator evaluator;
   private long fromOffset;
   private long position;
   private long recordCount;
@@ -60,7 +66,11 @@ final class BatchBuilder implements DeltaConsumer {
     this.blockSize = topology.hotKeyPolicy().blockSize();
     this.router = new KeyRouter(topology);
     this.gaps = new PartitionGaps(topology, partition);
-    this.evaluator = new RecordEvaluator(topology.plan(), InputRules.V1);
+    this.sampledTimestamps = new long[blockSize];
+    this.plan = topology.plan();
+    this.rules = PartitionRules.of(topology, partition);
+    this.evaluatorRules = rules.getRules(offset);
+    this.evaluator = new RecordEvaluator(plan, evaluatorRules);
     this.combiners = new Combiner[topology.plan().views().size()];
     Arrays.setAll(combiners, view -> new Combiner(topology, view));
     this.groups = new DeltaGroup[combiners.length];
@@ -78,6 +88,11 @@ final class BatchBuilder implements DeltaConsumer {
     history = newHistory;
     fromOffset = offset;
     position = offset;
+  }
+
+  /** Replaces the rules of the topology that the builder was created with. */
+  void setRules(PartitionRules newRules) {
+    rules = newRules;
   }
 
   /** Returns the first offset that has not been added. */
@@ -108,6 +123,10 @@ final class BatchBuilder implements DeltaConsumer {
    * block's end. It stops earlier at the size limit of a batch.
    */
   void addRecords(RecordBatch records, long endOffset) {
+    if (rules.getRules(position) != evaluatorRules) {
+      evaluatorRules = rules.getRules(position);
+      evaluator = new RecordEvaluator(plan, evaluatorRules);
+    }
     long block = position / blockSize;
     long blockEnd = (block + 1) * blockSize;
     long stopOffset = Math.min(blockEnd, Math.min(endOffset, records.toOffset()));
@@ -118,7 +137,7 @@ final class BatchBuilder implements DeltaConsumer {
     candidate = router.chooseCandidate(partition, block);
     if (gaps.skipOmitted(position) > position) {
       position = Math.min(gaps.skipOmitted(position), Math.min(endOffset, records.toOffset()));
-      observer.observeBlockEnd(block);
+      observer.observeBlockEnd(block, evaluatorRules);
       return;
     }
     isInGap = gaps.skipUncounted(position) > position;
@@ -130,17 +149,21 @@ final class BatchBuilder implements DeltaConsumer {
     }
     position = stopIndex < endIndex ? records.offsets()[stopIndex] : stopOffset;
     if (position == blockEnd) {
-      observer.observeBlockEnd(block);
+      observer.observeBlockEnd(block, evaluatorRules);
     }
   }
 
   /** Returns the index of the first record that it has not added. */
   private int evaluateRecords(RecordBatch records, int fromIndex, int toIndex) {
     long[] offsets = records.offsets();
+    long[] timestamps = records.timestamps();
+    int sampleCount = 0;
     int index = fromIndex;
     try {
       for (; index < toIndex && sizeBytes < MAX_BATCH_BYTES; index++) {
         sampleBit = observer.computeSampleBit(offsets[index]);
+        sampledTimestamps[sampleCount] = timestamps[index];
+        sampleCount += sampleBit;
         String rejection =
             evaluator.evaluateRecord(
                 records.valueArrays()[index],
@@ -157,6 +180,7 @@ final class BatchBuilder implements DeltaConsumer {
               Diagnosis.ofRange(Diagnosis.Kind.UNREADABLE, offsets[index], offsets[index] + 1))
           : failure;
     }
+    observer.observeTimestamps(sampledTimestamps, sampleCount);
     recordCount += index - fromIndex;
     return index;
   }

@@ -3,6 +3,7 @@ package dev.braid.core.source;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.PartitionGaps;
+import dev.braid.core.job.PartitionRules;
 import dev.braid.core.task.TaskContext;
 
 /**
@@ -16,8 +17,9 @@ final class LiveReader {
   private final PartitionClocks clocks;
   private final DeltaSender sender;
   private final BatchBuilder builder;
-  private final ChunkPipeline chunks;
+  private final ChunkBudget chunkBudget;
   private final PartitionGaps gaps;
+  private ChunkPipeline chunks;
   private long chunkRecordCount;
   private long nextFlushNanos;
 
@@ -38,6 +40,7 @@ final class LiveReader {
         new BatchBuilder(
             context.getTopology(), context.getId().index(), observer, sender.getEndOffset());
     this.gaps = new PartitionGaps(context.getTopology(), context.getId().index());
+    this.chunkBudget = chunkBudget;
     this.chunks = new ChunkPipeline(context, window, sender, chunkBudget);
   }
 
@@ -76,6 +79,15 @@ final class LiveReader {
       flushBatch(nowNanos);
     }
     return true;
+  }
+
+  /** Takes the stored switch, which lies at or after the position. */
+  void setRules(PartitionRules rules) {
+    builder.setRules(rules);
+    // The pipeline's decoders, and the chunks that they have started, would apply the old rules to
+    // all offsets.
+    chunks.close();
+    chunks = new ChunkPipeline(context, window, sender, chunkBudget);
   }
 
   /** Takes the partition's latest stable offset, and whether the source is current. */

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EventTime;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.PartitionRules;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.WindowPlan;
@@ -11,6 +12,9 @@ import dev.braid.core.record.EventTimeDecoder;
 import dev.braid.state.Horizon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -24,7 +28,7 @@ final class PartitionClock {
 
   private static final int SAMPLE_SIZE = 5;
 
-  private final EventTimeDecoder decoder;
+  private final Map<InputRules, EventTimeDecoder> decoders = new EnumMap<>(InputRules.class);
 
   /** The times of the last records, oldest first. */
   private final LongArrayList sample;
@@ -34,7 +38,9 @@ final class PartitionClock {
 
   PartitionClock(
       SourcePlan source, WindowPlan window, Optional<ByteReader> metadata, long nowNanos) {
-    decoder = new EventTimeDecoder(source, window, InputRules.V1);
+    for (InputRules rules : InputRules.values()) {
+      decoders.put(rules, new EventTimeDecoder(source, window, rules));
+    }
     timeMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
     sample = new LongArrayList(metadata.map(ByteReader::readSizedWords).orElse(new long[0]));
     lastRecordNanos = nowNanos;
@@ -46,12 +52,15 @@ final class PartitionClock {
   }
 
   /** Takes the last times among the offsets {@code [fromOffset, toOffset)} of {@code records}. */
-  void observeRecords(RecordBatch records, long fromOffset, long toOffset, long nowNanos) {
+  void observeRecords(
+      RecordBatch records, PartitionRules rules, long fromOffset, long toOffset, long nowNanos) {
     int previousSize = sample.size();
     int firstIndex = records.findIndex(fromOffset);
     for (int index = records.findIndex(toOffset) - 1;
         index >= firstIndex && sample.size() - previousSize < SAMPLE_SIZE;
         index--) {
+      EventTimeDecoder decoder =
+          Objects.requireNonNull(decoders.get(rules.getRules(records.offsets()[index])));
       long millis =
           decoder.decodeTime(
               records.valueArrays()[index],

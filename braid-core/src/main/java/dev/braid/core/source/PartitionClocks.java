@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EventTime;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.PartitionRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.task.TaskContext;
@@ -16,11 +17,13 @@ import java.util.Optional;
 
 /** A source's {@link PartitionClock} for each view that has a retention. */
 final class PartitionClocks {
+  private final TaskContext context;
   private final List<String> viewNames = new ArrayList<>(0);
   private final List<PartitionClock> clocks = new ArrayList<>(0);
   private final long idleTimeoutNanos;
 
   PartitionClocks(TaskContext context, Optional<ByteReader> metadata) {
+    this.context = context;
     JobPlan plan = context.getTopology().plan();
     idleTimeoutNanos = context.getSettings().getIdleTimeoutNanos();
     for (ViewPlan view : plan.views()) {
@@ -43,8 +46,9 @@ final class PartitionClocks {
       return;
     }
     long firstOffset = Math.max(fromOffset, toOffset - PartitionClock.SEARCHED_OFFSET_COUNT);
+    PartitionRules rules = PartitionRules.of(context.getTopology(), context.getId().index());
     for (RecordBatch batch : records.listBatches(firstOffset, toOffset)) {
-      clocks.forEach(clock -> clock.observeRecords(batch, firstOffset, toOffset, nowNanos));
+      clocks.forEach(clock -> clock.observeRecords(batch, rules, firstOffset, toOffset, nowNanos));
     }
   }
 

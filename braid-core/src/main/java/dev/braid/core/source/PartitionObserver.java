@@ -7,7 +7,9 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.job.TaskStatistics.HotKey;
 import dev.braid.core.job.TaskStatistics.RejectedRecord;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.routing.HotKeyDetector;
+import dev.braid.core.routing.HotKeyThreshold;
 import dev.braid.core.routing.HotSet;
 import dev.braid.core.routing.HotSetHistory;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -20,6 +22,9 @@ import java.util.Optional;
  */
 final class PartitionObserver {
   private static final int RECENT_REJECTION_COUNT = 20;
+
+  /** From this version on, checkpoint metadata has the timestamps of the hot-key sample. */
+  private static final int SAMPLED_TIMESTAMPS_VERSION = 3;
 
   private final int partition;
   private final HotKeyDetector detector;
@@ -35,17 +40,28 @@ final class PartitionObserver {
       new Long2ObjectLinkedOpenHashMap<>();
 
   PartitionObserver(
-      JobTopology topology, int partition, long startOffset, Optional<ByteReader> metadata) {
+      JobTopology topology,
+      int partition,
+      long startOffset,
+      Optional<ByteReader> metadata,
+      int metadataVersion) {
     this.partition = partition;
     int viewCount = topology.plan().views().size();
 
+    HotKeyThreshold threshold =
+        new HotKeyThreshold(topology.hotKeyPolicy(), topology.parallelism().aggregateCount());
     if (metadata.isEmpty()) {
-      this.detector = new HotKeyDetector(topology.hotKeyPolicy(), viewCount, startOffset);
+      this.detector = new HotKeyDetector(threshold, viewCount, startOffset);
       return;
     }
     ByteReader reader = metadata.get();
     this.detector =
-        HotKeyDetector.readFrom(reader, topology.hotKeyPolicy(), viewCount, startOffset);
+        HotKeyDetector.readFrom(
+            reader,
+            metadataVersion >= SAMPLED_TIMESTAMPS_VERSION,
+            threshold,
+            viewCount,
+            startOffset);
     this.rejectedCount = reader.readVarLong();
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       recentRejections.add(
@@ -55,7 +71,7 @@ final class PartitionObserver {
 
   /** Creates an observer that has seen nothing before {@code startOffset}. */
   PartitionObserver(JobTopology topology, int partition, long startOffset) {
-    this(topology, partition, startOffset, Optional.empty());
+    this(topology, partition, startOffset, Optional.empty(), /* metadataVersion= */ 0);
   }
 
   void captureMetadata(ByteWriter metadata) {
@@ -101,6 +117,10 @@ final class PartitionObserver {
     return detector.computeSampleBit(offset);
   }
 
+  void observeTimestamps(long[] sampledTimestamps, int count) {
+    detector.addTimestamps(sampledTimestamps, count);
+  }
+
   void observeSample(int view, DeltaGroup group, HotSet hotSet) {
     boolean lacksHotKeys = blockHotKeys.size() < hotSet.countKeys();
     for (int sample = 0; sample < group.sampleCount; sample++) {
@@ -121,8 +141,8 @@ final class PartitionObserver {
     recentRejections.add(new RejectedRecord(partition, offset, reason));
   }
 
-  void observeBlockEnd(long block) {
-    detector.completeBlock(block);
+  void observeBlockEnd(long block, InputRules rules) {
+    detector.completeBlock(block, rules);
     previousHotKeys = blockHotKeys;
     blockHotKeys = new Long2ObjectLinkedOpenHashMap<>();
   }

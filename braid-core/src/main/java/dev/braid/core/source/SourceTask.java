@@ -14,6 +14,7 @@ import dev.braid.core.connector.RecordReader;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
+import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.task.Checkpointer;
@@ -23,6 +24,7 @@ import dev.braid.core.task.TaskContext;
 import dev.braid.state.TaskStore;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
@@ -48,6 +50,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   private final Receivers receivers;
   private final DeltaSender sender;
   private final EmitLimit emitLimit;
+  private final RuleSwitch ruleSwitch;
   private final Checkpointer checkpointer;
   private final OutputBuffer buffer;
   private final InputPartition input;
@@ -76,7 +79,8 @@ public final class SourceTask implements Task, Checkpointer.Subject {
       TaskStore store,
       BufferBudget budget,
       ChunkBudget chunkBudget,
-      IntConsumer onPartitionsAdded) {
+      IntConsumer onPartitionsAdded,
+      Consumer<SwitchProposal> onSwitchProposal) {
     JobTopology topology = context.getTopology();
     int partition = context.getId().index();
     long startOffset = topology.input().startOffsets().get(partition);
@@ -94,7 +98,9 @@ public final class SourceTask implements Task, Checkpointer.Subject {
                 checkpoint ->
                     EmitLimit.selectTrustedLimit(storedLimit, checkpoint, context.getEpoch()))
             .orElse(EmitLimit.NONE);
-    this.observer = new PartitionObserver(topology, partition, startOffset, metadata);
+    this.observer =
+        new PartitionObserver(
+            topology, partition, startOffset, metadata, Checkpointer.getMetadataVersion(store));
     this.leaderEpochs = new LeaderEpochHistory(topology.plan().source().topic(), partition);
     Optional<ByteReader> version2Fields =
         metadata.filter(
@@ -107,6 +113,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     }
 
     this.emitLimit = new EmitLimit(context.getSettings(), position, context.getNanos());
+    this.ruleSwitch = new RuleSwitch(context, onSwitchProposal);
     this.checkpointer = new Checkpointer(context, store, this);
     this.receivers = new Receivers(context, leaderEpochs);
     this.input =
@@ -160,7 +167,11 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   }
 
   @Override
-  public void handlePlacement() {}
+  public void handlePlacement() {
+    if (ruleSwitch.adoptStoredSwitch()) {
+      reader.setRules(ruleSwitch.getRules());
+    }
+  }
 
   @Override
   public long step(long nowNanos) {
@@ -317,9 +328,10 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   /** Returns whether there may be more records to read at once. */
   private boolean readRecords(long nowNanos) {
     int blockLimit = isCurrent ? MAX_LIVE_BLOCKS_PER_STEP : 1;
+    long offsetLimit = Math.min(emitLimit.getLimit(), ruleSwitch.getReadLimit());
     for (int blockCount = 0; blockCount < blockLimit; blockCount++) {
       if ((sender.isStarted() && receivers.isMajorityBehind(nowNanos))
-          || !reader.readRecords(emitLimit.getLimit(), nowNanos)) {
+          || !reader.readRecords(offsetLimit, nowNanos)) {
         return false;
       }
     }
@@ -335,6 +347,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
       initialHead = gaps.skipOmitted(initialHead);
       sender.requestNotices();
     }
+    ruleSwitch.maybeProposeSwitch(offsets.endOffset(), reader.getPosition());
     reader.recordStableOffset(offsets.stableOffset(), isCurrent);
     long firstReplayableOffset = Math.max(sender.getTrimOffset(), offsets.startOffset());
     observer

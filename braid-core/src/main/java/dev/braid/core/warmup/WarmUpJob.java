@@ -15,6 +15,7 @@ import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
@@ -227,6 +228,9 @@ public final class WarmUpJob {
 
     @Override
     public void handlePartitionCount(int jobId, int partitionCount) {}
+
+    @Override
+    public void handleSwitchProposal(SwitchProposal proposal) {}
 
     @Override
     public void handlePreload(int jobId, TaskId task) {}

@@ -21,6 +21,7 @@ import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.MajorityLease;
 import dev.braid.core.lease.SendTime;
@@ -132,6 +133,11 @@ public final class WorkerAgent {
    */
   public void handlePartitionCount(int jobId, int partitionCount) {
     partitionCounts.merge(jobId, partitionCount, Math::max);
+  }
+
+  /** Passes {@code proposal} on at once, since its source may be waiting at that offset. */
+  public void handleSwitchProposal(SwitchProposal proposal) {
+    broadcastMessage(new ControlMessage.RuleSwitchRequest(proposal));
   }
 
   /** Passes on, with the next heartbeat, that a task is preloaded here. */

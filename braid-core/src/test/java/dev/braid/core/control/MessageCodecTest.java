@@ -10,6 +10,7 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.SampleTopologies;
+import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.SendTime;
@@ -66,6 +67,7 @@ class MessageCodecTest {
                 new TaskReport(1, task, 3, TaskState.FAILED, 77, "cause"),
                 new TaskReport(1, task, 4, TaskState.RUNNING, 0, null))),
         new ControlMessage.PartitionCount(1, 12),
+        new ControlMessage.RuleSwitchRequest(new SwitchProposal(1, task, 3, 1L << 50)),
         new ControlMessage.PreloadedTasks(9, List.of(1L << 40, 3L)),
         new ControlMessage.BrokenLinks(9, List.of("host:3")),
         new ControlMessage.UnreachableServices(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.job.HotKeyPolicy;
+import dev.braid.core.plan.InputRules;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -13,10 +14,11 @@ import org.junit.jupiter.api.Test;
 class HotKeyDetectorTest {
   private static final long BLOCK_SIZE = HotKeyPolicy.DEFAULT.blockSize();
   private static final long HOT_HASH = -7;
+  private static final HotKeyThreshold THRESHOLD = new HotKeyThreshold(HotKeyPolicy.DEFAULT, 8);
 
   @Test
   void sampledOffsetsMatchTheStoredFormat() {
-    HotKeyDetector detector = new HotKeyDetector(HotKeyPolicy.DEFAULT, 1, 0);
+    HotKeyDetector detector = new HotKeyDetector(THRESHOLD, 1, 0);
 
     assertThat(
             LongStream.range(0, 40)
@@ -27,7 +29,7 @@ class HotKeyDetectorTest {
 
   @Test
   void keyIsHotOnlyInTheBlockAfterTheOneThatItDominates() {
-    HotKeyDetector detector = new HotKeyDetector(HotKeyPolicy.DEFAULT, 1, 0);
+    HotKeyDetector detector = new HotKeyDetector(THRESHOLD, 1, 0);
     readOffsets(detector, 0, BLOCK_SIZE, HotKeyDetectorTest::getSkewedHash);
     readOffsets(detector, BLOCK_SIZE, 2 * BLOCK_SIZE, offset -> offset);
 
@@ -38,7 +40,7 @@ class HotKeyDetectorTest {
 
   @Test
   void blockThatStartsBeforeTheJobMakesNoKeyHot() {
-    HotKeyDetector detector = new HotKeyDetector(HotKeyPolicy.DEFAULT, 1, 1);
+    HotKeyDetector detector = new HotKeyDetector(THRESHOLD, 1, 1);
     readOffsets(detector, 1, 2 * BLOCK_SIZE, HotKeyDetectorTest::getSkewedHash);
 
     assertThat(listHotBlocks(detector, 0, 2)).containsExactly(2);
@@ -46,14 +48,14 @@ class HotKeyDetectorTest {
 
   @Test
   void checkpointInsideABlockKeepsItsSample() {
-    HotKeyDetector detector = new HotKeyDetector(HotKeyPolicy.DEFAULT, 1, 0);
+    HotKeyDetector detector = new HotKeyDetector(THRESHOLD, 1, 0);
     readOffsets(detector, 0, BLOCK_SIZE / 2, HotKeyDetectorTest::getSkewedHash);
     ByteWriter checkpoint = new ByteWriter();
     detector.writeTo(checkpoint);
 
     HotKeyDetector restored =
         HotKeyDetector.readFrom(
-            new ByteReader(checkpoint.toByteArray()), HotKeyPolicy.DEFAULT, 1, 0);
+            new ByteReader(checkpoint.toByteArray()), /* hasTimestamps= */ true, THRESHOLD, 1, 0);
     readOffsets(restored, BLOCK_SIZE / 2, BLOCK_SIZE, offset -> offset);
 
     assertThat(listHotBlocks(restored, 0, 1)).containsExactly(1);
@@ -61,7 +63,7 @@ class HotKeyDetectorTest {
 
   @Test
   void discardingKeepsTheRunThatReachesTheGivenBlock() {
-    HotKeyDetector detector = new HotKeyDetector(HotKeyPolicy.DEFAULT, 1, 0);
+    HotKeyDetector detector = new HotKeyDetector(THRESHOLD, 1, 0);
     readOffsets(detector, 0, 5 * BLOCK_SIZE, HotKeyDetectorTest::getSkewedHash);
 
     detector.getHistory().discardBefore(3);
@@ -82,7 +84,7 @@ class HotKeyDetectorTest {
         detector.addSample(0, keyHashes.applyAsLong(offset));
       }
       if ((offset + 1) % BLOCK_SIZE == 0) {
-        detector.completeBlock(offset / BLOCK_SIZE);
+        detector.completeBlock(offset / BLOCK_SIZE, InputRules.V1);
       }
     }
   }

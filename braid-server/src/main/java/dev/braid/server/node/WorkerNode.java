@@ -11,6 +11,7 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.source.BufferBudget;
@@ -206,6 +207,11 @@ public final class WorkerNode {
     @Override
     public void handlePartitionCount(int jobId, int partitionCount) {
       heartbeatLoop.execute(() -> agent.handlePartitionCount(jobId, partitionCount));
+    }
+
+    @Override
+    public void handleSwitchProposal(SwitchProposal proposal) {
+      heartbeatLoop.execute(() -> agent.handleSwitchProposal(proposal));
     }
 
     @Override

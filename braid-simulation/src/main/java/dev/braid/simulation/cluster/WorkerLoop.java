@@ -9,6 +9,7 @@ import dev.braid.core.host.HostListener;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.Lease;
 import dev.braid.simulation.runtime.InterruptionPoint;
@@ -165,6 +166,11 @@ public final class WorkerLoop {
     @Override
     public void handlePartitionCount(int jobId, int partitionCount) {
       worker.callAgent(agent -> agent.handlePartitionCount(jobId, partitionCount));
+    }
+
+    @Override
+    public void handleSwitchProposal(SwitchProposal proposal) {
+      worker.callAgent(agent -> agent.handleSwitchProposal(proposal));
     }
 
     @Override

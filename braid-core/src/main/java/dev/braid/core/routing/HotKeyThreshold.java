@@ -1,0 +1,52 @@
+package dev.braid.core.routing;
+
+import dev.braid.core.job.HotKeyPolicy;
+import dev.braid.core.plan.InputRules;
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/**
+ * How often a key must occur in a block's sample to be hot in the next block (R8). The constants
+ * decide routing, so they are part of the stored format. journal/hot-keys.md derives them.
+ */
+public record HotKeyThreshold(HotKeyPolicy policy, int aggregateCount) {
+  /** A key with less than this multiple of an owner's mean load does not overload its owner. */
+  private static final int OWNER_LOAD_FACTOR = 2;
+
+  /** A larger share is enough in any job, however few owners it has. */
+  private static final int SUFFICIENT_SHARE_PERCENT = 15;
+
+  /** A key's rate in one partition. Below it, 1,000 sources send under 10,000 deltas a second. */
+  private static final int MIN_EVENTS_PER_SECOND = 10;
+
+  private static final int MIN_TIMESTAMP_COUNT = 4;
+
+  /** Returns the count that gives a key a sufficient share of {@code sampleSize} deltas. */
+  int computeCountByShare(int sampleSize, InputRules rules) {
+    int percent =
+        switch (rules) {
+          case V1 -> policy.thresholdPercent();
+          case V2 ->
+              Math.max(
+                  policy.thresholdPercent(),
+                  Math.min(SUFFICIENT_SHARE_PERCENT, 100 * OWNER_LOAD_FACTOR / aggregateCount));
+        };
+    return Math.max(policy.minimumSampleCount(), sampleSize * percent / 100 + 1);
+  }
+
+  /**
+   * Returns the count that gives a key a sufficient rate. The block is taken to last twice as long
+   * as the time between the quartiles of its sampled {@code timestamps}, which a few wrong clocks
+   * do not move. The count is 0 if the timestamps are missing or equal.
+   */
+  long computeCountByRate(LongList timestamps, InputRules rules) {
+    if (rules == InputRules.V1) {
+      return 0;
+    }
+    long[] sorted = timestamps.longStream().filter(millis -> millis >= 0).sorted().toArray();
+    if (sorted.length < MIN_TIMESTAMP_COUNT) {
+      return 0;
+    }
+    double blockSeconds = 2.0 * (sorted[sorted.length * 3 / 4] - sorted[sorted.length / 4]) / 1000;
+    return (long) Math.ceil(blockSeconds * MIN_EVENTS_PER_SECOND / policy.samplingPeriod());
+  }
+}

@@ -1,0 +1,63 @@
+package dev.braid.core.source;
+
+import dev.braid.core.job.PartitionRules;
+import dev.braid.core.job.SwitchProposal;
+import dev.braid.core.task.TaskContext;
+import java.util.function.Consumer;
+
+/**
+ * A source's part in the switch of a stored job to the current input rules (R1). The source
+ * proposes a block boundary that no epoch has read past, and waits there until the coordinators
+ * have stored a switch. So no offset is ever read under two versions of the rules. See
+ * journal/input-rule-switch.md.
+ */
+final class RuleSwitch {
+  private static final long NO_PROPOSAL = Long.MAX_VALUE;
+
+  private final TaskContext context;
+  private final Consumer<SwitchProposal> onProposal;
+  private PartitionRules rules;
+  private long proposedOffset = NO_PROPOSAL;
+
+  RuleSwitch(TaskContext context, Consumer<SwitchProposal> onProposal) {
+    this.context = context;
+    this.onProposal = onProposal;
+    this.rules = PartitionRules.of(context.getTopology(), context.getId().index());
+  }
+
+  PartitionRules getRules() {
+    return rules;
+  }
+
+  /** Returns the first offset whose rules this epoch does not know. */
+  long getReadLimit() {
+    return rules.isSwitchPending() ? proposedOffset : Long.MAX_VALUE;
+  }
+
+  /**
+   * Sends this epoch's proposal while the switch is pending. Every call sends the same one, because
+   * any copy may be the one that is stored.
+   *
+   * @param endOffset Kafka's end offset, requested after the fence of all earlier epochs
+   * @param position the first offset that this epoch has not read
+   */
+  void maybeProposeSwitch(long endOffset, long position) {
+    if (!rules.isSwitchPending()) {
+      return;
+    }
+    if (proposedOffset == NO_PROPOSAL) {
+      int blockSize = context.getTopology().hotKeyPolicy().blockSize();
+      proposedOffset = (Math.max(endOffset, position) / blockSize + 1) * blockSize;
+    }
+    onProposal.accept(
+        new SwitchProposal(
+            context.getTopology().id(), context.getId(), context.getEpoch(), proposedOffset));
+  }
+
+  /** Returns whether the context's new placement is the first that has the stored switch. */
+  boolean adoptStoredSwitch() {
+    PartitionRules previous = rules;
+    rules = PartitionRules.of(context.getTopology(), context.getId().index());
+    return !rules.equals(previous);
+  }
+}
