@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
+import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -82,9 +83,11 @@ final class LeakCheck {
   void deleteJob() {
     deleteJobOfSharedCluster();
     for (WorkerProcess worker : simulation.getCluster().listWorkers()) {
-      checkZero("buffer bytes on " + worker.getMachine(), worker.getBufferBudget().getUsedBytes());
-      checkZero(
-          "store bytes on " + worker.getMachine(), worker.getStoreResources().getUsedMemoryBytes());
+      for (MemoryArea area : MemoryArea.values()) {
+        checkZero(
+            "bytes of " + area + " on " + worker.getMachine(),
+            worker.getMemory().getPool(area).getUsedBytes());
+      }
     }
   }
 

@@ -9,11 +9,17 @@ import dev.braid.state.table.RowMerger;
  * @param merger the width and merge operation of {@link LazyTable} rows
  * @param residentWidth the number of words in a {@link ResidentTable} row
  * @param residentBlobCount the number of blobs in such a row
+ * @param jobId the job whose share of the worker the store uses
  */
 public record StoreSpecification(
-    String prefix, int epoch, RowMerger merger, int residentWidth, int residentBlobCount) {
+    String prefix,
+    int epoch,
+    RowMerger merger,
+    int residentWidth,
+    int residentBlobCount,
+    int jobId) {
   /** Specifies a store whose resident rows have only words. */
   public StoreSpecification(String prefix, int epoch, RowMerger merger, int residentWidth) {
-    this(prefix, epoch, merger, residentWidth, 0);
+    this(prefix, epoch, merger, residentWidth, 0, 0);
   }
 }

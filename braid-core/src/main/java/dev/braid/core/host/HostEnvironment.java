@@ -1,11 +1,11 @@
 package dev.braid.core.host;
 
+import dev.braid.base.memory.MemoryBudget;
 import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.PacketSender;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.job.Endpoint;
-import dev.braid.core.source.BufferBudget;
 import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.TaskStoreOpener;
@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  * Everything outside that one event loop's tasks use. The server and the simulation each supply it.
  *
  * @param endpoint the address at which other event loops reach this one
- * @param bufferBudget shared by all event loops of the worker
+ * @param memory shared by all event loops of the worker
  * @param chunkBudget bounds the chunks of input that the worker's sources decode in the background
  */
 public record HostEnvironment(
@@ -27,6 +27,6 @@ public record HostEnvironment(
     BackgroundExecutor background,
     Connectors connectors,
     HostListener listener,
-    BufferBudget bufferBudget,
+    MemoryBudget memory,
     ChunkBudget chunkBudget,
     TaskSettings settings) {}

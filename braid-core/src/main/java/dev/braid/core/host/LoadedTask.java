@@ -120,7 +120,6 @@ final class LoadedTask {
           new SourceTask(
               context,
               restoredStore,
-              environment.bufferBudget(),
               environment.chunkBudget(),
               partitionCount ->
                   environment
@@ -146,6 +145,7 @@ final class LoadedTask {
         epoch,
         id.kind() == TaskKind.AGGREGATE ? layout : layout.omitAddedMarks(),
         residentRowCount * layout.view().getWidth(),
-        residentRowCount * layout.getBlobCount());
+        residentRowCount * layout.getBlobCount(),
+        topology.id());
   }
 }

@@ -80,6 +80,7 @@ public final class TaskHost {
             outbox,
             environment.background(),
             environment.connectors(),
+            environment.memory(),
             environment.settings());
     this.reads = new ReadRouter(environment.clock(), environment.random(), outbox, jobs::get);
     this.pages = new PageRouter(environment.clock(), environment.random(), outbox, jobs::get);

@@ -1,5 +1,6 @@
 package dev.braid.core.source;
 
+import dev.braid.base.memory.PoolAccount;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * and backfill may add batches that overlap others.
  */
 final class OutputBuffer {
-  private final BufferBudget budget;
+  private final PoolAccount memory;
   private final NavigableMap<Long, DeltaBatch> batchesByOffset = new TreeMap<>();
-  private long sizeBytes;
+
   private boolean hasEvicted;
   private long pinnedFromOffset;
   private long pinnedToOffset;
@@ -25,14 +26,13 @@ final class OutputBuffer {
   /** Where {@link #discardCoveredSections} continues. */
   private long nextUncheckedOffset;
 
-  OutputBuffer(BufferBudget budget) {
-    this.budget = budget;
-    budget.addBuffers(1);
+  OutputBuffer(PoolAccount memory) {
+    this.memory = memory;
   }
 
   void addBatch(DeltaBatch batch) {
     DeltaBatch replaced = batchesByOffset.put(batch.fromOffset(), batch);
-    addBytes(batch.getMemoryBytes() - (replaced == null ? 0 : replaced.getMemoryBytes()));
+    memory.addBytes(batch.getMemoryBytes() - (replaced == null ? 0 : replaced.getMemoryBytes()));
   }
 
   /** Returns a batch that continues the receiver's deltas from {@code cursor}, or null. */
@@ -72,7 +72,7 @@ final class OutputBuffer {
   void discardBefore(long offset) {
     while (!batchesByOffset.isEmpty()
         && batchesByOffset.firstEntry().getValue().toOffset() <= offset) {
-      addBytes(-batchesByOffset.pollFirstEntry().getValue().getMemoryBytes());
+      memory.addBytes(-batchesByOffset.pollFirstEntry().getValue().getMemoryBytes());
     }
   }
 
@@ -86,7 +86,7 @@ final class OutputBuffer {
    * @return whether that was enough. Another source may exceed the budget again at any time.
    */
   boolean discardCoveredSections(int receiverCount, IntToLongFunction getNeededOffset) {
-    while (budget.isExceeded(sizeBytes)) {
+    while (isOverBudget()) {
       Map.Entry<Long, DeltaBatch> entry = batchesByOffset.ceilingEntry(nextUncheckedOffset);
       if (entry == null) {
         return false;
@@ -106,11 +106,11 @@ final class OutputBuffer {
   /** Drops the oldest batches until the worker is within its budget. */
   void evictOverBudget() {
     Iterator<DeltaBatch> batches = batchesByOffset.values().iterator();
-    while (batches.hasNext() && budget.isExceeded(sizeBytes)) {
+    while (batches.hasNext() && isOverBudget()) {
       DeltaBatch batch = batches.next();
       if (batch.fromOffset() < pinnedFromOffset || batch.fromOffset() >= pinnedToOffset) {
         batches.remove();
-        addBytes(-batch.getMemoryBytes());
+        memory.addBytes(-batch.getMemoryBytes());
         hasEvicted = true;
       }
     }
@@ -122,20 +122,20 @@ final class OutputBuffer {
   }
 
   long getLimitBytes() {
-    return budget.getLimitBytes();
+    return memory.getPool().getLimitBytes();
   }
 
   long getSizeBytes() {
-    return sizeBytes;
+    return memory.getUsedBytes();
   }
 
   void close() {
     discardBefore(Long.MAX_VALUE);
-    budget.addBuffers(-1);
+    memory.close();
   }
 
-  private void addBytes(long byteCount) {
-    sizeBytes += byteCount;
-    budget.addBytes(byteCount);
+  /** A buffer within its share also shrinks if the others have not yet made room for it. */
+  private boolean isOverBudget() {
+    return memory.isExceeded() || memory.getPool().getUsedBytes() > getLimitBytes();
   }
 }

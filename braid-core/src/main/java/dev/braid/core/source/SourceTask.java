@@ -3,6 +3,7 @@ package dev.braid.core.source;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
+import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.Message;
@@ -77,7 +78,6 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   public SourceTask(
       TaskContext context,
       TaskStore store,
-      BufferBudget budget,
       ChunkBudget chunkBudget,
       IntConsumer onPartitionsAdded,
       Consumer<SwitchProposal> onSwitchProposal) {
@@ -121,7 +121,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     RecordReader records =
         input.openReader(position, leaderEpochs.findEpochBefore(position), context::requestStep);
     this.monitor = new PartitionMonitor(context, input, clocks, this::handleOffsets);
-    this.buffer = new OutputBuffer(budget);
+    this.buffer = new OutputBuffer(context.openMemoryAccount(MemoryArea.OUTPUT_BUFFERS));
     this.sender =
         new DeltaSender(context, receivers, buffer, this::describeProgress, trimOffset, position);
     this.backfill =

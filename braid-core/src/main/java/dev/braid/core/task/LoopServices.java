@@ -1,5 +1,6 @@
 package dev.braid.core.task;
 
+import dev.braid.base.memory.MemoryBudget;
 import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Outbox;
@@ -13,4 +14,5 @@ public record LoopServices(
     Outbox outbox,
     BackgroundExecutor background,
     Connectors connectors,
+    MemoryBudget memory,
     TaskSettings settings) {}

@@ -1,5 +1,7 @@
 package dev.braid.core.task;
 
+import dev.braid.base.memory.MemoryArea;
+import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.MessageHeader;
@@ -12,6 +14,8 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.routing.KeyRouter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
@@ -27,6 +31,7 @@ public final class TaskContext {
   private JobPlacement placement;
   private JobTopology topology;
   private final long baseSubscriptionId;
+  private final List<PoolAccount> memoryAccounts = new ArrayList<>(0);
   private boolean isClosed;
 
   /**
@@ -167,9 +172,17 @@ public final class TaskContext {
                 }));
   }
 
-  /** Makes all later events of this task no-ops. */
+  /** Opens an account of this task's job in the worker's memory budget. It closes with the task. */
+  public PoolAccount openMemoryAccount(MemoryArea area) {
+    PoolAccount account = services.memory().getPool(area).openAccount(topology.id());
+    memoryAccounts.add(account);
+    return account;
+  }
+
+  /** Makes all later events of this task no-ops, and releases its memory. */
   public void close() {
     isClosed = true;
+    memoryAccounts.forEach(PoolAccount::close);
   }
 
   private static JobTopology selectTopology(JobPlacement placement, TaskId id) {

@@ -1,5 +1,6 @@
 package dev.braid.core.warmup;
 
+import dev.braid.base.memory.MemoryBudget;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.host.HostAssignment;
@@ -20,7 +21,6 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.read.ReadRequest;
-import dev.braid.core.source.BufferBudget;
 import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.store.DiskCache;
@@ -132,7 +132,7 @@ public final class WarmUpJob {
                 environment.background(),
                 connectors,
                 new StateRecorder(),
-                new BufferBudget(environment.memoryBytes()),
+                new MemoryBudget(area -> environment.memoryBytes()),
                 new ChunkBudget(1, 1),
                 TaskSettings.DEFAULT));
     startRound();

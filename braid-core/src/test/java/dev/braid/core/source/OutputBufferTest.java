@@ -3,14 +3,15 @@ package dev.braid.core.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.memory.MemoryPool;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class OutputBufferTest {
   private static final long BATCH_BYTES = createBatch(0).getMemoryBytes();
 
-  private final BufferBudget budget = new BufferBudget(80 * BATCH_BYTES);
-  private final OutputBuffer buffer = new OutputBuffer(budget);
+  private final MemoryPool budget = new MemoryPool(80 * BATCH_BYTES);
+  private final OutputBuffer buffer = new OutputBuffer(budget.openAccount(1));
 
   @Test
   void cursorInsideABatchIsServedOnlyWithoutASection() {
@@ -37,7 +38,7 @@ class OutputBufferTest {
   @Test
   void fullBufferYieldsToAnotherUntilTheirSharesAreEqual() {
     appendBatches(buffer, 200);
-    OutputBuffer other = new OutputBuffer(budget);
+    OutputBuffer other = new OutputBuffer(budget.openAccount(1));
 
     for (int index = 0; index < 200; index++) {
       other.addBatch(createBatch(index));

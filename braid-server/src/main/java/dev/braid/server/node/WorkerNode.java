@@ -1,5 +1,7 @@
 package dev.braid.server.node;
 
+import dev.braid.base.memory.MemoryArea;
+import dev.braid.base.memory.MemoryBudget;
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
 import dev.braid.core.control.ExternalService;
@@ -14,7 +16,6 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
-import dev.braid.core.source.BufferBudget;
 import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.core.worker.ServiceProber;
@@ -50,12 +51,6 @@ import java.util.stream.Collectors;
 public final class WorkerNode {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-  /** For libraries, fetch responses and combiners, which do not shrink with the heap. */
-  private static final long RESERVED_HEAP_BYTES = Math.min(HEAP_BYTES / 2, 128 << 20);
-
-  private static final long OUTPUT_BUFFER_BYTES = (HEAP_BYTES - RESERVED_HEAP_BYTES) / 4;
-  private static final long STATE_MEMORY_BYTES = (HEAP_BYTES - RESERVED_HEAP_BYTES) * 2 / 5;
-
   private static final long HEAP_BYTES_PER_CHUNK = 128 << 20;
   private static final int MIN_BACKGROUND_THREAD_COUNT = 4;
 
@@ -64,7 +59,7 @@ public final class WorkerNode {
 
   private final BackgroundPool background;
   private final StoreResources storeResources;
-  private final BufferBudget bufferBudget = new BufferBudget(OUTPUT_BUFFER_BYTES);
+  private final MemoryBudget memory = MemoryBudget.forHeap(HEAP_BYTES);
   private final ChunkBudget chunkBudget;
   private final TaskMetrics taskMetrics = new TaskMetrics();
   private final Transport taskTransport;
@@ -88,7 +83,8 @@ public final class WorkerNode {
     long diskCacheBytes = Files.getFileStore(dataDirectory).getTotalSpace() / 2;
     storeResources =
         new StoreResources(
-            StoreSettings.forMemoryBudget(STATE_MEMORY_BYTES),
+            StoreSettings.forMemoryBudget(memory.getLimitBytes(MemoryArea.STATE)),
+            memory.getPool(MemoryArea.STATE),
             new DirectoryDiskCache(dataDirectory.resolve("cache"), diskCacheBytes));
     taskTransport = runtime.createTransport("data", runtime.networkLoop, new TaskConnections());
     List<HostLoop> hostLoops = new ArrayList<>();
@@ -137,7 +133,7 @@ public final class WorkerNode {
                 background.bindToLoop(loop),
                 kafka.createConnectors(loop),
                 new ReportForwarder(),
-                bufferBudget,
+                memory,
                 chunkBudget,
                 TaskSettings.forHeap(HEAP_BYTES)));
     loop.setStateMachine(host::step);

@@ -1,5 +1,7 @@
 package dev.braid.simulation.cluster;
 
+import dev.braid.base.memory.MemoryArea;
+import dev.braid.base.memory.MemoryBudget;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.task.TaskSettings;
@@ -11,4 +13,10 @@ public record NodeLimits(
     CoordinatorSettings coordinator,
     TaskSettings task,
     StoreSettings store,
-    long bufferBudgetBytes) {}
+    long bufferBudgetBytes) {
+  /** The areas that have no limit of their own are as large as the state's. */
+  MemoryBudget createMemoryBudget() {
+    return new MemoryBudget(
+        area -> area == MemoryArea.OUTPUT_BUFFERS ? bufferBudgetBytes : store.memoryBudgetBytes());
+  }
+}

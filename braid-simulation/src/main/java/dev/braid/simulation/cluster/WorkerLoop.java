@@ -81,7 +81,7 @@ public final class WorkerLoop {
                 background,
                 cluster.getJobs().openConnectors(thread),
                 new ReportForwarder(),
-                worker.getBufferBudget(),
+                worker.getMemory(),
                 worker.getChunkBudget(),
                 cluster.getLimits().task()));
     thread.startStepping(host::step);

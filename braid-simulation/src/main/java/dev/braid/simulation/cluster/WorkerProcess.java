@@ -1,9 +1,10 @@
 package dev.braid.simulation.cluster;
 
+import dev.braid.base.memory.MemoryArea;
+import dev.braid.base.memory.MemoryBudget;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.control.ExternalService;
 import dev.braid.core.placement.NodeInfo;
-import dev.braid.core.source.BufferBudget;
 import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.worker.ServiceProber;
 import dev.braid.core.worker.WorkerAgent;
@@ -21,7 +22,7 @@ public final class WorkerProcess {
   private final SimulatedProcess process;
   private final SimulatedThread heartbeatThread;
   private final SimulatedDisk disk;
-  private final BufferBudget bufferBudget;
+  private final MemoryBudget memory;
   private final ChunkBudget chunkBudget = new ChunkBudget(3, 4);
   private final StoreResources storeResources;
   private final List<WorkerLoop> loops = new ArrayList<>();
@@ -32,8 +33,9 @@ public final class WorkerProcess {
     this.process = process;
     this.disk = disk;
     heartbeatThread = process.startThread("heartbeat");
-    bufferBudget = new BufferBudget(cluster.getLimits().bufferBudgetBytes());
-    storeResources = new StoreResources(cluster.getLimits().store(), disk);
+    memory = cluster.getLimits().createMemoryBudget();
+    storeResources =
+        new StoreResources(cluster.getLimits().store(), memory.getPool(MemoryArea.STATE), disk);
     agent =
         new WorkerAgent(
             cluster.createControlEnvironment(heartbeatThread),
@@ -69,8 +71,8 @@ public final class WorkerProcess {
     return disk;
   }
 
-  public BufferBudget getBufferBudget() {
-    return bufferBudget;
+  public MemoryBudget getMemory() {
+    return memory;
   }
 
   ChunkBudget getChunkBudget() {

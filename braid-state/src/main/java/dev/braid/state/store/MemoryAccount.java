@@ -1,22 +1,22 @@
 package dev.braid.state.store;
 
+import dev.braid.base.memory.PoolAccount;
+
 /**
  * One store's part of the worker's memory budget. A store may use any amount while the worker has
- * room. Under pressure, only the stores above an equal share have to shrink.
+ * room. Under pressure, only the stores above their share have to shrink.
  */
 final class MemoryAccount {
   /** Eviction starts here, which leaves room for changed rows, snapshots and buffers. */
   private static final double PRESSURE_FRACTION = 0.75;
 
-  private final StoreResources resources;
+  private final PoolAccount account;
   private long tableBytes;
   private long indexBytes;
   private long bufferBytes;
-  private long reportedBytes;
 
-  MemoryAccount(StoreResources resources) {
-    this.resources = resources;
-    resources.openStoreCount.incrementAndGet();
+  MemoryAccount(PoolAccount account) {
+    this.account = account;
   }
 
   void addIndexBytes(long byteCount) {
@@ -30,19 +30,15 @@ final class MemoryAccount {
   /** Sets the size of both tables, and publishes the store's total to the worker. */
   void reportTableBytes(long byteCount) {
     tableBytes = byteCount;
-    long totalBytes = tableBytes + indexBytes + bufferBytes;
-    if (totalBytes != reportedBytes) {
-      resources.usedMemoryBytes.addAndGet(totalBytes - reportedBytes);
-      reportedBytes = totalBytes;
-    }
+    account.setUsedBytes(tableBytes + indexBytes + bufferBytes);
   }
 
   long getUsedBytes() {
-    return reportedBytes;
+    return account.getUsedBytes();
   }
 
   long getShareBytes() {
-    return resources.settings.memoryBudgetBytes() / Math.max(1, resources.openStoreCount.get());
+    return account.getShareBytes();
   }
 
   /** Returns whether this store should free memory. */
@@ -60,13 +56,10 @@ final class MemoryAccount {
   }
 
   void close() {
-    resources.usedMemoryBytes.addAndGet(-reportedBytes);
-    resources.openStoreCount.decrementAndGet();
+    account.close();
   }
 
   private boolean exceedsFraction(double fraction) {
-    return resources.getUsedMemoryBytes()
-            > fraction * (double) resources.settings.memoryBudgetBytes()
-        && reportedBytes > fraction * (double) getShareBytes();
+    return account.exceedsFraction(fraction);
   }
 }

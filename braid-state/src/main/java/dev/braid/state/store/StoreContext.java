@@ -52,7 +52,7 @@ final class StoreContext {
     this.stepRequester = stepRequester;
     this.resources = environment.resources();
     this.settings = resources.settings;
-    this.memory = new MemoryAccount(resources);
+    this.memory = new MemoryAccount(resources.memoryPool.openAccount(specification.jobId()));
     this.slots = new FetchSlots(this, resources.fetchWindow);
     this.downloads = new DownloadQueue(this, resources.waitingStoreCounts);
   }

@@ -1,10 +1,10 @@
 package dev.braid.state.store;
 
+import dev.braid.base.memory.MemoryPool;
 import dev.braid.state.format.Section;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -34,9 +34,9 @@ public final class StoreResources {
   final Permits smallCompactions = new Permits(4);
 
   final Permits largeCompactions = new Permits(2);
-  final AtomicLong usedMemoryBytes = new AtomicLong();
+  final MemoryPool memoryPool;
   final AtomicLong pendingRestoreBytes = new AtomicLong();
-  final AtomicInteger openStoreCount = new AtomicInteger();
+
   private final AtomicReference<List<CorruptSection>> corruptSections =
       new AtomicReference<>(List.of());
 
@@ -45,7 +45,13 @@ public final class StoreResources {
   private record CorruptSection(String prefix, Section section) {}
 
   public StoreResources(StoreSettings settings, DiskCache diskCache) {
+    this(settings, new MemoryPool(settings.memoryBudgetBytes()), diskCache);
+  }
+
+  /** The stores' rows, indexes and buffers count toward {@code memoryPool}. */
+  public StoreResources(StoreSettings settings, MemoryPool memoryPool, DiskCache diskCache) {
     this.settings = settings;
+    this.memoryPool = memoryPool;
     this.diskCache = diskCache;
   }
 
@@ -79,7 +85,7 @@ public final class StoreResources {
 
   /** Returns the memory that the open stores reported in their last steps. */
   public long getUsedMemoryBytes() {
-    return usedMemoryBytes.get();
+    return memoryPool.getUsedBytes();
   }
 
   /** Makes later epochs on this worker skip every checkpoint that references {@code section}. */
