@@ -16,6 +16,8 @@ import net.sf.jsqlparser.expression.CastExpression;
 
 /** {@code CAST(value AS type)} and {@code value::type}. */
 final class Casts {
+  private static final List<Integer> MILLIS_BY_PRECISION = List.of(1000, 100, 10);
+
   private Casts() {}
 
   static TypedExpression translateCast(Syntax syntax, CastExpression cast, TypedExpression value)
@@ -25,7 +27,7 @@ final class Casts {
         (cast.keyword == null ? "%s::%s" : "CAST(%s AS %s)")
             .formatted(cast.getLeftExpression(), typeText));
     DeclaredType target = parseType(typeText, syntax);
-    Expression converted = convertValue(value, target, syntax);
+    Expression converted = applyLimit(convertValue(value, target, syntax), target);
     return new TypedExpression(converted, target.type(), target.scale(), syntax);
   }
 
@@ -83,6 +85,20 @@ final class Casts {
       return source;
     }
     throw syntax.createError("there is no CAST from %s to %s".formatted(from, to));
+  }
+
+  /** As in PostgreSQL, text is truncated to its length, and a time is rounded to its precision. */
+  private static Expression applyLimit(Expression value, DeclaredType target) {
+    int limit = target.castLimit();
+    if (target.type() == VARCHAR && limit != DeclaredType.UNLIMITED) {
+      return Expression.Call.of(Operation.LEFT, value, new NumberLiteral(limit));
+    }
+    if (target.type() == TIMESTAMP && limit < MILLIS_BY_PRECISION.size()) {
+      Expression unit = new NumberLiteral(MILLIS_BY_PRECISION.get(limit));
+      return Expression.Call.of(
+          Operation.MULTIPLY, Expression.Call.of(Operation.DIVIDE_HALF_UP, value, unit), unit);
+    }
+    return value;
   }
 
   private static Expression parseText(Expression text, DeclaredType target) {

@@ -4,6 +4,7 @@ import static dev.braid.sql.JobFileException.quoteText;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_CHAR_LITERAL;
 
 import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.TimestampUnit;
 import dev.braid.core.record.TimestampParser;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.parser.Token;
+import org.jspecify.annotations.Nullable;
 
 /** The WITH clause of a source or a sink. */
 final class ConnectorOptions {
@@ -91,6 +93,13 @@ final class ConnectorOptions {
       throw createValueError(name, "'earliest', 'latest' or an ISO 8601 time from 1970 on");
     }
     return epochMillis;
+  }
+
+  /** Returns the option's value as {@link SourcePlan#timestampUnit}. */
+  @Nullable TimestampUnit getTimestampUnit(String name) throws JobFileException {
+    String unit =
+        getChoice(name, List.of("auto", "seconds", "milliseconds", "microseconds", "nanoseconds"));
+    return unit.equals("auto") ? null : TimestampUnit.valueOf(unit.toUpperCase(Locale.ROOT));
   }
 
   /** Returns the token of a required option's value. */

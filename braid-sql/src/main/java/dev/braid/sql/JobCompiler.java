@@ -8,6 +8,7 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.TimestampUnit;
 import dev.braid.core.plan.ViewPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -113,10 +114,12 @@ public final class JobCompiler {
     String name = declareName("source");
     List<SourceColumn> columns = SourceColumnReader.readColumns(tokens);
     ConnectorOptions options =
-        new ConnectorOptions(tokens, parameters, List.of("strict_types", "start_from"));
+        new ConnectorOptions(
+            tokens, parameters, List.of("strict_types", "start_from", "timestamp_unit"));
     boolean strictTypes =
         options.getChoice("strict_types", List.of("false", "true")).equals("true");
     long startMillis = options.getStartMillis("start_from");
+    TimestampUnit timestampUnit = options.getTimestampUnit("timestamp_unit");
     source =
         new SourcePlan(
             name,
@@ -124,7 +127,8 @@ public final class JobCompiler {
             options.getTopic(),
             columns,
             strictTypes,
-            startMillis);
+            startMillis,
+            timestampUnit);
   }
 
   private void readFunction(Token start) throws JobFileException {

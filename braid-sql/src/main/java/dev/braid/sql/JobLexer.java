@@ -46,7 +46,9 @@ final class JobLexer {
       checkToken(token);
       depth = Math.max(0, depth + (token.image.equals("(") ? 1 : token.image.equals(")") ? -1 : 0));
 
-      caseDepth = Math.max(0, caseDepth + getCaseDepthChange(token));
+      boolean isOperand =
+          !tokens.isEmpty() && KeywordContext.precedesOperand(tokens.get(tokens.size() - 1));
+      caseDepth = Math.max(0, caseDepth + getCaseDepthChange(token, isOperand));
       if (depth + caseDepth > MAX_NESTING_DEPTH) {
         throw new JobFileException(
             token, "parentheses and CASE are nested deeper than " + MAX_NESTING_DEPTH + " levels");
@@ -61,8 +63,10 @@ final class JobLexer {
     }
   }
 
-  private static int getCaseDepthChange(Token token) {
-    return token.image.equalsIgnoreCase("CASE") ? 1 : token.image.equalsIgnoreCase("END") ? -1 : 0;
+  /** As an operand, END is the name of a column. */
+  private static int getCaseDepthChange(Token token, boolean isOperand) {
+    boolean isEnd = token.image.equalsIgnoreCase("END") && !isOperand;
+    return token.image.equalsIgnoreCase("CASE") ? 1 : isEnd ? -1 : 0;
   }
 
   private static Token readToken(

@@ -12,7 +12,11 @@ record Name(String text, Token position) {
   private static final Pattern PRINTABLE = Pattern.compile("[^\\p{Cc}\\p{Cs}]+");
 
   static boolean isName(Token token) {
-    return isQuoted(token) || WORD.matcher(token.image).matches();
+    return isQuoted(token) || isWord(token.image);
+  }
+
+  static boolean isWord(String text) {
+    return WORD.matcher(text).matches();
   }
 
   static Name parseName(Token token) throws JobFileException {

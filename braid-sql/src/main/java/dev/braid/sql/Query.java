@@ -84,7 +84,7 @@ record Query(
 
   /** Before an expression, LEFT and RIGHT are functions. */
   private static void refuseUnsupportedPrefix(TokenCursor tokens) throws JobFileException {
-    if (!BuiltInFunctions.NAMES.contains(tokens.peekKeyword())) {
+    if (!BuiltInFunctions.NAMES.contains(tokens.peekKeyword()) && !tokens.isAtReference()) {
       refuseUnsupportedClause(tokens);
     }
   }

@@ -4,6 +4,7 @@ import static dev.braid.sql.JobFileException.quoteText;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.EOF;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -21,6 +22,10 @@ final class TokenCursor {
   private static final Set<String> CLAUSE_KEYWORDS = Set.of("FROM", "WHERE", "GROUP", "CREATE");
 
   private final List<Token> tokens;
+
+  /** In upper case, the names that were read so far, to which an expression can refer. */
+  private final Set<String> names = new HashSet<>();
+
   private int index;
 
   TokenCursor(List<Token> tokens) {
@@ -53,6 +58,11 @@ final class TokenCursor {
     return CLAUSE_KEYWORDS.contains(peekKeyword());
   }
 
+  /** Returns whether the next token, which starts an expression, refers to a declared name. */
+  boolean isAtReference() {
+    return KeywordContext.isReference(tokens, index, names, false);
+  }
+
   /** Skips the next token if it is {@code keyword}, which may also be punctuation. */
   boolean acceptKeyword(String keyword) {
     boolean matches = peekKeyword().equals(keyword);
@@ -80,12 +90,16 @@ final class TokenCursor {
     if (!Name.isName(peekToken())) {
       throw createExpectationError(description);
     }
-    return Name.parseName(readToken());
+    Name name = Name.parseName(readToken());
+    if (Name.isWord(name.text())) {
+      names.add(name.text().toUpperCase(Locale.ROOT));
+    }
+    return name;
   }
 
   /** Parses the longest expression that starts at the next token. */
   Syntax readExpression() throws JobFileException {
-    if (isAtClauseKeyword() || isAtEnd()) {
+    if ((isAtClauseKeyword() && !isAtReference()) || isAtEnd()) {
       throw createExpectationError("an expression");
     }
     Token first = peekToken();
@@ -132,6 +146,8 @@ final class TokenCursor {
   private final class TokenFeed extends CCJSqlParserTokenManager {
     private final List<Token> copies = new ArrayList<>();
 
+    private boolean isLastTokenReference;
+
     TokenFeed() {
       super(new SimpleCharStream(new StringProvider(" "), 1, 1, 1));
     }
@@ -139,7 +155,9 @@ final class TokenCursor {
     @Override
     public Token getNextToken() {
       Token original = getToken(index + copies.size());
-      Token copy = new Token(original.kind, original.image);
+      isLastTokenReference =
+          KeywordContext.isReference(tokens, index + copies.size(), names, isLastTokenReference);
+      Token copy = new Token(isLastTokenReference ? S_IDENTIFIER : original.kind, original.image);
       copy.beginLine = original.beginLine;
       copy.beginColumn = original.beginColumn;
       copy.endLine = original.endLine;

@@ -156,7 +156,7 @@ class ExpressionTest {
     String reason = view.addRecord("{\"p\":" + field + "}");
 
     if (expected == null) {
-      assertThat(reason).startsWith("column p is DECIMAL");
+      assertThat(reason).startsWith("in view v: column p is DECIMAL");
     } else {
       assertThat(view.takeRows()).containsExactly("{\"p\":" + expected + ",\"version\":1}");
     }

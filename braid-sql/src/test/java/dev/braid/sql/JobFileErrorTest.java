@@ -145,7 +145,10 @@ class JobFileErrorTest {
           CREATE SOURCE s (k DECIMAL(^19, 2)) | expected a precision from 1 to 18
           CREATE SOURCE s (k DECIMAL(4, ^5)) | expected a scale from 0 to 4
           CREATE SOURCE s (r ROW(k VARCHAR, ^K BIGINT)) | declared twice
-          CREATE SOURCE s (k VARCHAR^(5)) | takes no length
+          CREATE SOURCE s (k VARCHAR(^0)) | expected a length from 1
+          CREATE SOURCE s (k TIMESTAMP(^10)) | expected a precision from 0 to 9
+          CREATE SOURCE s (k ^DATE) | a TIMESTAMP column reads a date
+          CREATE SOURCE s (k VARCHAR) WITH (timestamp_unit = ^'days') | must be 'auto' or 'seconds'
           CREATE SOURCE s (k VARCHAR ^n BIGINT) | expected ',' or ')'
           CREATE SOURCE s (k VARCHAR, ^K BIGINT) | declared twice
           CREATE SOURCE s (k VARCHAR) ^WITH (topic = 'x') | option bootstrap_servers is missing

@@ -114,7 +114,7 @@ class WindowTest {
             "SELECT window_start FROM TUMBLE(s, ts, INTERVAL '1' DAY) WHERE n = 1 GROUP BY 1");
 
     assertThat(view.addRecord("{\"n\":1}")).isEqualTo("in view v: the window's time is NULL");
-    assertThat(view.addRecord("{\"n\":1,\"ts\":1799238000123000}")).contains("years 1 to 9999");
+    assertThat(view.addRecord("{\"n\":1,\"ts\":799238000123000}")).contains("years 1 to 9999");
     assertThat(view.addRecord("{\"n\":1,\"ts\":" + Long.MIN_VALUE + "}"))
         .contains("years 1 to 9999");
     assertThat(view.addRecord("{\"n\":2}")).isNull();

@@ -5,6 +5,7 @@ import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.record.DeltaConsumer;
 import dev.braid.core.record.RecordEvaluator;
+import dev.braid.core.record.RegistryPrefix;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -33,16 +34,20 @@ final class ChunkEvaluator {
 
   /** Evaluates the lines in the first {@code length} bytes, which end in a line feed. */
   InputSummary evaluateChunk(byte[] bytes, int length) throws IOException {
-    InputSummary summary = new InputSummary();
+    InputSummary summary = new InputSummary(localRows.length);
     for (int start = 0, end; start < length; start = end + 1) {
-      end = findLineFeed(bytes, start);
+      // The schema id in a registry prefix may contain a line feed.
+      end = findLineFeed(bytes, start + RegistryPrefix.measurePrefix(bytes, start, length));
       String reason = evaluator.evaluateRecord(bytes, start, end - start, deltas);
       if (reason == null) {
         summary.addAcceptedLine();
       } else if (isBlank(new String(bytes, start, end - start, StandardCharsets.UTF_8))) {
         summary.addBlankLine();
       } else {
-        summary.addRejectedLine(reason);
+        summary.addRejectedLine(reason, evaluator.getRejectingViews());
+      }
+      if (evaluator.isUnmatched()) {
+        summary.markLastLineUnmatched();
       }
     }
     flushRows(MAX_LOCAL_BYTES / localRows.length);

@@ -1,6 +1,7 @@
 package dev.braid.cli.run;
 
 import dev.braid.core.record.RecordLimits;
+import dev.braid.core.record.RegistryPrefix;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -67,7 +68,7 @@ final class ChunkReader {
     chunk.appendBytes(remainder);
     while (readBlock(block)) {
       int linesEnd = block.limit();
-      while (linesEnd > 0 && block.get(linesEnd - 1) != '\n') {
+      while (linesEnd > 0 && !isLineEnd(block, linesEnd - 1)) {
         linesEnd--;
       }
       if (linesEnd > 0) {
@@ -83,6 +84,16 @@ final class ChunkReader {
     if (chunk.length > 0) {
       block.clear().put((byte) '\n').flip();
     }
+  }
+
+  /** Returns whether {@code position} has a line feed that cannot be part of a schema id. */
+  private static boolean isLineEnd(ByteBuffer block, int position) {
+    boolean isLineEnd = block.get(position) == '\n';
+    for (int distance = 1; isLineEnd && distance < RegistryPrefix.LENGTH; distance++) {
+      isLineEnd =
+          position >= distance && block.get(position - distance) != RegistryPrefix.MAGIC_BYTE;
+    }
+    return isLineEnd;
   }
 
   private boolean readBlock(ByteBuffer block) throws IOException {

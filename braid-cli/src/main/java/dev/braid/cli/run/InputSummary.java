@@ -1,5 +1,7 @@
 package dev.braid.cli.run;
 
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.record.RejectionCounts;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,9 +13,14 @@ final class InputSummary {
   private record Rejection(long lineNumber, String reason) {}
 
   private final List<Rejection> firstRejections = new ArrayList<>();
+  private final RejectionCounts counts;
   private long lineCount;
-  private long acceptedCount;
-  private long rejectedCount;
+  private long recordCount;
+  private long firstUnmatchedLine;
+
+  InputSummary(int viewCount) {
+    counts = new RejectionCounts(viewCount, 0);
+  }
 
   void addBlankLine() {
     lineCount++;
@@ -21,12 +28,21 @@ final class InputSummary {
 
   void addAcceptedLine() {
     lineCount++;
-    acceptedCount++;
+    recordCount++;
   }
 
-  void addRejectedLine(String reason) {
-    rejectedCount++;
+  void addRejectedLine(String reason, long rejectingViews) {
+    recordCount++;
+    counts.addRejection(rejectingViews);
     keepRejection(++lineCount, reason);
+  }
+
+  /** Declares that the line that was added last has none of the declared fields. */
+  void markLastLineUnmatched() {
+    if (counts.getUnmatchedCount() == 0) {
+      firstUnmatchedLine = lineCount;
+    }
+    counts.addUnmatchedRecord();
   }
 
   /** Adds the summary of the lines that directly follow these. */
@@ -34,17 +50,40 @@ final class InputSummary {
     for (Rejection rejection : next.firstRejections) {
       keepRejection(lineCount + rejection.lineNumber, rejection.reason);
     }
+    if (counts.getUnmatchedCount() == 0) {
+      firstUnmatchedLine = lineCount + next.firstUnmatchedLine;
+    }
     lineCount += next.lineCount;
-    acceptedCount += next.acceptedCount;
-    rejectedCount += next.rejectedCount;
+    recordCount += next.recordCount;
+    counts.addCounts(next.counts);
   }
 
-  void printReport(PrintWriter errors) {
+  boolean hasRejectedEverything() {
+    return recordCount > 0 && counts.getRejectedCount() == recordCount && counts.isUniform();
+  }
+
+  /** The total is the last line, for scripts that read only that one. */
+  void printReport(JobPlan plan, PrintWriter errors) {
     for (Rejection rejection : firstRejections) {
       errors.println("line " + rejection.lineNumber + ": " + rejection.reason);
     }
-    errors.println(
-        "rejected " + rejectedCount + " of " + (acceptedCount + rejectedCount) + " records");
+    if (counts.getUnmatchedCount() > 0) {
+      errors.println(
+          "warning: %s of %s records have none of the declared fields of source %s, first in line %s"
+              .formatted(
+                  counts.getUnmatchedCount(),
+                  recordCount,
+                  plan.source().name(),
+                  firstUnmatchedLine));
+    }
+    if (!counts.isUniform()) {
+      for (int view = 0; view < plan.views().size(); view++) {
+        errors.println(
+            "view %s: %s rejected"
+                .formatted(plan.views().get(view).name(), counts.getRejectedCount(view)));
+      }
+    }
+    errors.println("rejected " + counts.getRejectedCount() + " of " + recordCount + " records");
   }
 
   private void keepRejection(long lineNumber, String reason) {

@@ -17,7 +17,7 @@ import java.util.concurrent.Executors;
 final class LocalRun implements Closeable {
   private final JobPlan plan;
   private final List<ViewTotals> totals;
-  private final InputSummary summary = new InputSummary();
+  private final InputSummary summary;
 
   /** The summaries of chunks that have completed before an earlier one, by index. */
   private final Map<Long, InputSummary> waitingSummaries = new HashMap<>();
@@ -27,6 +27,7 @@ final class LocalRun implements Closeable {
   /** Rows beyond {@code memoryBytes} go to temporary files. */
   LocalRun(JobPlan plan, long memoryBytes) {
     this.plan = plan;
+    summary = new InputSummary(plan.views().size());
     totals =
         plan.views().stream()
             .map(view -> new ViewTotals(view, memoryBytes / plan.views().size()))
@@ -60,7 +61,12 @@ final class LocalRun implements Closeable {
       rows.printRows(output);
     }
     output.flush();
-    summary.printReport(errors);
+    summary.printReport(plan, errors);
+  }
+
+  /** Returns whether the input had records, and every view has rejected all of them. */
+  boolean hasRejectedEverything() {
+    return summary.hasRejectedEverything();
   }
 
   @Override

@@ -56,6 +56,9 @@ public final class RunCommand implements Callable<Integer> {
     try (LocalRun run = new LocalRun(plan, ROW_MEMORY_BYTES)) {
       evaluateInput(run);
       run.printResults(output, command.commandLine().getErr());
+      if (run.hasRejectedEverything()) {
+        throw new CommandException("every record of the input " + inputPath + " was rejected");
+      }
     } catch (PermanentFailureException failure) {
       throw new CommandException(String.valueOf(failure.getMessage()), failure);
     }

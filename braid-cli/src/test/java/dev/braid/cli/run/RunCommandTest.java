@@ -111,13 +111,80 @@ class RunCommandTest {
     assertThat(output.toString()).isEmpty();
   }
 
+  @Test
+  void inputWhoseRecordsAreAllRejectedIsAnError() throws IOException {
+    assertThat(runJob("")).isZero();
+    assertThat(runJob("k,n\na,1\n")).isOne();
+
+    assertThat(output.toString()).isEmpty();
+    assertThat(errors.toString()).contains("rejected 2 of 2 records", "every record of the input");
+  }
+
+  @Test
+  void failureInOneViewCostsNoOtherViewTheRecord() throws IOException {
+    String job =
+        """
+        CREATE SOURCE s (ts TIMESTAMP, k VARCHAR, amount_cents BIGINT, qty BIGINT)
+        WITH (bootstrap_servers = '${kafka}', topic = 't');
+        CREATE MATERIALIZED VIEW v AS SELECT k, SUM(amount_cents) FROM s GROUP BY k;
+        CREATE MATERIALIZED VIEW prices AS SELECT k, MIN(amount_cents / qty) FROM s GROUP BY k;
+        CREATE MATERIALIZED VIEW recent AS SELECT window_start
+        FROM HOP(s, ts, INTERVAL '1' MINUTE, INTERVAL '2' MINUTE) GROUP BY window_start;
+        """;
+    String input =
+        """
+        {"k":"a","amount_cents":1000,"qty":1,"ts":1799236800000}
+        {"k":"a","amount_cents":1000,"qty":0,"ts":1799236800000}
+        {"k":"a","amount_cents":1000,"qty":2}
+        {"k":"a","amount_cents":1000,"qty":1,"ts":1799236800000000}
+        """;
+
+    assertThat(runJob(job, input)).isZero();
+
+    assertThat(output.toString().lines())
+        .containsExactly(
+            formatRow("a", 4000, 4),
+            "{\"view\":\"prices\",\"k\":\"a\",\"min\":500,\"version\":3}",
+            "{\"view\":\"recent\",\"window_start\":1799236740000,\"version\":3}",
+            "{\"view\":\"recent\",\"window_start\":1799236800000,\"version\":3}");
+    assertThat(errors.toString().lines().skip(2))
+        .containsExactly(
+            "view v: 0 rejected",
+            "view prices: 1 rejected",
+            "view recent: 1 rejected",
+            "rejected 2 of 4 records");
+  }
+
+  @Test
+  void recordWithNoneOfTheDeclaredFieldsIsReported() throws IOException {
+    assertThat(runJob(JOB.replace(" NOT NULL", ""), "{\"k\":null}\n\n{\"data\":{\"k\":1}}\n"))
+        .isZero();
+
+    assertThat(errors.toString().lines())
+        .containsExactly(
+            "warning: 1 of 2 records have none of the declared fields of source s, first in line 3",
+            "rejected 0 of 2 records");
+  }
+
+  @Test
+  void lineFeedInASchemaIdEndsNoLineInAnyChunk() throws IOException {
+    assertThat(runJob("\0\0\0\n\n{\"k\":1,\"n\":1}\n".repeat(300_000))).isZero();
+
+    assertThat(output.toString().lines()).containsExactly(formatRow("1", 300_000, 300_000));
+    assertThat(errors.toString().lines()).containsExactly("rejected 0 of 300000 records");
+  }
+
   private static String formatRow(String key, long sum, long version) {
     return "{\"view\":\"v\",\"k\":\"" + key + "\",\"sum\":" + sum + ",\"version\":" + version + "}";
   }
 
   private int runJob(String input) throws IOException {
+    return runJob(JOB, input);
+  }
+
+  private int runJob(String job, String input) throws IOException {
     return runCommand(
-        Files.writeString(directory.resolve("job.sql"), JOB).toString(),
+        Files.writeString(directory.resolve("job.sql"), job).toString(),
         Files.writeString(directory.resolve("input.jsonl"), input).toString());
   }
 

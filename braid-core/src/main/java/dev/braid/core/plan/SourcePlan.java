@@ -2,14 +2,16 @@ package dev.braid.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Kafka topic that a job reads.
  *
- * @param strictTypes true if an integer in a VARCHAR column, or a string in a BIGINT column,
- *     rejects the record instead of being converted
+ * @param strictTypes true if strings and numbers are not converted into each other, names match
+ *     only in their declared letter case, and every failure rejects its record for all views
  * @param startMillis reading starts at each partition's first record with at least this Kafka
  *     timestamp, or at {@link #EARLIEST} or {@link #LATEST}
+ * @param timestampUnit the unit of epoch numbers, or null if it is detected for each number
  */
 public record SourcePlan(
     String name,
@@ -17,12 +19,24 @@ public record SourcePlan(
     String topic,
     List<SourceColumn> columns,
     boolean strictTypes,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long startMillis) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long startMillis,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TimestampUnit timestampUnit) {
   public static final long EARLIEST = 0;
   public static final long LATEST = Long.MAX_VALUE;
 
   public SourcePlan {
     columns = List.copyOf(columns);
+  }
+
+  /** Creates a source that detects the unit of each epoch number. */
+  public SourcePlan(
+      String name,
+      String bootstrapServers,
+      String topic,
+      List<SourceColumn> columns,
+      boolean strictTypes,
+      long startMillis) {
+    this(name, bootstrapServers, topic, columns, strictTypes, startMillis, null);
   }
 
   /** Creates a source that starts at the earliest offsets. */

@@ -1,6 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.Operation;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -9,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 /** The parts of CAST that arithmetic does not cover. */
 final class ConversionOperator implements Operator {
   private final Operation operation;
+  private final InputRules rules;
   private final Value source;
   private final Value parameter;
   private final Value result;
   private final ByteWriter text = new ByteWriter(0);
 
-  ConversionOperator(Operation operation, Value[] arguments, Value result) {
+  ConversionOperator(Operation operation, Value[] arguments, Value result, InputRules rules) {
+    this.rules = rules;
     this.operation = operation;
     this.source = arguments[0];
     this.parameter = arguments[arguments.length - 1];
@@ -37,8 +40,7 @@ final class ConversionOperator implements Operator {
           DecimalText.parseRounded(result, (int) parameter.number)
               ? null
               : "CAST got text that is not a number of its DECIMAL type";
-      case PARSE_TIMESTAMP ->
-          TimestampParser.parseTimestamp(result) ? null : "CAST got text that is not ISO 8601";
+      case PARSE_TIMESTAMP -> parseTimestamp() ? null : "CAST got text that is not ISO 8601";
       default -> {
         result.setBoolean(equalsSource(JsonText.TRUE));
         yield result.isTrue() || equalsSource(JsonText.FALSE)
@@ -46,6 +48,12 @@ final class ConversionOperator implements Operator {
             : "CAST got text that is neither 'true' nor 'false'";
       }
     };
+  }
+
+  private boolean parseTimestamp() {
+    return rules == InputRules.V1
+        ? TimestampParser.parseTimestamp(result)
+        : TimestampSpellings.parseTimestamp(result);
   }
 
   private @Nullable String formatText() {

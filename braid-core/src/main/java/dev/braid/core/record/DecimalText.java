@@ -1,6 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWriter;
+import java.math.RoundingMode;
 import java.util.stream.LongStream;
 
 /** Converts between decimal text and unscaled integers, without passing through floating point. */
@@ -23,12 +24,17 @@ final class DecimalText {
    * text is a decimal number, with an optional exponent, and that product is a 64-bit integer.
    */
   static boolean parseExact(Value value, int scale) {
-    return parseDecimal(value, scale, false);
+    return parseDecimal(value, scale, RoundingMode.UNNECESSARY);
   }
 
   /** Like {@link #parseExact}, but rounds the product, and a half away from zero. */
   static boolean parseRounded(Value value, int scale) {
-    return parseDecimal(value, scale, true);
+    return parseDecimal(value, scale, RoundingMode.HALF_UP);
+  }
+
+  /** Like {@link #parseExact}, but rounds the product down. {@code scale} may be negative. */
+  static boolean parseFloor(Value value, int scale) {
+    return parseDecimal(value, scale, RoundingMode.FLOOR);
   }
 
   /** Writes a number with exactly {@code scale} digits after the point. */
@@ -54,7 +60,7 @@ final class DecimalText {
     bytes[position] = (byte) character;
   }
 
-  private static boolean parseDecimal(Value value, int scale, boolean mayRound) {
+  private static boolean parseDecimal(Value value, int scale, RoundingMode rounding) {
     byte[] text = value.bytes;
     int end = value.getEnd();
     int start = skipSign(text, value.offset, end);
@@ -69,25 +75,31 @@ final class DecimalText {
     int power = point - start - 1 + exponent + scale;
     // Accumulates the negation, because Long.MIN_VALUE has no positive counterpart.
     long negation = 0;
+    boolean isNegative = text[value.offset] == '-';
+    boolean isRounded = false;
     for (int index = start; index < digitsEnd || (power >= 0 && negation != 0); index++) {
       if (hasPoint && index == point) {
         continue;
       }
       int digit = index < digitsEnd ? text[index] - '0' : 0;
-      if (power >= 0 ? negation < Long.MIN_VALUE / 10 : digit != 0 && !mayRound) {
+      if (power >= 0
+          ? negation < Long.MIN_VALUE / 10
+          : digit != 0 && rounding == RoundingMode.UNNECESSARY) {
         return false;
       }
       if (power >= 0) {
         negation = negation * 10 - digit;
-      } else if (power == -1 && digit >= 5) {
+      } else if (rounding == RoundingMode.FLOOR
+          ? isNegative && digit != 0 && !isRounded
+          : power == -1 && digit >= 5) {
         negation--;
+        isRounded = true;
       }
       if (negation > 0) {
         return false;
       }
       power--;
     }
-    boolean isNegative = text[value.offset] == '-';
     value.number = isNegative ? negation : -negation;
     return isNegative || negation != Long.MIN_VALUE;
   }

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteWords;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.ComparisonOperator;
 import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,15 +24,18 @@ final class ExpressionProgram {
   private final List<Runnable> steps = new ArrayList<>();
 
   private final Function<Expression, @Nullable Value> inputFinder;
+  private final InputRules rules;
 
   /**
    * Creates an empty program.
    *
    * @param inputFinder returns the holder in which the caller stores an expression's value, or null
    *     if the program has to compute it; it is called once for each distinct expression
+   * @param rules determine which spellings of a time a CAST accepts
    */
-  ExpressionProgram(Function<Expression, @Nullable Value> inputFinder) {
+  ExpressionProgram(Function<Expression, @Nullable Value> inputFinder, InputRules rules) {
     this.inputFinder = inputFinder;
+    this.rules = rules;
   }
 
   /** Creates an empty program over the columns of the record that {@code decoder} has decoded. */
@@ -40,7 +44,8 @@ final class ExpressionProgram {
         expression ->
             expression instanceof Expression.ColumnReference column
                 ? decoder.getColumnValue(column.index())
-                : null);
+                : null,
+        decoder.getRules());
   }
 
   /** Returns the node in which {@link #evaluateExpressions} leaves the expression's value. */
@@ -68,7 +73,7 @@ final class ExpressionProgram {
   /** Evaluates every added expression on the current inputs, and returns whether any has failed. */
   boolean evaluateExpressions() {
     while (!failedNodes.isEmpty()) {
-      failedNodes.remove(failedNodes.size() - 1).failure = null;
+      failedNodes.remove(failedNodes.size() - 1).value.failure = null;
     }
     for (int index = 0; index < steps.size(); index++) {
       steps.get(index).run();
@@ -133,10 +138,10 @@ final class ExpressionProgram {
     throw new IllegalArgumentException(expression + " is not an input of this program");
   }
 
-  private static Operator bindOperation(Expression.Call call, Value[] arguments, Value result) {
+  private Operator bindOperation(Expression.Call call, Value[] arguments, Value result) {
     return switch (call.operation().getGroup()) {
       case ARITHMETIC -> new ArithmeticOperator(call.operation(), arguments, result);
-      case CONVERSION -> new ConversionOperator(call.operation(), arguments, result);
+      case CONVERSION -> new ConversionOperator(call.operation(), arguments, result, rules);
       case BLOB -> new BlobOperator(call.operation(), arguments, result);
       case TEXT -> new TextOperator(call.operation(), arguments, result);
       case CALENDAR -> new CalendarOperator(call.operation(), arguments, result);
@@ -154,7 +159,7 @@ final class ExpressionProgram {
       String failure = operator.computeResult();
       if (failure != null) {
         node.value.isNull = true;
-        node.failure = failure;
+        node.value.failure = failure;
         failedNodes.add(node);
       }
     };

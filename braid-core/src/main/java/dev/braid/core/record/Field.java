@@ -9,6 +9,11 @@ final class Field {
   /** An integer with this many characters fits in 64 bits. */
   private static final int MAX_SAFE_INTEGER_LENGTH = 18;
 
+  // The values of presence. Storing an enum would run the garbage collector's write barrier.
+  private static final byte ABSENT = 0;
+  private static final byte EXACT_NAME = 1;
+  private static final byte INEXACT_NAME = 2;
+
   /** The column, or the first one inside an enclosing object. */
   final SourceColumn column;
 
@@ -27,7 +32,8 @@ final class Field {
   private final JsonType nativeType;
 
   private boolean isUsed;
-  private boolean isPresent;
+  private @Nullable Field parent;
+  private byte presence = ABSENT;
   private JsonType jsonType = JsonType.MISSING;
 
   Field(SourceColumn column) {
@@ -49,15 +55,47 @@ final class Field {
   }
 
   JsonType getJsonType() {
-    return isPresent ? jsonType : JsonType.MISSING;
+    return presence != ABSENT ? jsonType : JsonType.MISSING;
   }
 
   void setJsonType(JsonType type) {
-    isPresent = true;
+    presence = EXACT_NAME;
     // Avoids the write barrier, as in Value.setText.
     if (jsonType != type) {
       jsonType = type;
     }
+  }
+
+  /** Declares that the member whose value was just stored has its name in another letter case. */
+  void markInexactName() {
+    presence = INEXACT_NAME;
+  }
+
+  boolean hasExactName() {
+    return presence == EXACT_NAME;
+  }
+
+  void setParent(Field enclosingField) {
+    parent = enclosingField;
+  }
+
+  /** Returns whether this enclosing field holds neither an object nor null. */
+  boolean isMistyped() {
+    JsonType type = getJsonType();
+    return type != JsonType.OBJECT && type != JsonType.MISSING && type != JsonType.NULL;
+  }
+
+  /** Returns the outermost enclosing field that {@link #isMistyped}, or null. */
+  @Nullable Field findMistypedAncestor() {
+    Field mistyped = null;
+    for (Field ancestor = parent; ancestor != null; ancestor = ancestor.parent) {
+      mistyped = ancestor.isMistyped() ? ancestor : mistyped;
+    }
+    return mistyped;
+  }
+
+  boolean isUsed() {
+    return isUsed;
   }
 
   /** Declares that an expression reads the column, so that validating it is not enough. */
@@ -67,12 +105,12 @@ final class Field {
 
   /** Returns whether the scanner has left nothing to validate or to convert. */
   boolean isFinal() {
-    return isPresent
+    return presence != ABSENT
         && jsonType == nativeType
         && (nativeType != JsonType.INTEGER || (!isUsed && value.length <= MAX_SAFE_INTEGER_LENGTH));
   }
 
   void markMissing() {
-    isPresent = false;
+    presence = ABSENT;
   }
 }

@@ -1,9 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWords;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,6 @@ final class JsonScanner {
   private static final byte[] BYTE_ORDER_MARK = JsonText.encodeUtf8("\uFEFF");
 
   private final FieldIndex topLevelFields;
-  private final boolean hasNestedFields;
   private final JsonStrings strings = new JsonStrings();
   private final byte[] closingBrackets = new byte[RecordLimits.MAX_NESTING_DEPTH + 1];
 
@@ -29,15 +26,27 @@ final class JsonScanner {
   private int nameEnd;
   private @Nullable String reason;
 
-  JsonScanner(Field[] fields) {
-    this.topLevelFields = new FieldIndex(List.of(fields), 0);
-    this.hasNestedFields = Arrays.stream(fields).anyMatch(field -> !field.column.path().isEmpty());
+  JsonScanner(FieldIndex topLevelFields) {
+    this.topLevelFields = topLevelFields;
   }
 
-  /** Sets the fields that the record has. Returns null, or the reason for the rejection. */
-  @Nullable String scanRecord(byte[] bytes, int offset, int length) {
-    recordStart = offset;
-    end = offset + length;
+  /**
+   * Sets the fields of the object in {@code [offset, end)}. Returns null, or the reason for the
+   * rejection, which counts bytes from {@code recordStart}.
+   */
+  @Nullable String scanRecord(byte[] bytes, int recordStart, int offset, int end) {
+    return scanRange(bytes, recordStart, offset, end, 1);
+  }
+
+  /** Like {@link #scanRecord}, for an object that is a member of the record's own. */
+  @Nullable String scanPayload(byte[] bytes, int offset, int end) {
+    return scanRange(bytes, offset, offset, end, 2);
+  }
+
+  private @Nullable String scanRange(
+      byte[] bytes, int recordStart, int offset, int end, int depth) {
+    this.recordStart = recordStart;
+    this.end = end;
     reason = null;
     strings.clear();
     topLevelFields.markMissing();
@@ -46,22 +55,11 @@ final class JsonScanner {
     if (peekByte(bytes, position) != '{') {
       return "the record is not a JSON object";
     }
-    position = scanDeclaredObject(bytes, position, 1, topLevelFields);
+    position = scanDeclaredObject(bytes, position, depth, topLevelFields);
     if (position != FAILED && skipWhitespace(bytes, position) != end) {
       failAt(position, "more content after the JSON object");
     }
-    return reason == null && hasNestedFields ? checkParents() : reason;
-  }
-
-  private @Nullable String checkParents() {
-    Field parent = topLevelFields.findMistypedParent();
-    return parent == null
-        ? null
-        : "column %s needs an object in field '%s', but got %s"
-            .formatted(
-                parent.column.name(),
-                new String(parent.name, StandardCharsets.UTF_8),
-                parent.getJsonType().getDescription());
+    return reason;
   }
 
   /** Scans an object that has declared fields, and stores them. */
@@ -69,8 +67,10 @@ final class JsonScanner {
     int position = start + 1;
     for (MemberPrediction member = fields.getFirstMember(); ; member = member.getNext()) {
       Field field;
+      boolean hasInexactName;
       if (member.matchesPrefix(bytes, position, end)) {
         field = member.getField();
+        hasInexactName = member.hasInexactName();
         position += member.getPrefixLength();
       } else {
         int prefixStart = position;
@@ -82,14 +82,29 @@ final class JsonScanner {
         if (position == FAILED) {
           return FAILED;
         }
-        field = findField(bytes, fields);
-        member.recordMiss(bytes, prefixStart, position, field);
+        FieldIndex.Match match = findField(bytes, fields);
+        field = match == null ? null : match.field();
+        hasInexactName = match != null && !match.isExact();
+        member.recordMiss(bytes, prefixStart, position, field, hasInexactName);
       }
-      position = scanValue(bytes, position, depth, field);
+      position =
+          hasInexactName && field != null
+              ? scanValueOfInexactName(bytes, position, depth, field)
+              : scanValue(bytes, position, depth, field);
       if (position == FAILED) {
         return FAILED;
       }
     }
+  }
+
+  /** A member with the declared letter case takes precedence, wherever it is in the object. */
+  private int scanValueOfInexactName(byte[] bytes, int start, int depth, Field field) {
+    if (field.hasExactName()) {
+      return scanValue(bytes, start, depth, null);
+    }
+    int position = scanValue(bytes, start, depth, field);
+    field.markInexactName();
+    return position;
   }
 
   /** Scans an array, or an object without declared fields. Recursion could overflow the stack. */
@@ -206,9 +221,14 @@ final class JsonScanner {
     if (field != null) {
       field.setJsonType(isObject ? JsonType.OBJECT : JsonType.ARRAY);
     }
-    return isObject && field != null && field.members != null
-        ? scanDeclaredObject(bytes, start, depth, field.members)
-        : scanUndeclaredContainer(bytes, start, depth);
+    if (isObject && field != null && field.members != null) {
+      return scanDeclaredObject(bytes, start, depth, field.members);
+    }
+    int position = scanUndeclaredContainer(bytes, start, depth);
+    if (field != null) {
+      field.value.setText(bytes, start, position - start);
+    }
+    return position;
   }
 
   private int scanKeyword(byte[] bytes, int start, @Nullable Field field) {
@@ -261,7 +281,7 @@ final class JsonScanner {
   }
 
   /** Returns the field of the name that was scanned last, if it is declared. */
-  private @Nullable Field findField(byte[] bytes, FieldIndex fields) {
+  private FieldIndex.@Nullable Match findField(byte[] bytes, FieldIndex fields) {
     if (!strings.hasEscapes()) {
       return fields.findField(bytes, nameStart, nameEnd - nameStart);
     }

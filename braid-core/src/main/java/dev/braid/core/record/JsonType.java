@@ -10,7 +10,11 @@ enum JsonType {
   STRING("a string"),
   MALFORMED_STRING("a string with an unpaired surrogate"),
   ARRAY("an array"),
-  OBJECT("an object");
+  OBJECT("an object"),
+  /** A {@link LogicalType} has set the number of the field's value to epoch milliseconds. */
+  LOGICAL_TIMESTAMP("a timestamp"),
+  LOGICAL_TIME_OF_DAY("a time of day without a date"),
+  MALFORMED_LOGICAL_VALUE("a value that does not fit the logical type in its Kafka Connect schema");
 
   private final String description;
 

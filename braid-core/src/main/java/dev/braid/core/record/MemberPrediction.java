@@ -25,6 +25,7 @@ final class MemberPrediction {
   private int prefixLength = Integer.MAX_VALUE;
   private int missCount;
   private @Nullable Field field;
+  private boolean hasInexactName;
   private @Nullable MemberPrediction next;
 
   MemberPrediction(int memberIndex) {
@@ -61,12 +62,18 @@ final class MemberPrediction {
     return field;
   }
 
+  /** Returns whether the prefix has the field's name in another letter case. */
+  boolean hasInexactName() {
+    return hasInexactName;
+  }
+
   /** Offers the validated prefix {@code [start, end)} of a member that was not predicted. */
-  void recordMiss(byte[] bytes, int start, int end, @Nullable Field namedField) {
+  void recordMiss(byte[] bytes, int start, int end, @Nullable Field namedField, boolean isInexact) {
     int length = end - start;
     if (missCount++ % MISSES_PER_UPDATE == 0 && length <= MAX_PREFIX_BYTES) {
       prefixLength = length;
       field = namedField;
+      hasInexactName = isInexact;
       firstWord = ByteWords.readWord(bytes, start);
       secondWord = ByteWords.readWord(bytes, start + Long.BYTES);
       thirdWord = ByteWords.readWord(bytes, start + 2 * Long.BYTES);

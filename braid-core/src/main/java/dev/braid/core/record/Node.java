@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class Node {
   final Value value;
 
-  /** Why this node's own operation has failed on the current record. */
-  @Nullable String failure;
-
   private final Expression expression;
   private final Node[] operands;
   private final boolean canFail;
@@ -24,7 +21,8 @@ final class Node {
     this.value = value;
     this.operands = operands;
     this.canFail =
-        expression instanceof Expression.Call
+        expression instanceof Expression.ColumnReference
+            || expression instanceof Expression.Call
             || expression instanceof Expression.UserCall
             || Arrays.stream(operands).anyMatch(operand -> operand.canFail);
   }
@@ -41,7 +39,7 @@ final class Node {
       return isDecided(expression instanceof Expression.Or) ? null : findOperandFailure(false);
     }
     String operandFailure = findOperandFailure(expression instanceof Expression.Coalesce);
-    return operandFailure != null ? operandFailure : failure;
+    return operandFailure != null ? operandFailure : value.failure;
   }
 
   private @Nullable String findOperandFailure(boolean stopsAtValue) {

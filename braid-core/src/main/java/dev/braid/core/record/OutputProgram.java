@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.KeyColumn;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.RowLayout;
@@ -19,7 +20,7 @@ final class OutputProgram {
 
   private final ViewPlan view;
   private final KeyCodec keyCodec;
-  private final ExpressionProgram program = new ExpressionProgram(this::findInput);
+  private final ExpressionProgram program = new ExpressionProgram(this::findInput, InputRules.V2);
   private final List<RowInput> rowInputs = new ArrayList<>();
 
   private final Value[] keyValues;

@@ -1,27 +1,46 @@
 package dev.braid.core.record;
 
-import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.InputRules;
-import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes JSON records into one reusable {@link Value} for each source column. */
 final class RecordDecoder {
-  private final Field[] fields;
-  private final JsonScanner scanner;
-  private final boolean strictTypes;
   private final InputRules rules;
+  private final boolean rejectsPerView;
+  private final Field[] fields;
+  private final FieldIndex topLevelFields;
+  private final boolean hasNestedFields;
+  private final JsonScanner scanner;
+  private final FieldConverter converter;
+
+  /** Null under {@link InputRules#V1}, which reads an envelope like any other object. */
+  private final @Nullable ConnectEnvelope envelope;
+
+  private boolean hasInvalidValue;
+  private boolean isUnmatched;
 
   RecordDecoder(SourcePlan source, InputRules rules) {
+    boolean isLenient = rules != InputRules.V1 && !source.strictTypes();
     this.rules = rules;
+    rejectsPerView = isLenient;
     fields = source.columns().stream().map(Field::new).toArray(Field[]::new);
-    scanner = new JsonScanner(fields);
-    strictTypes = source.strictTypes();
+    topLevelFields = new FieldIndex(List.of(fields), 0, isLenient);
+    hasNestedFields = source.columns().stream().anyMatch(column -> !column.path().isEmpty());
+    scanner = new JsonScanner(topLevelFields);
+    converter = new FieldConverter(source, rules);
+    envelope = rules == InputRules.V1 ? null : new ConnectEnvelope(scanner, topLevelFields);
   }
 
   InputRules getRules() {
     return rules;
+  }
+
+  /** Returns whether a failure rejects a record only for the views that need the failed value. */
+  boolean rejectsPerView() {
+    return rejectsPerView;
   }
 
   /** Returns the holder in which each later accepted record leaves its value of {@code column}. */
@@ -30,81 +49,101 @@ final class RecordDecoder {
     return fields[column].value;
   }
 
-  /** Returns null, or the reason for the rejection. The values may refer to {@code bytes}. */
+  /** Returns whether a column that is in use has a {@link Value#failure} in the last record. */
+  boolean hasInvalidValue() {
+    return hasInvalidValue;
+  }
+
+  /** Returns whether the last record was accepted with none of the declared fields. */
+  boolean isUnmatched() {
+    return isUnmatched;
+  }
+
+  /** Returns whether the last scanned record had a field for {@code column}, even a null. */
+  boolean hasField(int column) {
+    return fields[column].getJsonType() != JsonType.MISSING;
+  }
+
+  /**
+   * Returns null, or the reason to reject the record for all views. The values may refer to {@code
+   * bytes}.
+   */
   @Nullable String decodeRecord(byte[] bytes, int offset, int length) {
+    if (hasInvalidValue) {
+      clearFailures();
+    }
+    String reason = scanRecord(bytes, offset, length);
+    isUnmatched = false;
+    boolean hasMistypedParent = false;
+    if (reason == null && hasNestedFields) {
+      Field parent = topLevelFields.findMistypedParent();
+      if (parent != null && !rejectsPerView) {
+        return describeMistypedParent(parent, parent);
+      }
+      hasMistypedParent = parent != null;
+    }
+    for (int index = 0; reason == null && index < fields.length; index++) {
+      Field field = fields[index];
+      Field parent = hasMistypedParent ? field.findMistypedAncestor() : null;
+      if (parent != null) {
+        reason = handleInvalidValue(field, describeMistypedParent(field, parent));
+      } else if (!field.isFinal() && !isIgnored(field)) {
+        String failure = converter.convertField(field);
+        reason = failure == null ? null : handleInvalidValue(field, failure);
+      }
+    }
+    isUnmatched = reason == null && !topLevelFields.hasPresentField();
+    return reason;
+  }
+
+  private @Nullable String scanRecord(byte[] bytes, int offset, int length) {
     if (length <= 0) {
       return "the record is empty";
     }
     if (length > RecordLimits.MAX_RECORD_BYTES) {
       return "the record exceeds the limit of " + RecordLimits.MAX_RECORD_BYTES + " bytes";
     }
-
-    String reason = scanner.scanRecord(bytes, offset, length);
-    for (int index = 0; reason == null && index < fields.length; index++) {
-      if (!fields[index].isFinal()) {
-        reason = convertField(fields[index]);
-      }
+    int end = offset + length;
+    if (envelope == null) {
+      return scanner.scanRecord(bytes, offset, offset, end);
     }
-    return reason;
+    int start = offset + RegistryPrefix.measurePrefix(bytes, offset, end);
+    String reason = envelope.scanRecord(bytes, offset, start, end);
+    return reason == null || start == offset || bytes[start] == '{'
+        ? reason
+        : RegistryPrefix.describeFailure(reason);
   }
 
-  private @Nullable String convertField(Field field) {
-    JsonType actual = field.getJsonType();
-    ColumnType expected = field.column.type();
-    Value value = field.value;
-    if (actual == JsonType.MISSING || actual == JsonType.NULL) {
-      value.isNull = true;
-      return field.column.nullable()
-          ? null
-          : describeRejection(field, "is NOT NULL, but its field is " + actual.getDescription());
+  /** Returns {@code failure} if it concerns all views, and otherwise stores it in the value. */
+  private @Nullable String handleInvalidValue(Field field, String failure) {
+    if (!rejectsPerView || !field.column.nullable()) {
+      return failure;
     }
-    if (!isConvertible(actual, expected)) {
-      return describeRejection(field, "is " + expected + ", but got " + actual.getDescription());
+    if (field.isUsed()) {
+      field.value.isNull = true;
+      field.value.failure = failure;
+      hasInvalidValue = true;
     }
-    if (expected == ColumnType.VARCHAR || expected == ColumnType.BOOLEAN) {
-      return null;
-    }
-    if (expected == ColumnType.DECIMAL) {
-      return convertDecimal(field);
-    }
-    if (expected == ColumnType.TIMESTAMP && actual == JsonType.STRING) {
-      return TimestampParser.parseTimestamp(value)
-          ? null
-          : describeRejection(field, "is TIMESTAMP, but got a string that is not ISO 8601");
-    }
-    return JsonText.parseInteger(value)
-        ? null
-        : describeRejection(field, "is " + expected + ", but its value is not a 64-bit integer");
+    return null;
   }
 
-  private static @Nullable String convertDecimal(Field field) {
-    SourceColumn column = field.column;
-    return DecimalText.parseExact(field.value, column.scale())
-            && DecimalText.fitsPrecision(field.value.number, column.precision())
-        ? null
-        : describeRejection(
-            field,
-            "is DECIMAL(%s, %s), but its value is not a number with at most these digits"
-                .formatted(column.precision(), column.scale()));
+  /** Returns whether no value of {@code field} can affect a view. */
+  private boolean isIgnored(Field field) {
+    return rejectsPerView && !field.isUsed() && field.column.nullable();
   }
 
-  private boolean isConvertible(JsonType actual, ColumnType expected) {
-    if (expected == ColumnType.DECIMAL) {
-      return actual == JsonType.INTEGER
-          || actual == JsonType.DECIMAL
-          || (actual == JsonType.STRING && !strictTypes);
+  private void clearFailures() {
+    for (Field field : fields) {
+      field.value.failure = null;
     }
-    if (actual == JsonType.STRING) {
-      return expected == ColumnType.BIGINT ? !strictTypes : expected != ColumnType.BOOLEAN;
-    }
-    if (actual == JsonType.INTEGER) {
-      return expected == ColumnType.VARCHAR ? !strictTypes : expected != ColumnType.BOOLEAN;
-    }
-    return actual == JsonType.BOOLEAN && expected == ColumnType.BOOLEAN;
+    hasInvalidValue = false;
   }
 
-  /** The reason never quotes the record, so its length is bounded and it reveals no data. */
-  private static String describeRejection(Field field, String cause) {
-    return "column " + field.column.name() + " " + cause;
+  private static String describeMistypedParent(Field field, Field parent) {
+    return "column %s needs an object in field '%s', but got %s"
+        .formatted(
+            field.column.name(),
+            new String(parent.name, StandardCharsets.UTF_8),
+            parent.getJsonType().getDescription());
   }
 }

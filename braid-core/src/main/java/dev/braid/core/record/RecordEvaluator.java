@@ -20,10 +20,16 @@ public final class RecordEvaluator {
   private final DeltaEvaluator[] deltaEvaluators;
   private final FailureCheck[] failureChecks;
 
+  /** A job has at most 64 views, so a set of views is one word. */
+  private final long allViews;
+
+  private long rejectingViews;
+
   public RecordEvaluator(JobPlan plan, InputRules rules) {
     decoder = new RecordDecoder(plan.source(), rules);
     program = new ExpressionProgram(decoder);
     views = new ViewEvaluator[plan.views().size()];
+    allViews = createViewMask(views.length);
     // Views that differ only in their keys and filters share a delta.
     Map<List<Aggregate>, DeltaEvaluator> deltasByAggregates = new LinkedHashMap<>();
     for (int index = 0; index < views.length; index++) {
@@ -44,34 +50,80 @@ public final class RecordEvaluator {
    * Emits the record's deltas in the order of the views. No content of {@code value} causes an
    * exception, unless a user-defined function throws an {@link Error}.
    *
-   * @return null, or the reason for the rejection, in which case nothing was emitted
+   * @return null, or the reason why the first of {@link #getRejectingViews} has rejected the
+   *     record. Those views got no delta.
    */
   public @Nullable String evaluateRecord(
       byte[] value, int offset, int length, DeltaConsumer deltas) {
     String reason = decoder.decodeRecord(value, offset, length);
     if (reason != null) {
+      rejectingViews = allViews;
       return reason;
     }
-    if (program.evaluateExpressions()) {
-      for (FailureCheck check : failureChecks) {
-        reason = check.findFailure();
-        if (reason != null) {
-          return reason;
-        }
+    rejectingViews = 0;
+    if (program.evaluateExpressions() || decoder.hasInvalidValue()) {
+      reason = checkFailures();
+    }
+    long rejecting = rejectingViews;
+    for (int index = 0; index < views.length; index++) {
+      String failure = (rejecting >>> index & 1) == 0 ? views[index].prepareKey() : null;
+      if (failure != null) {
+        rejecting |= 1L << index;
+        reason = reason == null ? failure : reason;
       }
     }
-    for (ViewEvaluator view : views) {
-      reason = view.prepareKey();
-      if (reason != null) {
+    if (reason != null) {
+      rejectingViews = decoder.rejectsPerView() ? rejecting : allViews;
+      if (rejectingViews == allViews) {
         return reason;
       }
     }
     for (DeltaEvaluator delta : deltaEvaluators) {
       delta.evaluateDelta();
     }
-    for (ViewEvaluator view : views) {
-      view.emitDelta(deltas);
+    for (int index = 0; index < views.length; index++) {
+      if ((rejecting >>> index & 1) == 0) {
+        views[index].emitDelta(deltas);
+      }
     }
-    return null;
+    return reason;
+  }
+
+  /**
+   * Returns the views that have rejected the last record, with bit {@code i} for view {@code i}.
+   */
+  public long getRejectingViews() {
+    return rejectingViews;
+  }
+
+  /** Returns the value of {@link #getRejectingViews} for a record that all views have rejected. */
+  public static long createViewMask(int viewCount) {
+    return -1L >>> (Long.SIZE - viewCount);
+  }
+
+  /**
+   * Returns whether the last record had none of the declared fields, and reached the views with
+   * NULL in every column. A NOT NULL column rejects such a record instead.
+   */
+  public boolean isUnmatched() {
+    return decoder.isUnmatched();
+  }
+
+  /** Returns whether the last scanned record had a field for the source's {@code column}. */
+  boolean hasField(int column) {
+    return decoder.hasField(column);
+  }
+
+  /** Marks the views that need a failed value, and returns the first one's reason, or null. */
+  private @Nullable String checkFailures() {
+    String reason = null;
+    for (int index = 0; index < failureChecks.length; index++) {
+      String failure = failureChecks[index].findFailure();
+      if (failure != null) {
+        rejectingViews |= 1L << index;
+        reason = reason == null ? failure : reason;
+      }
+    }
+    return reason;
   }
 }

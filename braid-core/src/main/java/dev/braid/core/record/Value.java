@@ -23,6 +23,9 @@ final class Value {
   int offset;
   int length;
 
+  /** Why the column or the operation that sets this holder has no value in the current record. */
+  @Nullable String failure;
+
   boolean isTrue() {
     return !isNull && number != 0;
   }
@@ -63,6 +66,10 @@ final class Value {
   /** Returns the index in {@link #bytes} after the text. */
   int getEnd() {
     return offset + length;
+  }
+
+  String decodeText() {
+    return new String(bytes, offset, length, StandardCharsets.UTF_8);
   }
 
   void setBoolean(boolean value) {

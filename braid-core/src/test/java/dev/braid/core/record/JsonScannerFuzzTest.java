@@ -45,7 +45,7 @@ class JsonScannerFuzzTest {
   void scannerAgreesWithJacksonOnFieldsAndRejectionsWhateverSurroundsTheRecord() {
     Field[] actual = createFields();
     Field[] expected = createFields();
-    JsonScanner scanner = new JsonScanner(actual);
+    JsonScanner scanner = new JsonScanner(new FieldIndex(List.of(actual), 0, false));
     JacksonScanner reference = new JacksonScanner(expected);
     int acceptedCount = 0;
     String original = "";
@@ -59,7 +59,8 @@ class JsonScannerFuzzTest {
       String suffix = random.nextBoolean() ? "" : pickOne(INSERTIONS) + "\"}" + "padding".repeat(3);
       byte[] bytes = (prefix + record + suffix).getBytes(ISO_8859_1);
 
-      boolean isAccepted = scanner.scanRecord(bytes, prefix.length(), record.length()) == null;
+      int start = prefix.length();
+      boolean isAccepted = scanner.scanRecord(bytes, start, start, start + record.length()) == null;
       boolean isValid = reference.scanRecord(bytes, prefix.length(), record.length()) == null;
 
       assertThat(drainFields(actual, isAccepted))
