@@ -247,6 +247,10 @@ paths:
           in: query
           description: Also delete its checkpoints, and free its name.
           schema: { type: boolean, default: false }
+        - name: force
+          in: query
+          description: Do not wait for final checkpoints.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: Every task has stopped.
@@ -254,8 +258,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [name, state]
-                properties: { name: { type: string }, state: { const: cancelled } }
+                required: [name, state, has_final_checkpoint]
+                properties:
+                  name: { type: string }
+                  state: { const: cancelled }
+                  has_final_checkpoint: { type: boolean, description: Whether the job's state covers all that it has published. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/jobs/{job}/overview:

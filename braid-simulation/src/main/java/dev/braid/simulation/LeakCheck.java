@@ -4,6 +4,7 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -105,9 +106,10 @@ final class LeakCheck {
         .callCoordinator(
             coordinator ->
                 coordinator.cancelJob(
-                    topology.name(), true, Callback.of(outcomes::add, outcomes::add)));
-    runUntil(
-        "the deletion completes", () -> outcomes.stream().anyMatch(JobTopology.class::isInstance));
+                    topology.name(),
+                    CancelMode.DELETE_STATE,
+                    Callback.of(outcomes::add, outcomes::add)));
+    runUntil("the deletion completes", () -> outcomes.stream().anyMatch(Boolean.class::isInstance));
     simulation.runFor(SECOND);
     checkZero("open Kafka clients", simulation.getKafka().countOpenClients());
 

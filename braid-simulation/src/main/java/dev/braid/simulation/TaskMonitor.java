@@ -67,6 +67,25 @@ public final class TaskMonitor implements TaskObserver {
     isRetentionEnabled = true;
   }
 
+  /**
+   * Lets retention, if it is enabled, delete all input that the job has published. {@code
+   * cancelled} has final checkpoints, and is ignored if the job has resumed since.
+   */
+  public void deletePublishedInput(JobPlacement cancelled) {
+    if (isRetentionEnabled
+        && cancelled.getTopology().listTasks().stream()
+            .allMatch(task -> registry.getEpoch(task) <= cancelled.getEpoch(task))) {
+      context.coverage().countPath("input deleted after final checkpoints");
+      simulation
+          .getCheckers()
+          .getFinalCheckpoint()
+          .recordCancellation()
+          .forEach(
+              (partition, offset) ->
+                  simulation.getKafka().getInputLogs().get(partition).deleteRecordsBefore(offset));
+    }
+  }
+
   /** Returns the last value that the task's newest epoch reported, or -1. */
   public long getMetric(TaskId task, TaskMetric metric) {
     TaskStatistics statistics = latestStatistics.get(task);
@@ -120,6 +139,7 @@ public final class TaskMonitor implements TaskObserver {
           .ifPresent(checkpoint -> countRestore(report.task(), checkpoint));
     }
     boolean isSuperseded = report.epoch() < registry.getEpoch(report.task());
+    simulation.getCheckers().getFinalCheckpoint().checkReport(taskName, report);
     simulation.getCheckers().getTaskFailure().checkReport(taskName, report, isSuperseded);
     simulation.getCheckers().getFencing().checkReport(storagePrefix, loop, report);
     registry.handleTaskReport(loop, report);

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -139,7 +140,30 @@ public final class BraidClient {
   /** Stops a job. Unless its state is deleted, submitting it again resumes it. */
   public JsonNode cancelJob(String job, boolean deleteState) {
     String target = formatJobPath(job) + (deleteState ? "?delete_state=true" : "");
-    return transport.sendRequest(new ApiRequest("DELETE", target, null, false, CHANGE_TIMEOUT));
+    return transport.sendRequest(
+        new ApiRequest("DELETE", target, null, !deleteState, CHANGE_TIMEOUT));
+  }
+
+  /** Stops a job without waiting for final checkpoints. */
+  public JsonNode forceCancellation(String job) {
+    return transport.sendRequest(
+        new ApiRequest("DELETE", formatJobPath(job) + "?force=true", null, true, CHANGE_TIMEOUT));
+  }
+
+  /**
+   * Asks one worker for final checkpoints. Returns its progress, or nothing if it does not answer.
+   */
+  public Optional<JsonNode> prepareShutdown(URI worker) {
+    try {
+      ApiRequest.Response response =
+          new ApiRequest("POST", "/internal/v1/prepare-shutdown", "", true, Duration.ofSeconds(2))
+              .sendTo(worker, credentials);
+      return response.statusCode() == HttpURLConnection.HTTP_OK
+          ? Optional.of(Json.MAPPER.readTree(response.body()))
+          : Optional.empty();
+    } catch (IOException unreachable) {
+      return Optional.empty();
+    }
   }
 
   /** Returns the response that {@link #listTasks} parses, with all of its fields. */

@@ -26,9 +26,21 @@ public final class ClusterCommand {
     spec.commandLine().getOut().println(id + " runs as process " + pid);
   }
 
-  @Command(name = "down", description = "Stops all nodes. Their data stays.")
+  @Command(
+      name = "down",
+      description = "Checkpoints all jobs, and stops all nodes. Their data stays.")
   void stopCluster(@Mixin DirectoryOption directory) {
-    LocalCluster.openCluster(directory.path).stopCluster();
+    LocalCluster cluster = LocalCluster.openCluster(directory.path);
+    try {
+      if (!cluster.writeFinalCheckpoints()) {
+        spec.commandLine()
+            .getErr()
+            .println(
+                "Not all tasks wrote a final checkpoint. Kafka must keep the records since their last checkpoints until the cluster runs again.");
+      }
+    } finally {
+      cluster.stopCluster();
+    }
   }
 
   /** The option that selects the cluster. */

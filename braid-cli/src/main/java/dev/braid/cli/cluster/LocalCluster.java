@@ -1,11 +1,15 @@
 package dev.braid.cli.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.CommandException;
+import dev.braid.cli.Deadline;
 import dev.braid.cli.client.BraidClient;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +19,8 @@ import java.util.Optional;
  * number of instances and commands can work on it. Every failure is a {@link CommandException}.
  */
 public final class LocalCluster {
+  private static final Duration FINAL_CHECKPOINT_TIMEOUT = Duration.ofSeconds(15);
+
   private final ClusterDirectory directory;
 
   private LocalCluster(ClusterDirectory directory) {
@@ -97,6 +103,43 @@ public final class LocalCluster {
 
   public void resumeNode(String id) {
     NodeSignals.sendSignal(List.of(openNode(id)), "CONT");
+  }
+
+  /**
+   * Makes all jobs stop reading and checkpoint what they have published, so that a restart needs
+   * none of that input. Returns false if no task has completed its checkpoint for a while.
+   */
+  public boolean writeFinalCheckpoints() {
+    List<URI> workers =
+        openNodes(directory.readLayout()).stream()
+            .filter(
+                node ->
+                    node.getLayout().role() == NodeRole.WORKER
+                        && NodeSignals.findProcess(node).isPresent())
+            .map(node -> URI.create(node.getLayout().formatUrl()))
+            .toList();
+    if (workers.isEmpty()) {
+      return true;
+    }
+    BraidClient client = new BraidClient(workers);
+    Deadline deadline = new Deadline(FINAL_CHECKPOINT_TIMEOUT);
+    int highestCount = 0;
+    do {
+      List<JsonNode> replies =
+          workers.stream().flatMap(worker -> client.prepareShutdown(worker).stream()).toList();
+      int completedCount =
+          replies.stream().mapToInt(reply -> reply.path("completed_task_count").asInt()).sum();
+      if (!replies.isEmpty()
+          && replies.stream()
+              .allMatch(reply -> reply.path("cluster_task_count").asInt() == completedCount)) {
+        return true;
+      }
+      if (completedCount > highestCount) {
+        highestCount = completedCount;
+        deadline = new Deadline(FINAL_CHECKPOINT_TIMEOUT);
+      }
+    } while (deadline.waitForRetry());
+    return false;
   }
 
   /**

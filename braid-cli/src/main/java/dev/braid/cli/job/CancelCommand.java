@@ -1,17 +1,26 @@
 package dev.braid.cli.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.Deadline;
+import dev.braid.cli.client.ApiException;
+import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClientOptions;
 import dev.braid.cli.output.OutputOptions;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code braid cancel}. */
 @Command(
     name = "cancel",
-    description = "Stops a job. Submitting it again resumes it from its state.")
+    description =
+        "Stops a job after final checkpoints. Submitting it again resumes it from its state.")
 public final class CancelCommand implements Runnable {
   @Parameters(paramLabel = "JOB")
   private String job;
@@ -21,14 +30,59 @@ public final class CancelCommand implements Runnable {
       description = "Also delete the job's checkpoints. This cannot be undone.")
   private boolean deleteState;
 
+  @Option(names = "--force", description = "Do not wait for final checkpoints.")
+  private boolean isForced;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10m",
+      description = "How long to wait for the final checkpoints. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  @Spec private CommandSpec spec;
   @Mixin private ClientOptions clientOptions;
   @Mixin private OutputOptions outputOptions;
 
   @Override
   public void run() {
-    JsonNode response = clientOptions.openClient().cancelJob(job, deleteState);
+    JsonNode response = cancelJob(clientOptions.openClient());
+    if (!deleteState && !response.path("has_final_checkpoint").asBoolean()) {
+      printWarning(
+          "Job "
+              + job
+              + " has no complete final checkpoint. To resume it, Kafka must keep the records since its last checkpoints.");
+    }
     String outcome = deleteState ? "Its state is deleted." : "Its state is kept.";
     outputOptions.printResult(
         response, output -> output.println("Job " + job + " is cancelled. " + outcome));
+  }
+
+  /** A request times out long before {@link #timeout}, while the cancellation continues. */
+  private JsonNode cancelJob(BraidClient client) {
+    Deadline deadline = new Deadline(timeout);
+    while (true) {
+      try {
+        return isForced && !deleteState
+            ? client.forceCancellation(job)
+            : client.cancelJob(job, deleteState);
+      } catch (ApiException e) {
+        if (e.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE
+            || !isCancelling(client)
+            || !deadline.waitForRetry()) {
+          throw e;
+        }
+        printWarning("Still waiting: " + e.getMessage());
+      }
+    }
+  }
+
+  private boolean isCancelling(BraidClient client) {
+    return List.of("cancelling", "cancelled").contains(client.getJob(job).path("state").asText());
+  }
+
+  private void printWarning(String message) {
+    spec.commandLine().getErr().println(message);
+    spec.commandLine().getErr().flush();
   }
 }

@@ -20,6 +20,7 @@ import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadServer;
 import dev.braid.core.task.Checkpointer;
+import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
@@ -195,6 +196,11 @@ public final class AggregateTask
   @Override
   public boolean prepareHandover(long requestNanos) {
     return checkpointer.requestCheckpointAfter(requestNanos);
+  }
+
+  @Override
+  public FinalCheckpoint prepareFinalCheckpoint() {
+    return deltas.prepareFinalCheckpoint();
   }
 
   @Override

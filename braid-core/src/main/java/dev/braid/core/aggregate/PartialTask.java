@@ -18,6 +18,7 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.task.Checkpointer;
+import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
@@ -138,6 +139,11 @@ public final class PartialTask implements Task, UnconfirmedRows.Table, Checkpoin
   @Override
   public boolean prepareHandover(long requestNanos) {
     return checkpointer.requestCheckpointAfter(requestNanos);
+  }
+
+  @Override
+  public FinalCheckpoint prepareFinalCheckpoint() {
+    return deltas.prepareFinalCheckpoint();
   }
 
   @Override

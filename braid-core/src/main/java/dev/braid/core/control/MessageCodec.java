@@ -25,6 +25,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.placement.FieldCodec;
 import dev.braid.core.placement.StateCodec;
+import dev.braid.core.task.FinalCheckpoint;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -225,6 +226,7 @@ public final class MessageCodec {
     if (report.state() == TaskState.FAILED) {
       report.diagnosis().writeTo(writer);
     }
+    FieldCodec.writeEnum(writer, report.finalCheckpoint());
   }
 
   private static TaskReport readReport(ByteReader reader) {
@@ -239,7 +241,8 @@ public final class MessageCodec {
         state,
         reader.readVarLong(),
         reader.readBoolean() ? reader.readString() : null,
-        state == TaskState.FAILED ? Diagnosis.readFrom(reader) : Diagnosis.EXTERNAL);
+        state == TaskState.FAILED ? Diagnosis.readFrom(reader) : Diagnosis.EXTERNAL,
+        FieldCodec.readEnum(reader, FinalCheckpoint.class));
   }
 
   private static void writeService(ByteWriter writer, ExternalService service) {

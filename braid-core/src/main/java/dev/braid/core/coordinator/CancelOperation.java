@@ -1,47 +1,65 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.coordinator.OperationException.Reason;
-import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
-import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobDefinition.Phase;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
 import org.jspecify.annotations.Nullable;
 
-/** Stops a job, and completes once all its tasks are fenced and, on request, its state is gone. */
-final class CancelOperation implements Operation<JobTopology> {
+/**
+ * Stops a job, and completes once all its tasks are fenced and, on request, its state is gone. The
+ * result tells whether the job's state covers all that it has published.
+ */
+final class CancelOperation implements Operation<Boolean> {
   private final String jobName;
-  private final boolean deletesState;
-  private @Nullable JobTopology target;
+  private final CancelMode mode;
+  private final CancelPlanner planner;
+  private @Nullable JobState target;
 
-  CancelOperation(String jobName, boolean deletesState) {
+  CancelOperation(String jobName, CancelMode mode, CancelPlanner planner) {
     this.jobName = jobName;
-    this.deletesState = deletesState;
+    this.mode = mode;
+    this.planner = planner;
   }
 
   @Override
   public String getDescription() {
-    return "cancelling job " + jobName;
+    String description = "cancelling job " + jobName;
+    JobState job = target;
+    if (job == null || !job.needsFinalCheckpoint()) {
+      return description;
+    }
+    return planner
+        .findAwaitedTask(job)
+        .map(
+            task ->
+                "%s, which waits for the final checkpoint of %s unless it is forced,"
+                    .formatted(description, job.getTopology().getTaskName(task.task())))
+        .orElse(description);
   }
 
   @Override
-  public @Nullable JobTopology evaluateState(ClusterState state, StateDraft draft) {
-    JobState job = target == null ? state.findJob(jobName) : state.findJob(target.id());
+  public @Nullable Boolean evaluateState(ClusterState state, StateDraft draft) {
+    JobState job = target == null ? state.findJob(jobName) : state.findJob(target.getId());
     if (job == null) {
       if (target == null) {
         throw new OperationException(Reason.NOT_FOUND, "job " + jobName + " does not exist");
       }
-      return target;
+      return false;
     }
-    target = job.getTopology();
-    JobDefinition definition = job.getDefinition();
-    if (deletesState && definition.phase() != Phase.DELETING) {
-      draft.putJob(definition.withPhase(Phase.DELETING));
-    } else if (job.isRunning()) {
-      draft.putJob(definition.withPhase(Phase.CANCELLED));
-    } else if (!deletesState && job.isFullyStopped()) {
-      return target;
+    target = job;
+    Phase phase = job.getDefinition().phase();
+    Phase requestedPhase =
+        switch (mode) {
+          case CHECKPOINT -> job.isReadingInput() ? Phase.CHECKPOINTING : phase;
+          case FORCE -> job.isRunning() ? Phase.CANCELLED : phase;
+          case DELETE_STATE -> Phase.DELETING;
+        };
+    if (requestedPhase != phase) {
+      draft.putJob(job.getDefinition().withPhase(requestedPhase));
+    } else if (mode != CancelMode.DELETE_STATE && !job.isRunning() && job.isFullyStopped()) {
+      return phase == Phase.CANCELLED_AFTER_CHECKPOINT;
     }
     return null;
   }

@@ -203,9 +203,12 @@ public final class Coordinator {
     addOperation(new UpdateOperation(update, peers), callback);
   }
 
-  /** Stops a job. Completes once its tasks are fenced and, if asked for, its objects deleted. */
-  public void cancelJob(String jobName, boolean deletesState, Callback<JobTopology> callback) {
-    addOperation(new CancelOperation(jobName, deletesState), callback);
+  /**
+   * Stops a job. Completes once its tasks are fenced and, if asked for, its objects deleted. The
+   * result tells whether its state covers all that it has published.
+   */
+  public void cancelJob(String jobName, CancelMode mode, Callback<Boolean> callback) {
+    addOperation(new CancelOperation(jobName, mode, new CancelPlanner(reports)), callback);
   }
 
   /** Gives a task that has reported {@link TaskState#FAILED} a new epoch. */

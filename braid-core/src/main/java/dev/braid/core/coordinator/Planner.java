@@ -21,6 +21,7 @@ final class Planner {
   private final TaskPlanner tasks;
   private final RuleSwitchPlanner ruleSwitches = new RuleSwitchPlanner();
   private final MovePlanner moves;
+  private final CancelPlanner cancellations;
   private final JobCleaner cleaner;
   private final WriteScheduler scheduler;
 
@@ -41,6 +42,7 @@ final class Planner {
     sessions = new SessionPlanner(clock, settings, detector, peers, brokenLinks, services);
     tasks = new TaskPlanner(clock, settings, detector, brokenLinks, services, reports);
     moves = new MovePlanner(clock, coordinatorSettings, detector, reports, preloads);
+    cancellations = new CancelPlanner(reports);
     cleaner = new JobCleaner(store, clock, onProgress);
     scheduler = new WriteScheduler(clock, settings);
   }
@@ -88,6 +90,7 @@ final class Planner {
       return false;
     }
     cleaner.editDraft(draft);
+    cancellations.editDraft(draft);
     sessions.editDraft(draft, state);
     tasks.editDraft(draft, state);
     ruleSwitches.editDraft(draft, state);

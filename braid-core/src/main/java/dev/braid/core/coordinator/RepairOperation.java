@@ -31,7 +31,7 @@ final class RepairOperation implements Operation<JobTopology> {
   @Override
   public @Nullable JobTopology evaluateState(ClusterState state, StateDraft draft) {
     JobState job = state.findJob(plan.job().id());
-    if (job == null || !job.isRunning()) {
+    if (job == null || !job.isReadingInput()) {
       throw createConflict("is not running");
     }
     long stoppedCount =

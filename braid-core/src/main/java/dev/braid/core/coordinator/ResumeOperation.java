@@ -29,13 +29,13 @@ final class ResumeOperation implements Operation<JobTopology> {
       throw new OperationException(
           Reason.CONFLICT, "job " + target.name() + " cannot resume: its state has been deleted");
     }
-    if (job.isRunning()) {
+    if (job.isReadingInput()) {
       if (hasEdited) {
         return job.getTopology();
       }
       throw new OperationException(Reason.CONFLICT, "job " + target.name() + " is already running");
     }
-    if (job.isFullyStopped()) {
+    if (!job.needsFinalCheckpoint() && job.isFullyStopped()) {
       hasEdited = true;
       draft.putJob(job.getDefinition().withPhase(Phase.RUNNING));
     }

@@ -52,7 +52,8 @@ final class StatusView {
         switch (job.getDefinition().phase()) {
           case RUNNING ->
               runningCount == tasks.size() ? JobStatus.State.RUNNING : classifyIncompleteJob(tasks);
-          case CANCELLED ->
+          case CHECKPOINTING -> JobStatus.State.CANCELLING;
+          case CANCELLED, CANCELLED_AFTER_CHECKPOINT ->
               job.isFullyStopped() ? JobStatus.State.CANCELLED : JobStatus.State.CANCELLING;
           case DELETING -> JobStatus.State.DELETING;
         };

@@ -45,7 +45,7 @@ final class SubmitOperation implements Operation<JobTopology> {
       createJob(state, draft);
       return null;
     }
-    if (!job.isRunning()) {
+    if (!job.isReadingInput()) {
       PlanChange.checkResumption(job.getTopology(), submission.plan());
     }
     resumption = new ResumeOperation(job.getTopology());

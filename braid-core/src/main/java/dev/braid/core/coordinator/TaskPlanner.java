@@ -83,7 +83,7 @@ final class TaskPlanner {
 
   private static boolean isGrowth(ClusterState state, int jobId, int partitionCount) {
     JobState job = state.findJob(jobId);
-    return job != null && job.isRunning() && partitionCount > job.getTopology().countSources();
+    return job != null && job.isReadingInput() && partitionCount > job.getTopology().countSources();
   }
 
   /** Stores new partitions, which start at offset 0, before their sources exist (R1). */

@@ -28,7 +28,7 @@ final class UpdateOperation implements Operation<JobTopology> {
   @Override
   public @Nullable JobTopology evaluateState(ClusterState state, StateDraft draft) {
     JobState job = state.findJob(update.job().id());
-    if (job == null || !job.isRunning()) {
+    if (job == null || !job.isReadingInput()) {
       throw new OperationException(
           OperationException.Reason.CONFLICT,
           "job '" + update.job().name() + "' is cancelled, and only a running job can be updated");

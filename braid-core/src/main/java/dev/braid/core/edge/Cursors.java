@@ -89,6 +89,11 @@ final class Cursors {
     return isAheadOfRetained;
   }
 
+  /** Returns whether both checkpoints hold the current cursors, even those that never moved. */
+  boolean areRetained() {
+    return Arrays.equals(retained, current);
+  }
+
   void capture(ByteWriter metadata) {
     captured = current.clone();
     isAheadOfCaptured = false;

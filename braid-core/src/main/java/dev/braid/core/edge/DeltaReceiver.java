@@ -21,6 +21,7 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.Checkpointer.Urgency;
+import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.TaskStore;
@@ -69,6 +70,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private @Nullable Barrier barrier;
   private long deltaCount;
   private long capturedDeltaCount;
+  private boolean isStopping;
 
   /**
    * Subscribes from the cursors at the start of {@code metadata}, or from the job's start offsets.
@@ -180,12 +182,21 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     return inputProgress == null ? Horizon.NO_TIME : inputProgress.getMillis();
   }
 
+  /** From now on, asks for checkpoints until both retained ones hold the current cursors. */
+  public FinalCheckpoint prepareFinalCheckpoint() {
+    isStopping = true;
+    return FinalCheckpoint.of(cursors.areRetained(), hasPassedBarrier());
+  }
+
   public void collectStatistics(TaskStatistics statistics) {
     statistics.values().put(TaskMetric.DELTAS_APPLIED, deltaCount);
   }
 
   @Override
   public Urgency getUrgency() {
+    if (isStopping && !cursors.areRetained()) {
+      return Urgency.IMMEDIATE;
+    }
     long replayVolume = Math.max(cursors.getLargestAdvance(), deltaCount - capturedDeltaCount);
     boolean isOverBudget =
         backlogPartitions.nextClearBit(0) == cursors.size()

@@ -2,6 +2,7 @@ package dev.braid.core.host;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.task.FinalCheckpoint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,8 @@ public record TaskReport(
     TaskState state,
     long restoredBytes,
     @Nullable String cause,
-    Diagnosis diagnosis) {
+    Diagnosis diagnosis,
+    FinalCheckpoint finalCheckpoint) {
   public TaskReport(
       int jobId,
       TaskId task,
@@ -25,6 +27,14 @@ public record TaskReport(
       TaskState state,
       long restoredBytes,
       @Nullable String cause) {
-    this(jobId, task, epoch, state, restoredBytes, cause, Diagnosis.EXTERNAL);
+    this(
+        jobId,
+        task,
+        epoch,
+        state,
+        restoredBytes,
+        cause,
+        Diagnosis.EXTERNAL,
+        FinalCheckpoint.PENDING);
   }
 }

@@ -10,6 +10,7 @@ import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.lease.Lease;
+import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.LoopServices;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
@@ -42,6 +43,7 @@ final class TaskRunner {
   private long restoredBytes;
   private @Nullable String endCause;
   private Diagnosis diagnosis = Diagnosis.EXTERNAL;
+  private FinalCheckpoint finalCheckpoint = FinalCheckpoint.PENDING;
   private long deadlineNanos;
   private long holdEndNanos;
   private long handoverRequestNanos;
@@ -82,6 +84,14 @@ final class TaskRunner {
     }
     if (newAssignment.isHandingOver() && !assignment.isHandingOver()) {
       handoverRequestNanos = services.clock().getNanos();
+    }
+    if (newAssignment.needsFinalCheckpoint() && !assignment.needsFinalCheckpoint()) {
+      holdEndNanos = 0;
+    } else if (assignment.needsFinalCheckpoint()
+        && !newAssignment.needsFinalCheckpoint()
+        && !hasEnded()) {
+      // An epoch never continues after its final checkpoint, so its reports of that stay true.
+      restart(0, "the cluster did not stop after its final checkpoints");
     }
     assignment = newAssignment;
     placement = newPlacement;
@@ -188,12 +198,25 @@ final class TaskRunner {
       stop();
       return;
     }
+    updateFinalCheckpoint(task);
     long taskDeadline = task.step(nowNanos);
+    updateFinalCheckpoint(task);
     deadlineNanos = Math.min(deadlineNanos, taskDeadline);
     if (state != TaskState.RESTORING && task.isPublishing()) {
       setState(task.isCurrent() ? TaskState.RUNNING : TaskState.LAGGING);
     } else if (state != TaskState.RESTORING) {
       setState(TaskState.CATCHING_UP);
+    }
+  }
+
+  private void updateFinalCheckpoint(Task task) {
+    if (!assignment.needsFinalCheckpoint()) {
+      return;
+    }
+    FinalCheckpoint progress = task.prepareFinalCheckpoint();
+    if (progress != finalCheckpoint && state != TaskState.RESTORING) {
+      finalCheckpoint = progress;
+      sendReport();
     }
   }
 
@@ -286,6 +309,7 @@ final class TaskRunner {
   private void endEpoch(TaskState finalState, @Nullable String cause) {
     discardLoadedTask();
     endCause = cause;
+    finalCheckpoint = FinalCheckpoint.PENDING;
     setState(finalState);
   }
 
@@ -320,7 +344,8 @@ final class TaskRunner {
                 state,
                 getRestoredBytes(),
                 needsHandover() ? TaskHost.ADDED_SINK_CAUSE : endCause,
-                state == TaskState.FAILED ? diagnosis : Diagnosis.EXTERNAL));
+                state == TaskState.FAILED ? diagnosis : Diagnosis.EXTERNAL,
+                finalCheckpoint));
   }
 
   private String getName() {

@@ -20,8 +20,13 @@ public record JobDefinition(JobTopology topology, String topologyJson, Phase pha
   /** What the operator has asked for. The order is part of the stored format. */
   public enum Phase {
     RUNNING,
+    /** The tasks stop at once, so a resumption needs the input since their last checkpoints. */
     CANCELLED,
-    DELETING
+    DELETING,
+    /** The job reads no new input. Its tasks run, and recover, until they have checkpointed. */
+    CHECKPOINTING,
+    /** The tasks stop, and their checkpoints cover all that the job has published. */
+    CANCELLED_AFTER_CHECKPOINT
   }
 
   /**

@@ -49,8 +49,18 @@ public final class JobState implements JobPlacement {
     return definition;
   }
 
+  /** Returns whether the job's tasks should run, if only to write their final checkpoints. */
   public boolean isRunning() {
+    return isReadingInput() || needsFinalCheckpoint();
+  }
+
+  /** Returns whether the job runs and nobody has asked to cancel it. */
+  public boolean isReadingInput() {
     return definition.phase() == JobDefinition.Phase.RUNNING;
+  }
+
+  public boolean needsFinalCheckpoint() {
+    return definition.phase() == JobDefinition.Phase.CHECKPOINTING;
   }
 
   public TaskPlacement getPlacement(TaskId task) {

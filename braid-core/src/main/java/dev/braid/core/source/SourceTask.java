@@ -20,6 +20,7 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.Checkpointer.Urgency;
+import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.TaskStore;
@@ -64,6 +65,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   private long initialHead = SourceProgress.UNKNOWN_HEAD;
 
   private boolean isCurrent;
+  private boolean isStopping;
 
   /** The last captured checkpoint, the last confirmed one, and the one before that. */
   private Coverage captured;
@@ -218,6 +220,13 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   }
 
   @Override
+  public FinalCheckpoint prepareFinalCheckpoint() {
+    isStopping = true;
+    return FinalCheckpoint.of(
+        !isAheadOfRetained(), isPublishing() && findCheckpointedOffset() >= reader.getPosition());
+  }
+
+  @Override
   public void collectStatistics(TaskStatistics statistics) {
     Map<TaskMetric, Long> values = statistics.values();
     values.put(TaskMetric.POSITION, JobOffsets.toKafkaOffset(reader.getPosition()));
@@ -227,8 +236,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     values.put(TaskMetric.BUFFER_LIMIT_BYTES, buffer.getLimitBytes());
     values.put(TaskMetric.REPLAYED_BUFFER_BYTES, sender.getReplayedByteCount());
     values.put(TaskMetric.BACKFILLED_RECORDS, backfill.getBackfilledRecordCount());
-    long checkpointedOffset =
-        gaps.skipOmitted(Math.min(findFirstNeededOffset(), retained.position()));
+    long checkpointedOffset = findCheckpointedOffset();
     values.put(TaskMetric.CHECKPOINTED_OFFSET, JobOffsets.toKafkaOffset(checkpointedOffset));
     PartitionOffsets offsets = monitor.getOffsets();
     if (offsets != null) {
@@ -274,12 +282,13 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     if (emitLimit.needsCheckpoint(position, computeHead(position), getStableOffset())) {
       return Urgency.IMMEDIATE;
     }
+    if (isStopping && isAheadOfRetained()) {
+      return Urgency.IMMEDIATE;
+    }
     if (position - captured.position() > context.getCadence().getReplayBudget()) {
       return Urgency.BY_VOLUME;
     }
-    return position > retained.position() || getTrimBlock() > retained.trimBlock()
-        ? Urgency.BY_AGE
-        : Urgency.NONE;
+    return isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;
   }
 
   @Override
@@ -306,6 +315,21 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     emitLimit.confirmLimit(reader.getPosition());
   }
 
+  private boolean isAheadOfRetained() {
+    return reader.getPosition() > retained.position() || getTrimBlock() > retained.trimBlock();
+  }
+
+  /** Returns the offset below which no epoch of this source or of a receiver needs the input. */
+  private long findCheckpointedOffset() {
+    return gaps.skipOmitted(Math.min(findFirstNeededOffset(), retained.position()));
+  }
+
+  /** A stopping source still reads up to its head, since an earlier epoch may have sent that. */
+  private long getReadLimit() {
+    long limit = Math.min(emitLimit.getLimit(), ruleSwitch.getReadLimit());
+    return isStopping ? Math.min(limit, initialHead) : limit;
+  }
+
   /**
    * A successor keeps the hot sets at its restored trim offset. It may discard later ones, and then
    * derives them again from the block before.
@@ -328,7 +352,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   /** Returns whether there may be more records to read at once. */
   private boolean readRecords(long nowNanos) {
     int blockLimit = isCurrent ? MAX_LIVE_BLOCKS_PER_STEP : 1;
-    long offsetLimit = Math.min(emitLimit.getLimit(), ruleSwitch.getReadLimit());
+    long offsetLimit = getReadLimit();
     for (int blockCount = 0; blockCount < blockLimit; blockCount++) {
       if ((sender.isStarted() && receivers.isMajorityBehind(nowNanos))
           || !reader.readRecords(offsetLimit, nowNanos)) {

@@ -53,6 +53,14 @@ public interface Task {
    */
   boolean prepareHandover(long requestNanos);
 
+  /**
+   * Prepares for the stop of the whole job, and returns how far that is. It is called around each
+   * step from then on. A source reads nothing beyond its head, and every task checkpoints at once.
+   */
+  default FinalCheckpoint prepareFinalCheckpoint() {
+    return FinalCheckpoint.COMPLETE;
+  }
+
   /** Adds the task's measurements to the collections of {@code statistics}. */
   void collectStatistics(TaskStatistics statistics);
 

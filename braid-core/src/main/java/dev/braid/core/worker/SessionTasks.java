@@ -5,10 +5,12 @@ import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.task.FinalCheckpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +75,8 @@ final class SessionTasks {
   }
 
   /** Returns what each event loop is to run in {@code state}, and withdraws all other tasks. */
-  List<List<TaskAssignment>> assignTasks(ClusterState state, int loopCount) {
+  List<List<TaskAssignment>> assignTasks(
+      ClusterState state, int loopCount, boolean isClusterStopping) {
     List<List<TaskAssignment>> loops = createLoopLists(loopCount);
     for (LocalTask task : List.copyOf(tasks.values())) {
       JobState job = state.findJob(task.placement.jobId());
@@ -92,7 +95,8 @@ final class SessionTasks {
                     current.task(),
                     current.epoch(),
                     current.isFenced(),
-                    current.isHandingOver()));
+                    current.isHandingOver(),
+                    isClusterStopping || job.needsFinalCheckpoint()));
       }
     }
     return loops;
@@ -122,6 +126,17 @@ final class SessionTasks {
       task.reportSequence = ++lastSequence;
       reports.put(lastSequence, truncateCause(report));
     }
+  }
+
+  /** Returns how many tasks with state have completed their final checkpoints. */
+  int countFinalCheckpoints() {
+    return (int)
+        reports.values().stream()
+            .filter(
+                report ->
+                    report.task().kind() != TaskKind.SINK
+                        && report.finalCheckpoint() == FinalCheckpoint.COMPLETE)
+            .count();
   }
 
   long getLastSequence() {

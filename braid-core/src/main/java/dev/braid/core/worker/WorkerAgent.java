@@ -1,5 +1,6 @@
 package dev.braid.core.worker;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlMessage.BrokenLinks;
@@ -23,6 +24,7 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.MajorityLease;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.placement.ClusterState;
@@ -39,6 +41,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +56,9 @@ import org.slf4j.LoggerFactory;
 public final class WorkerAgent {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerAgent.class);
   private static final int MAX_BROKEN_LINK_COUNT = 64;
+
+  /** Tasks resume after this time, in case whoever meant to stop the cluster was interrupted. */
+  private static final long SHUTDOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ControlEnvironment environment;
   private final StoreResources storeResources;
@@ -69,6 +75,7 @@ public final class WorkerAgent {
   private volatile @Nullable Session session;
   private boolean hasNewAssignments;
   private boolean isDrained;
+  private long shutdownDeadlineNanos = Clock.NEVER;
   private long sentReportSequence;
   private long nextHeartbeatNanos;
   private long nextStateRequestNanos;
@@ -152,8 +159,28 @@ public final class WorkerAgent {
     }
   }
 
+  /**
+   * Makes this worker's tasks stop reading and write final checkpoints. Call it until they have.
+   */
+  public ShutdownProgress prepareShutdown() {
+    hasNewAssignments |= shutdownDeadlineNanos == Clock.NEVER;
+    shutdownDeadlineNanos = environment.clock().getNanos() + SHUTDOWN_TIMEOUT_NANOS;
+    long clusterTaskCount =
+        state.listRunningJobs().stream()
+            .flatMap(job -> job.getTopology().listTasks().stream())
+            .filter(task -> task.kind() != TaskKind.SINK)
+            .count();
+    Session current = session;
+    return new ShutdownProgress(
+        current == null ? 0 : current.tasks().countFinalCheckpoints(), (int) clusterTaskCount);
+  }
+
   /** Hands out new assignments, sends what is due, and returns the next deadline on the clock. */
   public long step() {
+    if (environment.clock().getNanos() >= shutdownDeadlineNanos) {
+      shutdownDeadlineNanos = Clock.NEVER;
+      hasNewAssignments = true;
+    }
     Session current = session;
     if (current != null) {
       maybePublishAssignments(current);
@@ -274,7 +301,10 @@ public final class WorkerAgent {
     hasNewAssignments = false;
     List<JobPlacement> jobs = state.listRunningJobs();
     services.handleJobs(jobs);
-    List<List<TaskAssignment>> loops = current.tasks().assignTasks(state, registration.loopCount());
+    List<List<TaskAssignment>> loops =
+        current
+            .tasks()
+            .assignTasks(state, registration.loopCount(), shutdownDeadlineNanos != Clock.NEVER);
     List<List<PreloadAssignment>> preloads =
         current.tasks().assignPreloads(state, registration.loopCount());
     for (int loop = 0; loop < loops.size(); loop++) {

@@ -140,6 +140,8 @@ class RandomFaultTest {
     Runnable resume =
         () -> coordinator.submitJob(createSubmission(), Callback.of(job -> {}, failure -> {}));
     coordinator.cancelJob(
-        TestCluster.JOB_NAME, false, Callback.of(job -> resume.run(), failure -> resume.run()));
+        TestCluster.JOB_NAME,
+        CancelMode.CHECKPOINT,
+        Callback.of(job -> resume.run(), failure -> resume.run()));
   }
 }

@@ -145,9 +145,9 @@ final class TestCluster {
     return runOperation((coordinator, callback) -> coordinator.submitJob(submission, callback));
   }
 
-  JobTopology cancelJob(boolean deletesState) {
-    return runOperation(
-        (coordinator, callback) -> coordinator.cancelJob(JOB_NAME, deletesState, callback));
+  boolean cancelJob(boolean deletesState) {
+    CancelMode mode = deletesState ? CancelMode.DELETE_STATE : CancelMode.CHECKPOINT;
+    return runOperation((coordinator, callback) -> coordinator.cancelJob(JOB_NAME, mode, callback));
   }
 
   int drainWorker(String workerId) {

@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
@@ -9,6 +10,7 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.worker.WorkerAgent;
 import dev.braid.state.store.DiskCache;
 import dev.braid.state.store.StoreResources;
@@ -105,9 +107,11 @@ final class TestWorker extends TestProcess {
         epoch.isStopping = true;
         submitAction(STOP_DELAY_NANOS, () -> endEpoch(epoch, TaskState.STOPPED, null));
       } else if (!task.equals(epoch.assignment)) {
-        assertThat(task.isFenced()).as("a fence is never taken back").isTrue();
+        assertThat(task.isFenced() || !epoch.assignment.isFenced())
+            .as("a fence is never taken back")
+            .isTrue();
         epoch.assignment = task;
-        reportState(task, TaskState.RUNNING, null);
+        reportState(task, task.isFenced() ? TaskState.RUNNING : TaskState.RESTORING, null);
       }
     }
     assigned.forEach(
@@ -121,7 +125,16 @@ final class TestWorker extends TestProcess {
   }
 
   private void reportState(TaskAssignment task, TaskState state, String cause) {
-    TaskReport report = new TaskReport(task.jobId(), task.task(), task.epoch(), state, 7, cause);
+    TaskReport report =
+        new TaskReport(
+            task.jobId(),
+            task.task(),
+            task.epoch(),
+            state,
+            7,
+            cause,
+            Diagnosis.EXTERNAL,
+            FinalCheckpoint.of(task.needsFinalCheckpoint() && state == TaskState.RUNNING, true));
     submitAction(0, () -> agent.handleTaskReport(report));
   }
 

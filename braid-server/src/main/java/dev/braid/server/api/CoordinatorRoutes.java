@@ -1,6 +1,7 @@
 package dev.braid.server.api;
 
 import dev.braid.connectors.kafka.TopicAdministrator;
+import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.function.FunctionLibrary;
@@ -26,7 +27,7 @@ public final class CoordinatorRoutes {
   /** The usual time in which a coordinator learns of a job that another one has stored. */
   private static final long PROPAGATION_DELAY_MILLIS = 300;
 
-  private record Cancellation(String name, String state) {}
+  private record Cancellation(String name, String state, boolean hasFinalCheckpoint) {}
 
   record Drain(String worker, int taskCount) {}
 
@@ -107,14 +108,18 @@ public final class CoordinatorRoutes {
 
   private CompletableFuture<Response> cancelJob(Request request) {
     String name = request.getSegment(Routes.JOB);
-    boolean deletesState = request.getBooleanParameter("delete_state");
+    CancelMode modeWithState =
+        request.getBooleanParameter("force") ? CancelMode.FORCE : CancelMode.CHECKPOINT;
+    CancelMode mode =
+        request.getBooleanParameter("delete_state") ? CancelMode.DELETE_STATE : modeWithState;
     return access
-        .<JobTopology>runOperation(
-            (coordinator, callback) -> coordinator.cancelJob(name, deletesState, callback))
+        .<Boolean>runOperation(
+            (coordinator, callback) -> coordinator.cancelJob(name, mode, callback))
         .thenApply(
-            job ->
+            hasFinalCheckpoint ->
                 Response.ofJson(
-                    new Cancellation(name, Labels.formatEnum(JobStatus.State.CANCELLED))));
+                    new Cancellation(
+                        name, Labels.formatEnum(JobStatus.State.CANCELLED), hasFinalCheckpoint)));
   }
 
   private CompletableFuture<Response> listTasks(Request request) {

@@ -153,6 +153,7 @@ public final class WorkerNode {
     Router router = new Router();
     new WorkerRoutes(taskLoops, agent::getClusterState, runtime.client, runtime.httpExecutor)
         .addRoutes(router);
+    WorkerRoutes.addShutdownRoute(router, () -> heartbeatLoop.submitQuery(agent::prepareShutdown));
     List<EventLoop> loops = taskLoops.hostLoops().stream().map(HostLoop::loop).toList();
     SelfDrain drain = new SelfDrain(runtime.info.id(), runtime.client, agent::getClusterState);
     return runtime.startServing(router, loops, agent::isReady, drain::drainTasks);

@@ -18,6 +18,7 @@ public final class PromiseCheckers {
   private final NeverWrongChecker neverWrong;
   private final ExpiryChecker expiry;
   private final TaskFailureChecker taskFailure = new TaskFailureChecker();
+  private final FinalCheckpointChecker finalCheckpoint = new FinalCheckpointChecker();
   private final FencingChecker fencing = new FencingChecker();
   private @Nullable IsolationChecker isolation;
 
@@ -52,6 +53,7 @@ public final class PromiseCheckers {
     }
     neverWrong.checkObservation(observation);
     forwardOnly.checkObservation(observation);
+    finalCheckpoint.recordObservation(observation);
     if (isolation != null) {
       isolation.checkObservation(observation);
     }
@@ -88,6 +90,10 @@ public final class PromiseCheckers {
 
   public ExpiryChecker getExpiry() {
     return expiry;
+  }
+
+  public FinalCheckpointChecker getFinalCheckpoint() {
+    return finalCheckpoint;
   }
 
   public FencingChecker getFencing() {

@@ -3,8 +3,8 @@ package dev.braid.simulation.fault;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.Coordinator;
-import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.JobState;
 import dev.braid.simulation.Simulation;
 import dev.braid.simulation.runtime.SeededRandom;
@@ -30,7 +30,19 @@ final class JobResumption {
   void cancelJob() {
     simulation.getFaults().recordFault("cancel the job", 0);
     String name = simulation.getTopology().name();
-    callAnyCoordinator(coordinator -> coordinator.cancelJob(name, false, recordOutcome("cancel")));
+    callAnyCoordinator(
+        coordinator ->
+            coordinator.cancelJob(
+                name,
+                CancelMode.CHECKPOINT,
+                recordOutcome(
+                    "cancel",
+                    hasFinalCheckpoint -> {
+                      JobState job = coordinator.getClusterState().findJob(name);
+                      if (hasFinalCheckpoint && job != null) {
+                        simulation.getMonitor().deletePublishedInput(job);
+                      }
+                    })));
     if (!isSubmitting) {
       isSubmitting = true;
       scheduleSubmission();
@@ -53,9 +65,10 @@ final class JobResumption {
     callAnyCoordinator(
         coordinator -> {
           JobState job = coordinator.getClusterState().findJob(simulation.getTopology().name());
-          if (job != null && !job.isRunning()) {
+          if (job != null && !job.isReadingInput()) {
             coordinator.submitJob(
-                simulation.createSubmission(job.getTopology().plan()), recordOutcome("resume"));
+                simulation.createSubmission(job.getTopology().plan()),
+                recordOutcome("resume", topology -> {}));
           }
         });
     scheduleSubmission();
@@ -65,10 +78,13 @@ final class JobResumption {
     random.chooseElement(simulation.getCluster().listCoordinators()).callCoordinator(operation);
   }
 
-  private Callback<JobTopology> recordOutcome(String operation) {
+  private <T> Callback<T> recordOutcome(String operation, Consumer<T> onSuccess) {
     Trace trace = simulation.getContext().trace();
     return Callback.of(
-        topology -> trace.recordEvent("operator", operation + " succeeded"),
+        result -> {
+          trace.recordEvent("operator", operation + " succeeded");
+          onSuccess.accept(result);
+        },
         failure -> trace.recordEvent("operator", operation + " failed: " + failure.getMessage()));
   }
 }

@@ -1,0 +1,21 @@
+package dev.braid.core.task;
+
+/**
+ * How far a task's checkpoints cover its output while its job is about to stop. Once every task of
+ * the job reports {@link #COMPLETE}, a restart needs none of the input that the job has read.
+ */
+public enum FinalCheckpoint {
+  /** No final checkpoint was requested, or the task has progress that is not saved. */
+  PENDING,
+  /** Both retained checkpoints hold all that the task has, but it waits for other tasks. */
+  SAVED,
+  /** They also cover all that any epoch has published. A source's receivers have saved it too. */
+  COMPLETE;
+
+  public static FinalCheckpoint of(boolean isSaved, boolean coversOutput) {
+    if (!isSaved) {
+      return PENDING;
+    }
+    return coversOutput ? COMPLETE : SAVED;
+  }
+}

@@ -1,0 +1,205 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.CancelMode;
+import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.worker.WorkerAgent;
+import dev.braid.simulation.cluster.CoordinatorProcess;
+import dev.braid.simulation.runtime.Interceptor;
+import dev.braid.simulation.runtime.RemoteService;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Cancellations under faults. Kafka then deletes all that was published, and the job resumes. */
+class CancelScheduleTest {
+  private final ScriptedJob job =
+      new ScriptedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+  private final Simulation simulation = job.simulation;
+  private final String name = simulation.getTopology().name();
+  private final CoordinatorProcess observer = simulation.getCluster().listCoordinators().get(2);
+  private final List<Object> outcomes = new ArrayList<>();
+
+  @BeforeEach
+  void publishEvents() {
+    simulation.getMonitor().enableRetention();
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE + 3);
+    job.runWithLoad(SECOND);
+    job.readUntilKeyIsCurrent();
+  }
+
+  @Test
+  void cancellationCompletesWhileEventsKeepArriving() {
+    requestCancellation(CancelMode.CHECKPOINT);
+    job.runWithLoad(2 * SECOND, 20 * MILLISECOND);
+
+    assertThat(outcomes).containsExactly(true);
+    deletePublishedInput();
+    assertResumes();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SOURCE, 0",
+    "SOURCE, 250",
+    "PARTIAL, 0",
+    "PARTIAL, 250",
+    "AGGREGATE, 0",
+    "AGGREGATE, 250",
+    "AGGREGATE, 500",
+    "SINK, 0"
+  })
+  void workerDiesDuringTheCancellation(TaskKind kind, int delayMillis) {
+    TaskId task =
+        switch (kind) {
+          case SOURCE -> ScriptedJob.SOURCE;
+          case PARTIAL -> job.partials.get(0);
+          case AGGREGATE -> job.owner;
+          case SINK -> job.sink;
+        };
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(delayMillis * MILLISECOND);
+    job.faults.crashNode(job.getMachine(task), true);
+
+    assertThat(waitForOutcome()).isEqualTo(true);
+    deletePublishedInput();
+    assertResumes();
+  }
+
+  @Test
+  void allTasksAndACoordinatorFailBeforeAnyFinalCheckpointIsStored() {
+    var writes = holdCheckpoints();
+    requestCancellation(CancelMode.CHECKPOINT);
+    job.runUntilHeld(writes);
+    job.faults.crashNode("coordinator-0", true);
+    var offsets = job.holdKafkaRequests(ScriptedJob.SOURCE, "listOffsets");
+    simulation.runFor(100 * MILLISECOND);
+    job.restartTasks(simulation.getTopology().listTasks().toArray(TaskId[]::new));
+    writes.dropItems();
+    simulation.runFor(5 * SECOND);
+    assertThat(outcomes).as("outcomes while a source does not know its head").isEmpty();
+    offsets.releaseItems();
+
+    assertThat(waitForOutcome()).isEqualTo(true);
+    deletePublishedInput();
+    assertResumes();
+  }
+
+  @Test
+  void cancellationOutlastsItsRequestWhileTheStoreIsSlow() {
+    var writes = job.holdStoreRequests(job.owner, "put", "");
+    requestCancellation(CancelMode.CHECKPOINT);
+
+    assertThat(waitForOutcome())
+        .asString()
+        .contains("final checkpoint of " + simulation.getTopology().getTaskName(job.owner));
+    assertThat(observer.findJobState(name)).isEqualTo(JobStatus.State.CANCELLING);
+    writes.releaseItems();
+    simulation.runUntil(
+        "the job is cancelled", () -> observer.findJobState(name) == JobStatus.State.CANCELLED);
+    deletePublishedInput();
+    assertResumes();
+  }
+
+  @Test
+  void olderCheckpointCoversThePublishedEventsToo() {
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runUntil(
+        "the owner writes a checkpoint", () -> !job.listStoreRequests(job.owner, "put").isEmpty());
+    simulation.runFor(20 * MILLISECOND);
+    var writes = job.holdStoreRequests(job.owner, "put", "");
+    simulation.runFor(3 * SECOND);
+    assertThat(outcomes).as("outcomes before the second checkpoint").isEmpty();
+    writes.releaseItems();
+
+    assertThat(waitForOutcome()).isEqualTo(true);
+    deletePublishedInput();
+    assertThat(job.faults.corruptNewestCheckpoint(job.owner)).isTrue();
+    assertThat(job.faults.corruptNewestCheckpoint(ScriptedJob.SOURCE)).isTrue();
+    assertResumes();
+  }
+
+  @Test
+  void forcedCancellationEndsTheWaitAndReportsNoFinalCheckpoint() {
+    var writes = holdCheckpoints();
+    requestCancellation(CancelMode.CHECKPOINT);
+    job.runUntilHeld(writes);
+    requestCancellation(CancelMode.FORCE);
+    simulation.runFor(SECOND);
+
+    assertThat(outcomes).containsExactly(false, false);
+    writes.dropItems();
+    assertResumes();
+  }
+
+  @Test
+  void jobContinuesIfTheClusterDoesNotStopAfterItsFinalCheckpoints() {
+    simulation
+        .getCluster()
+        .listWorkers()
+        .forEach(worker -> worker.callAgent(WorkerAgent::prepareShutdown));
+    simulation.runFor(3 * SECOND);
+    long position = job.getInputLog().getEndOffset();
+    job.runWithLoad(SECOND);
+
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION)).isEqualTo(position);
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.CHECKPOINTED_OFFSET))
+        .isEqualTo(position);
+    expectNewEpochs();
+    job.assertConverges();
+  }
+
+  private Interceptor<RemoteService.Request>.Hold holdCheckpoints() {
+    return simulation
+        .getBucket()
+        .getService()
+        .getInterceptor()
+        .holdItems(
+            request -> request.operation().equals("put") && request.target().startsWith("jobs/"));
+  }
+
+  private void requestCancellation(CancelMode mode) {
+    observer.callCoordinator(
+        coordinator ->
+            coordinator.cancelJob(name, mode, Callback.of(outcomes::add, outcomes::add)));
+  }
+
+  private Object waitForOutcome() {
+    simulation.runUntil("the cancellation ends", () -> !outcomes.isEmpty());
+    return outcomes.get(0);
+  }
+
+  private void deletePublishedInput() {
+    observer.callCoordinator(
+        coordinator ->
+            simulation
+                .getMonitor()
+                .deletePublishedInput(coordinator.getClusterState().findJob(name)));
+    simulation.runFor(10 * MILLISECOND);
+    assertThat(job.getInputLog().getStartOffset()).isGreaterThan(3 * ScriptedJob.BLOCK_SIZE);
+  }
+
+  private void expectNewEpochs() {
+    simulation.getTopology().listTasks().forEach(simulation.getCheckers().getScope()::addTask);
+  }
+
+  private void assertResumes() {
+    expectNewEpochs();
+    observer.callCoordinator(
+        coordinator ->
+            coordinator.resumeJob(
+                simulation.getTopology(), Callback.of(outcomes::add, outcomes::add)));
+    job.runWithLoad(SECOND);
+    job.assertConverges();
+  }
+}

@@ -1,0 +1,38 @@
+# Final checkpoints
+
+## The problem
+
+Tasks publish from memory and checkpoint every 30 to 60 s. A cancellation only withdrew the tasks, which is a crash of all of them, so
+the job relied on Kafka to keep the input since its last checkpoints. A running job needs that input for a minute. A cancelled one needed it
+for as long as it stayed cancelled. After 1,000 payments, a cancellation and a deletion of the records, 780 published payments were gone.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Reuse the handover: each task stores one checkpoint and stops | Tasks stop at different offsets, so one still needs input that another has published. A worker that dies takes its share along. One checkpoint leaves the fallback behind. |
+| The coordinator stores a stop offset for each partition | It must be at least all that a source has sent, and sources keep sending until they hear of it. That takes the same round of reports, and 1,000 more offsets in the state. |
+| **A stored phase in which tasks still run, but sources stop at their heads** | Chosen. R7's head is already at least all that any epoch has sent, so a recovery during the phase needs no new rule. |
+
+## The protocol
+
+In the phase `CHECKPOINTING`, a source reads only up to its head. Each task checkpoints until both of its retained checkpoints hold its
+current offsets. A receiver reports `COMPLETE` once it has also passed its barrier, and a source once it has reached its head and all its
+receivers have acknowledged that position (R3, R11). An epoch never reads again after it has seen the phase, so a source's report stays
+true. The coordinator counts only reports of current epochs, and the compare-and-swap that stops the job fails if one has changed.
+
+For that reason a resumption cannot abort the phase: a stale `COMPLETE` of the first cancellation could end a second one. It waits.
+
+Sinks do not take part. Their unconfirmed keys are in the owners' checkpoints (R10), and waiting for them would make a blocked sink
+block the cancellation, which is what an operator tries first.
+
+A failed task never reports. Refusing the cancellation would save nothing, because its memory is gone and retention goes on either way. So the
+others report `SAVED` when their own state is stored, the job stops, and the reply says that the state is incomplete.
+
+A source that restarts during the phase reads up to Kafka's end offset, or to its predecessor's emit limit. The first can be a whole backlog.
+
+## Stopping a cluster
+
+`cluster down` had the same fault. A stored phase does not suit it, since the jobs must run again when the nodes start. It therefore sets
+the same flag in each worker's memory, through an internal route, and waits until the workers' counts of complete tasks add up. If the command is
+interrupted, the flag expires after 30 s and the tasks restart with new epochs.
