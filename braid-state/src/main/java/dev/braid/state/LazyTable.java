@@ -65,6 +65,9 @@ public interface LazyTable {
    */
   KeyScan scanKeys(int word, long sinceNanos);
 
+  /** Starts a scan that returns at least every key of the checkpoints that are stored by now. */
+  KeyScan scanAllKeys();
+
   /**
    * Starts to read the page that begins at {@code fromHash}. It also lists the keys of the {@link
    * ResidentTable}. It has at most {@code maxRowCount} rows and about 1 MiB, except that keys with

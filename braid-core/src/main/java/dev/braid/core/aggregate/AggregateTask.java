@@ -4,18 +4,14 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.channel.DeltaFrame;
-import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
-import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowReceiver;
-import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.JobPlan;
-import dev.braid.core.plan.RowLayout;
 import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadServer;
@@ -23,15 +19,11 @@ import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
-import dev.braid.state.Horizon;
 import dev.braid.state.KeyTime;
-import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -39,23 +31,18 @@ import org.jspecify.annotations.Nullable;
  * Owns a hash range of one view. It applies the sources' deltas and its partial tasks' rows, and,
  * once it has passed its barrier (R7), answers reads and feeds the sinks.
  */
-public final class AggregateTask
-    implements Task, RowReceiver.Listener, Checkpointer.Subject, WindowExpiry.Owner {
+public final class AggregateTask implements Task, Checkpointer.Subject, WindowExpiry.Owner {
   private final TaskContext context;
-  private final RowLayout rowLayout;
-  private final LazyTable table;
+
   private final Slots slots;
   private final @Nullable WindowExpiry expiry;
   private final OwnedRows ownedRows;
   private final DeltaReceiver deltas;
-  private final List<TaskId> candidates;
+  private final PartialInput partialInput;
   private final RowReceiver partials;
-  private final PartialResets resets;
   private final SinkOutput[] outputs;
   private final Checkpointer checkpointer;
   private final PageServer pages;
-  private final BitSet edgesAwaitingSnapshot = new BitSet();
-  private final long[] partialCompleteThroughMillis;
 
   private long completeThroughMillis;
   private long completeThroughExpiryNanos;
@@ -66,29 +53,26 @@ public final class AggregateTask
     OwnedRowLayout layout = OwnedRowLayout.of(plan, view);
     Optional<ByteReader> metadata = Checkpointer.openMetadata(store);
     this.context = context;
-    this.rowLayout = layout.view();
-    this.table = store.getLazyTable();
-    this.candidates = context.getRouter().listCandidates(context.getId());
-    this.slots = new Slots(store.getResidentTable(), layout.view(), candidates.size());
+    this.slots =
+        new Slots(
+            store,
+            plan.views().get(view),
+            layout,
+            context.getRouter().listCandidates(context.getId()));
     this.expiry =
         plan.views()
             .get(view)
             .findExpiringWindow()
             .map(window -> new WindowExpiry(context, store, slots, this, window, metadata))
             .orElse(null);
-    this.ownedRows = new OwnedRows(table, slots, layout, expiry);
+    this.ownedRows = new OwnedRows(store.getLazyTable(), slots, layout, expiry);
     this.deltas =
         new DeltaReceiver(
             context, store, metadata, entries -> ownedRows.mergeDeltas(entries, this::queueRow));
-    this.partials = new RowReceiver(context, candidates, this);
-    this.resets =
-        new PartialResets(
-            candidates,
-            ownedRows,
-            metadata.filter(
-                unused ->
-                    Checkpointer.getMetadataVersion(store) >= Checkpointer.PARTIAL_RESETS_VERSION));
-    resets.applyResets(context.getTopology().repairs());
+    slots.restoreFrom(metadata);
+    slots.applyResets(context.getTopology().repairs());
+    this.partialInput = new PartialInput(context, store, slots, expiry, this::queueRow, metadata);
+    this.partials = partialInput.getReceiver();
     int[] sinks = OwnedRowLayout.listSinks(plan, view);
     this.outputs = new SinkOutput[sinks.length];
     Arrays.setAll(
@@ -99,8 +83,6 @@ public final class AggregateTask
             context.getServices().outbox(),
             context.createHeader(MessageType.PAGE_REPLY),
             ownedRows);
-    this.partialCompleteThroughMillis = new long[candidates.size()];
-    edgesAwaitingSnapshot.set(0, candidates.size());
   }
 
   @Override
@@ -126,34 +108,6 @@ public final class AggregateTask
   }
 
   @Override
-  public void handleFrame(int edge, RowFrame frame) {
-    int candidate = candidates.indexOf(partials.getSender(edge));
-    if (expiry != null) {
-      expiry.handleReport(candidate, Objects.requireNonNull(frame.expiry()));
-    }
-    EntryCodec.readEntries(
-        frame.rows(),
-        rowLayout,
-        (key, offset, length, value, blobs) -> {
-          if ((expiry == null || !expiry.isSealed(key, offset, length))
-              && slots.replaceSlot(
-                  candidate, key, offset, length, value, blobs, frame.mayDecrease())
-              && outputs.length > 0) {
-            queueRow(table.acquireRow(key, offset, length), key, offset, length);
-          }
-        });
-    if (frame.isSnapshotComplete()) {
-      edgesAwaitingSnapshot.clear(edge);
-    }
-    if (frame.completeThroughMillis() > 0) {
-      partialCompleteThroughMillis[edge] = frame.completeThroughMillis();
-    }
-    if (!frame.isNotice()) {
-      partials.confirmFrame(edge, frame);
-    }
-  }
-
-  @Override
   public void handleNotice(int partition, DeltaFrame notice, SourceProgress progress) {
     deltas.handleFrame(partition, notice, progress);
   }
@@ -161,13 +115,13 @@ public final class AggregateTask
   @Override
   public void handlePlacement() {
     deltas.handlePlacement();
-    resets.applyResets(context.getTopology().repairs());
+    slots.applyResets(context.getTopology().repairs());
     partials.handlePlacement();
   }
 
   @Override
   public long step(long nowNanos) {
-    long deadline = Math.min(deltas.step(nowNanos), partials.step(nowNanos));
+    long deadline = Math.min(partialInput.step(nowNanos), deltas.step(nowNanos));
     if (expiry != null) {
       deadline = Math.min(deadline, expiry.step(nowNanos));
     }
@@ -185,7 +139,7 @@ public final class AggregateTask
 
   @Override
   public boolean isPublishing() {
-    return deltas.hasPassedBarrier() && edgesAwaitingSnapshot.isEmpty();
+    return deltas.hasPassedBarrier() && partialInput.hasAllSnapshots();
   }
 
   @Override
@@ -207,7 +161,7 @@ public final class AggregateTask
   public void collectStatistics(TaskStatistics statistics) {
     deltas.collectStatistics(statistics);
     checkpointer.collectStatistics(statistics);
-    statistics.values().put(TaskMetric.SPLIT_ROWS, (long) slots.countKeys());
+    statistics.values().put(TaskMetric.SPLIT_ROWS, slots.countKeys());
     if (expiry != null) {
       expiry.collectStatistics(statistics);
     }
@@ -237,11 +191,6 @@ public final class AggregateTask
   }
 
   @Override
-  public long getHorizonMillis() {
-    return expiry == null ? Horizon.NO_TIME : expiry.getHorizonMillis();
-  }
-
-  @Override
   public long getInputProgressMillis() {
     return deltas.getProgressMillis();
   }
@@ -259,7 +208,8 @@ public final class AggregateTask
       expiry.captureMetadata(metadata);
     }
     deltas.captureMetadata(metadata);
-    resets.captureMetadata(metadata);
+    slots.captureMetadata(metadata);
+    partialInput.captureMetadata(metadata);
     // These stay last, because a sink that is added later appends its section.
     for (SinkOutput output : outputs) {
       output.captureMetadata(metadata);
@@ -304,8 +254,8 @@ public final class AggregateTask
     if (nowNanos >= completeThroughExpiryNanos) {
       completeThroughExpiryNanos = nowNanos + context.getSettings().flushIntervalNanos();
       long minimum =
-          Arrays.stream(partialCompleteThroughMillis)
-              .reduce(deltas.computeCompleteThroughMillis(), Math::min);
+          Math.min(
+              partialInput.computeCompleteThroughMillis(), deltas.computeCompleteThroughMillis());
       completeThroughMillis = minimum > 0 ? minimum : completeThroughMillis;
     }
     return completeThroughMillis;

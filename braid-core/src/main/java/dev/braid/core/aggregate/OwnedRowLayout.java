@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /**
  * A row of an owner's table: the view's words, then a mark for each of the view's sinks. A mark
  * counts the changes that were spilled since the row was last sent to that sink (see {@link
- * SpilledRows}).
+ * SpilledRows}). After the view's blobs, a split key has its {@link SlotList}.
  *
  * @param addedMarkCount how many of the marks belong to sinks that are {@link SinkPlan#addedLater}
  */
@@ -21,11 +21,6 @@ public record OwnedRowLayout(RowLayout view, int markCount, int addedMarkCount)
     long addedCount =
         Arrays.stream(sinks).mapToObj(plan.sinks()::get).filter(SinkPlan::addedLater).count();
     return new OwnedRowLayout(plan.views().get(view).layout(), sinks.length, (int) addedCount);
-  }
-
-  /** Returns the layout with which the view was created. */
-  public OwnedRowLayout omitAddedMarks() {
-    return new OwnedRowLayout(view, markCount - addedMarkCount, 0);
   }
 
   @Override
@@ -55,11 +50,18 @@ public record OwnedRowLayout(RowLayout view, int markCount, int addedMarkCount)
 
   @Override
   public int getBlobCount() {
+    return view.getBlobCount() + 1;
+  }
+
+  @Override
+  public int getRequiredBlobCount() {
     return view.getBlobCount();
   }
 
   @Override
   public byte[] mergeBlob(int index, byte[] left, byte[] right) {
-    return view.mergeBlob(index, left, right);
+    return index < view.getBlobCount()
+        ? view.mergeBlob(index, left, right)
+        : SlotList.selectNewerBlob(left, right);
   }
 }

@@ -16,7 +16,6 @@ import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The values of an owner's keys: its own aggregate of each key, merged with the key's slots. */
@@ -34,6 +33,7 @@ final class OwnedRows implements PageServer.Rows {
   private final ByteWriter keyBuffer = new ByteWriter();
   private final long[] rowBuffer;
   private final byte[][] blobBuffer;
+  private final byte[][] resultBlobs;
   private final EntryGroup deltas;
   private final long[] hashes = new long[EntryGroup.CAPACITY];
 
@@ -44,8 +44,9 @@ final class OwnedRows implements PageServer.Rows {
     this.slots = slots;
     this.viewWidth = layout.view().getWidth();
     this.rowBuffer = new long[layout.getWidth()];
-    this.deltas = new EntryGroup(viewWidth, layout.getWidth(), layout.getBlobCount());
+    this.deltas = new EntryGroup(viewWidth, layout.getWidth(), layout.view().getBlobCount());
     this.viewLayout = layout.view();
+    this.resultBlobs = Blobs.createBlobs(viewLayout.getBlobCount());
     this.blobBuffer = Blobs.createBlobs(layout.getBlobCount());
   }
 
@@ -80,32 +81,12 @@ final class OwnedRows implements PageServer.Rows {
     return totalCount;
   }
 
-  void visitSplitKeys(Consumer<byte[]> visitor) {
-    slots.visitKeys(visitor);
-  }
-
-  /**
-   * Moves the values of one candidate's slots into the owner's own aggregates. No result changes.
-   */
-  void absorbSlots(int candidate) {
-    ByteWriter entry = new ByteWriter();
-    slots.visitKeys(
-        key -> {
-          entry.clear();
-          slots.takeSlot(candidate, key, entry);
-          mergeDeltas(
-              new ByteReader(entry.getArray(), 0, entry.size()),
-              null,
-              (row, bytes, offset, length) -> {});
-        });
-  }
-
   private void mergeDelta(int index, byte[] keys, ChangeListener listener) {
     int offset = deltas.getKeyOffset(index);
     int length = deltas.getKeyLength(index);
     long[] delta = deltas.getValue(index);
     int row = table.mergeRow(hashes[index], keys, offset, length, delta);
-    if (blobBuffer.length > 0) {
+    if (resultBlobs.length > 0) {
       table.mergeBlobs(row, deltas.getBlobs(index));
     }
     if (delta[RowLayout.VERSION] > 1) {
@@ -156,15 +137,14 @@ final class OwnedRows implements PageServer.Rows {
         expiry == null
             ? taskCompleteThroughMillis
             : expiry.limitCompleteThrough(key, taskCompleteThroughMillis);
-    int candidateMask = slots.mergeSlots(key, 0, key.length, words, blobs);
-    viewLayout.computeResults(blobs);
+    int candidateMask = computeResult(words, blobs);
     return words[RowLayout.VERSION] == 0
         ? new ReadResult(
             ReadResult.Status.ABSENT, new long[0], Blobs.NONE, completeThroughMillis, 0)
         : new ReadResult(
             ReadResult.Status.OK,
             Arrays.copyOf(words, viewWidth),
-            blobs.length == 0 ? Blobs.NONE : blobs.clone(),
+            resultBlobs.length == 0 ? Blobs.NONE : resultBlobs.clone(),
             completeThroughMillis,
             candidateMask);
   }
@@ -186,10 +166,9 @@ final class OwnedRows implements PageServer.Rows {
       return false;
     }
     table.readBlobs(row, blobBuffer);
-    slots.mergeSlots(keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, blobBuffer);
-    viewLayout.computeResults(blobBuffer);
+    computeResult(rowBuffer, blobBuffer);
     EntryCodec.writeEntry(
-        entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, viewWidth, blobBuffer);
+        entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, viewWidth, resultBlobs);
     if (rowBuffer[viewWidth + mark] != clearedValue) {
       addToMark(
           mark,
@@ -208,6 +187,17 @@ final class OwnedRows implements PageServer.Rows {
 
   @Nullable WindowExpiry getExpiry() {
     return expiry;
+  }
+
+  /**
+   * Turns a whole row into the published {@code words} and {@link #resultBlobs}. Returns the result
+   * of {@link Slots#mergeSlots}.
+   */
+  private int computeResult(long[] words, byte[][] rowBlobs) {
+    System.arraycopy(rowBlobs, 0, resultBlobs, 0, resultBlobs.length);
+    int candidateMask = slots.mergeSlots(rowBlobs, words, resultBlobs);
+    viewLayout.computeResults(resultBlobs);
+    return candidateMask;
   }
 
   private boolean isExpired(byte[] key, int length) {

@@ -3,97 +3,107 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.ExpiryReport;
-import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.WindowKey;
 import dev.braid.state.Horizon;
 import dev.braid.state.KeyTime;
-import dev.braid.state.ResidentTable;
-import it.unimi.dsi.fastutil.ints.IntList;
+import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** A partial task's copy of each owner's horizon, and the number of its events below it (R13). */
 final class PartialExpiry {
+  private final TaskStore store;
   private final KeyTime windowEnd;
+  private final LongSupplier progressMillis;
 
-  /** By edge: what the owner has reported, and up to where the task has removed its rows. */
+  /** By edge: what the owner has reported, and up to where the task has discarded its rows. */
   private final long[] reportedHorizons;
 
   private final long[] appliedHorizons;
   private final long[] discardedCounts;
-  private long highestAppliedHorizon;
 
-  /** How many of the two retained checkpoints hold rows that have been removed since. */
-  private int outdatedCheckpointCount;
+  /** By edge, the number of events in the rows above the applied horizon. */
+  private final WindowCounts eventCounts;
 
-  PartialExpiry(WindowPlan window, int edgeCount, Optional<ByteReader> metadata) {
+  private long storeHorizonMillis = Horizon.NO_TIME;
+  private boolean hasUnconfirmedCheckpoint;
+
+  PartialExpiry(
+      TaskStore store,
+      WindowPlan window,
+      int edgeCount,
+      LongSupplier progressMillis,
+      Optional<ByteReader> metadata) {
     long[] noHorizons = new long[edgeCount];
     Arrays.fill(noHorizons, Horizon.NO_TIME);
+    this.store = store;
+    this.progressMillis = progressMillis;
     windowEnd = WindowKey.createEndParser(window);
     appliedHorizons = metadata.map(ByteReader::readSizedWords).orElse(noHorizons);
     discardedCounts = metadata.map(ByteReader::readSizedWords).orElse(new long[edgeCount]);
     reportedHorizons = appliedHorizons.clone();
-    highestAppliedHorizon = Arrays.stream(appliedHorizons).reduce(Horizon.NO_TIME, Math::max);
+    eventCounts = new WindowCounts(window, edgeCount);
+    ResidentRowMigration.selectLazyRowFields(store, metadata).ifPresent(eventCounts::restoreFrom);
   }
 
   void captureMetadata(ByteWriter metadata) {
     metadata.writeSizedWords(appliedHorizons);
     metadata.writeSizedWords(discardedCounts);
-    outdatedCheckpointCount = Math.max(0, outdatedCheckpointCount - 1);
+    eventCounts.writeTo(metadata);
+    hasUnconfirmedCheckpoint = true;
+  }
+
+  void handleConfirmation() {
+    hasUnconfirmedCheckpoint = false;
   }
 
   boolean hasExpiredObjects() {
-    return outdatedCheckpointCount > 0;
+    return store.hasExpiredObjects();
   }
 
   void recordHorizon(int edge, long horizonMillis) {
     reportedHorizons[edge] = Math.max(reportedHorizons[edge], horizonMillis);
   }
 
-  boolean hasNewHorizons() {
-    return !Arrays.equals(reportedHorizons, appliedHorizons);
-  }
-
-  /** Applies the reported horizons, and returns the result of {@link ResidentTable#removeRows}. */
-  int[] removeExpiredRows(ResidentTable table, IntList rowEdges, long[] rowBuffer) {
-    System.arraycopy(reportedHorizons, 0, appliedHorizons, 0, appliedHorizons.length);
-    highestAppliedHorizon = Arrays.stream(appliedHorizons).reduce(Horizon.NO_TIME, Math::max);
-    ByteWriter key = new ByteWriter();
-    int[] newNumbers =
-        table.removeRows(
-            row -> {
-              key.clear();
-              table.copyKey(row, key);
-              table.readRow(row, rowBuffer);
-              return discardIfExpired(
-                  rowEdges.getInt(row),
-                  key.getArray(),
-                  0,
-                  key.size(),
-                  rowBuffer[RowLayout.VERSION]);
-            });
-    if (table.getRowCount() < newNumbers.length) {
-      outdatedCheckpointCount = 2;
-    }
-    return newNumbers;
-  }
-
-  /** Returns false for most live keys, without a search for their owner. */
-  boolean mayBeExpired(byte[] key, int offset, int length) {
-    return windowEnd.getTime(key, offset, length) <= highestAppliedHorizon;
-  }
-
   /**
-   * Returns whether the key has expired at the owner on {@code edge}, and if so counts its events.
+   * Counts the events below the reported horizons as discarded, and returns whether a horizon has
+   * risen. The store removes the rows that have expired at every owner's horizon.
    */
-  boolean discardIfExpired(int edge, byte[] key, int offset, int length, long eventCount) {
-    boolean isExpired = windowEnd.getTime(key, offset, length) <= appliedHorizons[edge];
-    discardedCounts[edge] += isExpired ? eventCount : 0;
-    return isExpired;
+  boolean applyHorizons() {
+    boolean hasRisen = !Arrays.equals(reportedHorizons, appliedHorizons);
+    for (int edge = 0; hasRisen && edge < appliedHorizons.length; edge++) {
+      appliedHorizons[edge] = reportedHorizons[edge];
+      discardedCounts[edge] += eventCounts.takeCount(edge, appliedHorizons[edge]);
+    }
+    long lowestHorizon = Arrays.stream(appliedHorizons).min().orElse(Horizon.NO_TIME);
+    // A manifest that is being written must reference every row above the horizons in its metadata.
+    if (lowestHorizon > storeHorizonMillis && !hasUnconfirmedCheckpoint) {
+      storeHorizonMillis = lowestHorizon;
+      store.expireRows(new Horizon(windowEnd, lowestHorizon));
+    }
+    return hasRisen;
   }
 
-  ExpiryReport createReport(int edge, long progressMillis) {
-    return new ExpiryReport(progressMillis, appliedHorizons[edge], discardedCounts[edge]);
+  /** Returns whether the key has expired at the owner on {@code edge}. */
+  boolean isExpired(int edge, byte[] key, int offset, int length) {
+    return windowEnd.getTime(key, offset, length) <= appliedHorizons[edge];
+  }
+
+  /** Counts {@code eventCount} events of the key, and returns whether its row takes them. */
+  boolean admitEvents(int edge, byte[] key, int offset, int length, long eventCount) {
+    boolean isExpired = isExpired(edge, key, offset, length);
+    long[] counts = isExpired ? discardedCounts : eventCounts.getCounts(key, offset, length);
+    counts[edge] += eventCount;
+    return !isExpired;
+  }
+
+  /** {@code isDrained} tells that the owner has been sent every change. */
+  ExpiryReport createReport(int edge, boolean isDrained) {
+    return new ExpiryReport(
+        isDrained ? progressMillis.getAsLong() : Horizon.NO_TIME,
+        appliedHorizons[edge],
+        discardedCounts[edge]);
   }
 }

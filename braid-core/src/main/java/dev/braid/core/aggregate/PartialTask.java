@@ -5,14 +5,11 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.EntryCodec;
-import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowSender;
-import dev.braid.core.edge.UnconfirmedRows;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.RowLayout;
@@ -21,56 +18,60 @@ import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
-import dev.braid.state.Horizon;
-import dev.braid.state.ResidentTable;
+import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
-import dev.braid.state.table.Blobs;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Accumulates a share of the events of hot keys, and sends each key's whole value to its owner
- * (R9). On each new subscription the owner gets all its rows, so nothing about owners is saved.
+ * (R9). Cold rows leave memory like an owner's. An owner states in its subscription which changes
+ * it has, so nothing about owners is saved.
  */
-public final class PartialTask implements Task, UnconfirmedRows.Table, Checkpointer.Subject {
+public final class PartialTask implements Task, Checkpointer.Subject {
   private final TaskContext context;
-  private final RowLayout layout;
-  private final ResidentTable table;
+  private final PartialRowLayout layout;
+  private final LazyTable table;
   private final DeltaReceiver deltas;
+  private final @Nullable PartialExpiry expiry;
+  private final ChangeLog changes;
+  private final PartialOutput output;
   private final RowSender owners;
   private final Checkpointer checkpointer;
-  private final @Nullable PartialExpiry expiry;
-
-  /** The edge to the owner of each row. */
-  private final IntArrayList rowEdges = new IntArrayList();
-
-  private final ByteWriter keyBuffer = new ByteWriter();
-  private final long[] rowBuffer;
-  private final byte[][] blobBuffer;
+  private final long[] deltaBuffer;
   private long nextFlushNanos;
 
   public PartialTask(TaskContext context, TaskStore store) {
     this.context = context;
     ViewPlan view = context.getTopology().plan().views().get(context.getId().stage());
-    this.layout = view.layout();
-    this.table = store.getResidentTable();
-    this.rowBuffer = new long[layout.getWidth()];
-    this.blobBuffer = Blobs.createBlobs(layout.getBlobCount());
-    this.owners = new RowSender(context, context.getRouter().listOwners(context.getId()), this);
+    List<TaskId> ownerIds = context.getRouter().listOwners(context.getId());
+    this.layout = PartialRowLayout.of(context.getTopology().plan(), context.getId().stage());
+    this.table = store.getLazyTable();
+    this.deltaBuffer = new long[layout.getWidth()];
     Optional<ByteReader> metadata = Checkpointer.openMetadata(store);
     this.deltas =
         new DeltaReceiver(
             context,
             store,
             metadata,
-            entries -> EntryCodec.readEntries(entries, layout, this::applyDelta));
+            entries -> EntryCodec.readEntries(entries, layout.view(), this::applyDelta));
     this.expiry =
         view.findExpiringWindow()
-            .map(window -> new PartialExpiry(window, owners.getEdgeCount(), metadata))
+            .map(
+                window ->
+                    new PartialExpiry(
+                        store, window, ownerIds.size(), deltas::getProgressMillis, metadata))
             .orElse(null);
+    this.changes =
+        new ChangeLog(
+            context.getEpoch(),
+            context.getSettings(),
+            ResidentRowMigration.selectLazyRowFields(store, metadata));
+    this.output = new PartialOutput(context, store, ownerIds, layout, changes, expiry);
+    this.owners = output.getSender();
     this.checkpointer = new Checkpointer(context, store, this);
-    assignNewRows();
+    ResidentRowMigration.drainRows(store, layout.view(), 1, this::applyDelta);
   }
 
   @Override
@@ -83,11 +84,7 @@ public final class PartialTask implements Task, UnconfirmedRows.Table, Checkpoin
     switch (message.header().type()) {
       case DELTA_FRAME -> deltas.handleFrame(message);
       case REPLAY_REFUSAL -> deltas.handleRefusal(message);
-      case ROW_STATUS -> {
-        if (owners.handleStatus(message, isPublishing())) {
-          queueSnapshot(owners.findEdge(message.header().sender()));
-        }
-      }
+      case ROW_STATUS -> owners.handleStatus(message, isPublishing());
       default ->
           throw new FormatException(
               "a partial task got a message of type " + message.header().type());
@@ -107,8 +104,9 @@ public final class PartialTask implements Task, UnconfirmedRows.Table, Checkpoin
   @Override
   public long step(long nowNanos) {
     long deadline = deltas.step(nowNanos);
-    if (expiry != null && expiry.hasNewHorizons()) {
-      removeExpiredRows(expiry);
+    if (expiry != null && expiry.applyHorizons()) {
+      changes.removeKeys(
+          key -> expiry.isExpired(output.findEdge(key, 0, key.length), key, 0, key.length));
     }
     if (deltas.isStarted()) {
       deadline = Math.min(deadline, checkpointer.step(nowNanos));
@@ -119,6 +117,7 @@ public final class PartialTask implements Task, UnconfirmedRows.Table, Checkpoin
     if (isCurrent()) {
       owners.markCurrent();
     }
+    deadline = Math.min(deadline, output.advanceScans(nowNanos));
     if (nowNanos < nextFlushNanos) {
       return Math.min(deadline, nextFlushNanos);
     }
@@ -150,38 +149,7 @@ public final class PartialTask implements Task, UnconfirmedRows.Table, Checkpoin
   public void collectStatistics(TaskStatistics statistics) {
     deltas.collectStatistics(statistics);
     checkpointer.collectStatistics(statistics);
-    statistics.values().put(TaskMetric.SPLIT_ROWS, (long) table.getRowCount());
-  }
-
-  @Override
-  public boolean writeRow(int edge, int row, ByteWriter entries) {
-    loadKey(row);
-    table.readRow(row, rowBuffer);
-    table.readBlobs(row, blobBuffer);
-    EntryCodec.writeEntry(
-        entries,
-        keyBuffer.getArray(),
-        0,
-        keyBuffer.size(),
-        rowBuffer,
-        0,
-        rowBuffer.length,
-        blobBuffer);
-    return true;
-  }
-
-  @Override
-  public void handleHorizon(int edge, long horizonMillis) {
-    if (expiry != null) {
-      expiry.recordHorizon(edge, horizonMillis);
-    }
-  }
-
-  @Override
-  public @Nullable ExpiryReport createExpiryReport(int edge, boolean isDrained) {
-    return expiry == null
-        ? null
-        : expiry.createReport(edge, isDrained ? deltas.getProgressMillis() : Horizon.NO_TIME);
+    statistics.values().put(TaskMetric.SPLIT_ROWS, (long) changes.countKeys());
   }
 
   @Override
@@ -198,64 +166,28 @@ public final class PartialTask implements Task, UnconfirmedRows.Table, Checkpoin
     if (expiry != null) {
       expiry.captureMetadata(metadata);
     }
+    changes.captureMetadata(metadata);
   }
 
   @Override
   public void handleConfirmation() {
     deltas.handleConfirmation();
-  }
-
-  private void removeExpiredRows(PartialExpiry expiry) {
-    int[] newNumbers = expiry.removeExpiredRows(table, rowEdges, rowBuffer);
-    for (int row = 0; row < newNumbers.length; row++) {
-      if (newNumbers[row] >= 0) {
-        rowEdges.set(newNumbers[row], rowEdges.getInt(row));
-      }
+    if (expiry != null) {
+      expiry.handleConfirmation();
     }
-    rowEdges.size(table.getRowCount());
-    owners.renumberRows(newNumbers);
   }
 
   private void applyDelta(byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
-    if (expiry != null && expiry.mayBeExpired(key, offset, length)) {
-      int edge = findOwnerEdge(key, offset, length);
-      if (expiry.discardIfExpired(edge, key, offset, length, delta[RowLayout.VERSION])) {
-        return;
-      }
+    int edge = output.findEdge(key, offset, length);
+    if (expiry != null
+        && !expiry.admitEvents(edge, key, offset, length, delta[RowLayout.VERSION])) {
+      return;
     }
-    int row = table.findOrInsertRow(key, offset, length);
-    table.readRow(row, rowBuffer);
-    layout.merge(rowBuffer, 0, delta, 0);
-    table.writeRow(row, rowBuffer);
-    table.readBlobs(row, blobBuffer);
-    layout.mergeBlobs(blobBuffer, blobs, 0);
-    table.writeBlobs(row, blobBuffer);
-    assignNewRows();
-    owners.getRows().addRow(rowEdges.getInt(row), row);
-  }
-
-  private void assignNewRows() {
-    for (int row = rowEdges.size(); row < table.getRowCount(); row++) {
-      loadKey(row);
-      rowEdges.add(findOwnerEdge(keyBuffer.getArray(), 0, keyBuffer.size()));
-    }
-  }
-
-  private int findOwnerEdge(byte[] key, int offset, int length) {
-    int ownerIndex = context.getRouter().getOwnerIndex(key, offset, length);
-    return owners.findEdge(new TaskId(TaskKind.AGGREGATE, context.getId().stage(), ownerIndex));
-  }
-
-  private void queueSnapshot(int edge) {
-    for (int row = 0; row < rowEdges.size(); row++) {
-      if (rowEdges.getInt(row) == edge) {
-        owners.getRows().addRow(edge, row);
-      }
-    }
-  }
-
-  private void loadKey(int row) {
-    keyBuffer.clear();
-    table.copyKey(row, keyBuffer);
+    long stamp = changes.recordChange(key, offset, length);
+    System.arraycopy(delta, 0, deltaBuffer, 0, delta.length);
+    deltaBuffer[layout.getStampWord()] = stamp;
+    int row = table.mergeRow(key, offset, length, deltaBuffer);
+    table.mergeBlobs(row, blobs);
+    output.addChangedRow(edge, row, stamp);
   }
 }

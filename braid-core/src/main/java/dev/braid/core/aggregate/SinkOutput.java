@@ -237,12 +237,6 @@ final class SinkOutput implements UnconfirmedRows.Table {
         fill.skipRemainingRows();
       }
       spilledRows.spillAllRows(edge);
-      ownedRows.visitSplitKeys(
-          key -> {
-            if (findEdgeIfReached(key) == edge) {
-              rows.addRow(edge, table.acquireRow(key, 0, key.length));
-            }
-          });
     }
   }
 

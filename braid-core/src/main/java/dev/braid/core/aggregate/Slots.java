@@ -1,137 +1,195 @@
 package dev.braid.core.aggregate;
 
+import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
-import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.aggregate.SlotList.Slot;
+import dev.braid.core.job.Repairs;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.task.Checkpointer;
 import dev.braid.state.Horizon;
-import dev.braid.state.ResidentTable;
+import dev.braid.state.LazyTable;
+import dev.braid.state.TaskStore;
 import dev.braid.state.table.Blobs;
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An owner's copies of its partial tasks' rows (R9). A split key has one resident row, which holds
- * one slot for each candidate. A slot is replaced, never added to, and stays when its key cools.
+ * An owner's copies of its partial tasks' rows (R9). A slot is replaced, never added to, and stays
+ * when its key cools. A key's slots are the last blob of its row, so they are evicted, loaded and
+ * expired together with the owner's own aggregate.
  */
 final class Slots {
-  private final ResidentTable table;
-  private final RowLayout layout;
-  private final long[] slotWords;
-  private final byte[][] slotBlobs;
-
-  Slots(ResidentTable table, RowLayout layout, int fanOut) {
-    this.table = table;
-    this.layout = layout;
-    this.slotWords = new long[fanOut * layout.getWidth()];
-    this.slotBlobs = Blobs.createBlobs(fanOut * layout.getBlobCount());
+  /** The outcome of {@link #replaceSlot}. */
+  enum Replacement {
+    REPLACED,
+    NOT_NEWER,
+    /** The key's row is being loaded, and nothing has changed. */
+    LOADING
   }
 
-  /** Stores {@code value} if it is newer than the slot, and returns whether it was. */
-  boolean replaceSlot(
-      int candidate,
-      byte[] key,
-      int offset,
-      int length,
-      long[] value,
-      byte[][] blobs,
-      boolean mayDecrease) {
-    int row = table.findOrInsertRow(key, offset, length);
-    table.readRow(row, slotWords);
-    int slotOffset = candidate * layout.getWidth();
-    if (mayDecrease
-        && !Arrays.equals(
-            value, 0, layout.getWidth(), slotWords, slotOffset, slotOffset + layout.getWidth())) {
-      slotWords[slotOffset + RowLayout.VERSION] = 0;
+  private final TaskStore store;
+  private final LazyTable table;
+  private final RowLayout layout;
+  private final List<TaskId> candidates;
+  private final long[] zeroDelta;
+  private final long[] rowBuffer;
+  private final byte[][] blobBuffer;
+  private final int slotBlobIndex;
+
+  /** With a retention: the sum of each candidate's slot versions, and then the number of keys. */
+  private final @Nullable WindowCounts windowCounts;
+
+  /** For each candidate, how often a repair has reset it. */
+  private long[] resetCounts;
+
+  private long keyCount;
+
+  Slots(TaskStore store, ViewPlan view, OwnedRowLayout rowLayout, List<TaskId> candidates) {
+    this.store = store;
+    this.table = store.getLazyTable();
+    this.layout = rowLayout.view();
+    this.candidates = candidates;
+    this.zeroDelta = new long[rowLayout.getWidth()];
+    this.rowBuffer = new long[rowLayout.getWidth()];
+    this.blobBuffer = Blobs.createBlobs(rowLayout.getBlobCount());
+    this.slotBlobIndex = layout.getBlobCount();
+    this.windowCounts =
+        view.findExpiringWindow()
+            .map(window -> new WindowCounts(window, candidates.size() + 1))
+            .orElse(null);
+    this.resetCounts = new long[candidates.size()];
+  }
+
+  /** Reads what {@link #captureMetadata} wrote, and converts the slots of an earlier release. */
+  void restoreFrom(Optional<ByteReader> metadata) {
+    if (metadata.isPresent()
+        && Checkpointer.getMetadataVersion(store) >= Checkpointer.PARTIAL_RESETS_VERSION) {
+      resetCounts = metadata.get().readSizedWords();
     }
-    if (value[RowLayout.VERSION] <= slotWords[slotOffset + RowLayout.VERSION]) {
-      return false;
+    Optional<ByteReader> fields = ResidentRowMigration.selectLazyRowFields(store, metadata);
+    keyCount = fields.map(ByteReader::readVarLong).orElse(0L);
+    if (windowCounts != null) {
+      fields.ifPresent(windowCounts::restoreFrom);
     }
-    System.arraycopy(value, 0, slotWords, slotOffset, layout.getWidth());
-    table.writeRow(row, slotWords);
-    table.readBlobs(row, slotBlobs);
-    System.arraycopy(blobs, 0, slotBlobs, candidate * blobs.length, blobs.length);
-    table.writeBlobs(row, slotBlobs);
-    return true;
+    ResidentRowMigration.drainRows(store, layout, candidates.size(), this::convertResidentRow);
+  }
+
+  void captureMetadata(ByteWriter metadata) {
+    metadata.writeSizedWords(resetCounts);
+    metadata.writeVarLong(keyCount);
+    if (windowCounts != null) {
+      windowCounts.writeTo(metadata);
+    }
   }
 
   /**
-   * Merges the key's slots into {@code total}, and returns a bit for each candidate that has one.
+   * Freezes the slots of each partial task that has lost its state for good. That task continues
+   * empty, after every offset that those slots cover, so its new rows get slots of their own. Must
+   * be called before the owner subscribes to the partial tasks of a new placement.
    */
-  int mergeSlots(byte[] key, int offset, int length, long[] total, byte[][] totalBlobs) {
-    int row = table.getRowCount() == 0 ? -1 : table.findRow(key, offset, length);
-    if (row < 0) {
+  void applyResets(Repairs repairs) {
+    for (int candidate = 0; candidate < resetCounts.length; candidate++) {
+      long resetCount = repairs.countResets(candidates.get(candidate));
+      if (resetCount > resetCounts[candidate]) {
+        resetCounts[candidate] = resetCount;
+        if (windowCounts != null) {
+          windowCounts.takeCount(candidate, Long.MAX_VALUE);
+        }
+      }
+    }
+  }
+
+  /** Stores a row of {@code candidate} if it is newer than its slot. */
+  Replacement replaceSlot(
+      int candidate, byte[] key, long[] words, byte[][] blobs, boolean mayDecrease) {
+    if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)) {
+      return Replacement.LOADING;
+    }
+    SlotList list = SlotList.decodeList(blobBuffer[slotBlobIndex], layout);
+    Slot slot = new Slot(candidate, resetCounts[candidate], words, blobs);
+    Slot stored = list.findPredecessor(slot).orElse(null);
+    if (stored != null
+        && (mayDecrease
+            ? Arrays.equals(words, stored.words())
+            : slot.getVersion() <= stored.getVersion())) {
+      return Replacement.NOT_NEWER;
+    }
+    writeSlot(key, list, slot);
+    return Replacement.REPLACED;
+  }
+
+  /**
+   * Merges the slots among a whole row's {@code rowBlobs} into the view's {@code total} and {@code
+   * totalBlobs}. Returns a bit for each candidate that has one.
+   */
+  int mergeSlots(byte[][] rowBlobs, long[] total, byte[][] totalBlobs) {
+    if (rowBlobs[slotBlobIndex] == null) {
       return 0;
     }
-    table.readRow(row, slotWords);
-    table.readBlobs(row, slotBlobs);
     int candidateMask = 0;
-    for (int candidate = 0; candidate * layout.getWidth() < slotWords.length; candidate++) {
-      int slotOffset = candidate * layout.getWidth();
-      if (slotWords[slotOffset + RowLayout.VERSION] > 0) {
-        layout.merge(total, 0, slotWords, slotOffset);
-        layout.mergeBlobs(totalBlobs, slotBlobs, candidate * totalBlobs.length);
-        candidateMask |= 1 << candidate;
-      }
+    for (Slot slot : SlotList.decodeList(rowBlobs[slotBlobIndex], layout).slots()) {
+      layout.merge(total, 0, slot.words(), 0);
+      layout.mergeBlobs(totalBlobs, slot.blobs(), 0);
+      candidateMask |= 1 << slot.candidate();
     }
     return candidateMask;
   }
 
-  /** Removes the expired keys, and returns the sum of their slots' versions for each candidate. */
+  /**
+   * Stops counting the expired keys, and returns the sum of their slots' versions for each
+   * candidate. The store removes their rows.
+   */
   long[] removeExpiredSlots(Horizon horizon) {
-    long[] eventCounts = new long[slotWords.length / layout.getWidth()];
-    ByteWriter key = new ByteWriter();
-    table.removeRows(
-        row -> {
-          key.clear();
-          table.copyKey(row, key);
-          if (!horizon.isExpired(key.getArray(), 0, key.size())) {
-            return false;
-          }
-          table.readRow(row, slotWords);
-          for (int candidate = 0; candidate < eventCounts.length; candidate++) {
-            eventCounts[candidate] += slotWords[candidate * layout.getWidth() + RowLayout.VERSION];
-          }
-          return true;
-        });
+    WindowCounts counts = Objects.requireNonNull(windowCounts);
+    keyCount -= counts.takeCount(candidates.size(), horizon.time());
+    long[] eventCounts = new long[candidates.size()];
+    Arrays.setAll(eventCounts, candidate -> counts.takeCount(candidate, horizon.time()));
     return eventCounts;
   }
 
-  int countKeys() {
-    return table.getRowCount();
+  long countKeys() {
+    return keyCount;
   }
 
-  void visitKeys(Consumer<byte[]> visitor) {
-    ByteWriter key = new ByteWriter();
-    for (int row = 0; row < table.getRowCount(); row++) {
-      key.clear();
-      table.copyKey(row, key);
-      visitor.accept(key.toByteArray());
+  /** Adds {@code slot} to the key's current {@code list}, and returns the new list. */
+  private SlotList writeSlot(byte[] key, SlotList list, Slot slot) {
+    int newKeyCount = list.slots().isEmpty() ? 1 : 0;
+    keyCount += newKeyCount;
+    if (windowCounts != null) {
+      long[] counts = windowCounts.getCounts(key, 0, key.length);
+      counts[slot.candidate()] +=
+          slot.getVersion() - list.findPredecessor(slot).map(Slot::getVersion).orElse(0L);
+      counts[candidates.size()] += newKeyCount;
     }
+    SlotList updated = list.withSlot(slot);
+    Arrays.fill(blobBuffer, null);
+    blobBuffer[slotBlobIndex] = updated.encodeList();
+    table.mergeBlobs(table.mergeRow(key, 0, key.length, zeroDelta), blobBuffer);
+    return updated;
   }
 
-  /** Clears one slot of a split key, and appends its value to {@code entries} if it had one. */
-  void takeSlot(int candidate, byte[] key, ByteWriter entries) {
-    int row = table.findRow(key, 0, key.length);
-    int slotOffset = candidate * layout.getWidth();
-    table.readRow(row, slotWords);
-    if (slotWords[slotOffset + RowLayout.VERSION] == 0) {
-      return;
+  /** A checkpoint with resident rows has no slot in its lazy table, so no row has to be loaded. */
+  private void convertResidentRow(
+      byte[] keyArray, int offset, int length, long[] words, byte[][] blobs) {
+    byte[] key = Arrays.copyOfRange(keyArray, offset, offset + length);
+    int width = layout.getWidth();
+    int blobCount = layout.getBlobCount();
+    SlotList list = SlotList.EMPTY;
+    for (int candidate = 0; candidate < candidates.size(); candidate++) {
+      Slot slot =
+          new Slot(
+              candidate,
+              resetCounts[candidate],
+              Arrays.copyOfRange(words, candidate * width, (candidate + 1) * width),
+              Arrays.copyOfRange(blobs, candidate * blobCount, (candidate + 1) * blobCount));
+      if (slot.getVersion() > 0) {
+        list = writeSlot(key, list, slot);
+      }
     }
-    table.readBlobs(row, slotBlobs);
-    int blobOffset = candidate * layout.getBlobCount();
-    int blobEnd = blobOffset + layout.getBlobCount();
-    EntryCodec.writeEntry(
-        entries,
-        key,
-        0,
-        key.length,
-        slotWords,
-        slotOffset,
-        layout.getWidth(),
-        Arrays.copyOfRange(slotBlobs, blobOffset, blobEnd));
-    Arrays.fill(slotWords, slotOffset, slotOffset + layout.getWidth(), 0);
-    Arrays.fill(slotBlobs, blobOffset, blobEnd, null);
-    table.writeRow(row, slotWords);
-    table.writeBlobs(row, slotBlobs);
   }
 }

@@ -3,7 +3,6 @@ package dev.braid.core.aggregate;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
 import dev.braid.core.job.JobOffsets;
-import dev.braid.core.plan.RowLayout;
 import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
 import java.util.ArrayDeque;
@@ -167,7 +166,7 @@ final class SpilledRows {
       scan =
           fullySpilledEdges.isEmpty()
               ? ownedRows.scanMarkedKeys(mark, firstMarkNanos)
-              : table.scanKeys(RowLayout.VERSION, 0);
+              : table.scanAllKeys();
     }
     for (int edge : scannedEdges.stream().filter(scanned -> !readyEdges.get(scanned)).toArray()) {
       scannedEdges.clear(edge);

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param scanOffsets in the first frame for a sink, and in a notice that announces it: the result
  *     offsets before which no row of the snapshot can have been written (R10)
  * @param expiry null unless the sender is a partial task of a view with a retention
+ * @param coveredStamp from a partial task: the rows sent so far include every change up to this
+ *     stamp (R9); zero if unknown
  * @param rows entries in the format of {@link EntryCodec}
  */
 public record RowFrame(
@@ -34,6 +36,7 @@ public record RowFrame(
     long completeThroughMillis,
     long[] scanOffsets,
     @Nullable ExpiryReport expiry,
+    long coveredStamp,
     ByteReader rows)
     implements Payload {
   public static RowFrame readFrom(ByteReader reader) {
@@ -48,6 +51,7 @@ public record RowFrame(
         reader.readVarLong(),
         reader.readSizedWords(),
         reader.readBoolean() ? ExpiryReport.readFrom(reader) : null,
+        reader.readVarLong(),
         reader);
   }
 
@@ -71,6 +75,7 @@ public record RowFrame(
     if (expiry != null) {
       expiry.writeTo(writer);
     }
+    writer.writeVarLong(coveredStamp);
     EntryCodec.copyEntries(rows, writer);
   }
 }

@@ -32,6 +32,11 @@ public final class RowReceiver implements Subscriptions.Receiver {
     default long getHorizonMillis() {
       return Horizon.NO_TIME;
     }
+
+    /** Returns {@link RowStatus#coveredStamp}. */
+    default long getCoveredStamp(int edge) {
+      return 0;
+    }
   }
 
   private final TaskIndex senders;
@@ -138,6 +143,7 @@ public final class RowReceiver implements Subscriptions.Receiver {
   public Payload createStatus(int edge, Subscription subscription) {
     return new RowStatus(
         subscription,
+        listener.getCoveredStamp(edge),
         confirmedSequences[edge],
         laggingEdges.get(edge),
         listener.getResultOffsets(),

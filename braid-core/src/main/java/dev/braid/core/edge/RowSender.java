@@ -106,6 +106,7 @@ public final class RowSender {
       sentSequences[edge] = 0;
       edgesAwaitingConfirmation.clear(edge);
       unannouncedEdges.set(edge, !isPublishing);
+      table.handleSubscription(edge, status.coveredStamp());
     }
     if (match != Subscribers.Match.STALE) {
       edgesWithLaggingReceiver.set(edge, status.isLagging());
@@ -179,7 +180,9 @@ public final class RowSender {
       }
       boolean isAwaiting = edgesAwaitingConfirmation.get(edge);
       readyNanos[edge] = isAwaiting ? readyNanos[edge] : nowNanos;
-      if (edgesWithSpilledSnapshot.get(edge) && !rows.getSpilledEdges().get(edge)) {
+      if (edgesWithSpilledSnapshot.get(edge)
+          && !rows.getSpilledEdges().get(edge)
+          && !table.hasUnqueuedSnapshotRows(edge)) {
         edgesWithSpilledSnapshot.clear(edge);
         snapshotRowCounts[edge] = rows.countQueuedRows(edge);
       }
@@ -211,7 +214,8 @@ public final class RowSender {
     if (isFirstFrame) {
       snapshotRowCounts[edge] = rows.countQueuedRows(edge);
       scanOffsets = rows.computeScanOffsets(edge);
-      edgesWithSpilledSnapshot.set(edge, rows.getSpilledEdges().get(edge));
+      edgesWithSpilledSnapshot.set(
+          edge, rows.getSpilledEdges().get(edge) || table.hasUnqueuedSnapshotRows(edge));
     }
     int queuedRowCount = rows.countQueuedRows(edge);
     if (isFirstFrame || roundRowCounts[edge] <= 0) {
@@ -261,6 +265,7 @@ public final class RowSender {
       long completeThroughMillis,
       long[] scanOffsets,
       ByteWriter entries) {
+    boolean hasSentAllRows = rows.countQueuedRows(edge) == 0 && !table.hasUnqueuedRows(edge);
     RowFrame frame =
         new RowFrame(
             subscribers.getSubscriptionId(edge),
@@ -270,9 +275,10 @@ public final class RowSender {
             hasMoreRows,
             isCurrent && isDrained,
             !context.getTopology().repairs().gaps().isEmpty(),
-            rows.countQueuedRows(edge) == 0 ? completeThroughMillis : 0,
+            hasSentAllRows ? completeThroughMillis : 0,
             scanOffsets,
-            table.createExpiryReport(edge, rows.countQueuedRows(edge) == 0),
+            table.createExpiryReport(edge, hasSentAllRows),
+            hasSentAllRows ? table.getLastStamp() : 0,
             new ByteReader(entries.getArray(), 0, entries.size()));
     subscribers.sendMessage(edge, header, receivers.getTask(edge), frame);
   }

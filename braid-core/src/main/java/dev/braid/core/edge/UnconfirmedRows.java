@@ -26,6 +26,24 @@ public final class UnconfirmedRows {
 
     default void releaseRow(int row) {}
 
+    /** Learns of a new subscription, and of its {@link RowStatus#coveredStamp}. */
+    default void handleSubscription(int edge, long coveredStamp) {}
+
+    /** Returns whether a partial task has changed rows for the edge that it has yet to queue. */
+    default boolean hasUnqueuedRows(int edge) {
+      return false;
+    }
+
+    /** Returns whether some of those rows belong to the subscription's snapshot. */
+    default boolean hasUnqueuedSnapshotRows(int edge) {
+      return false;
+    }
+
+    /** Returns the stamp of a partial task's last change. */
+    default long getLastStamp() {
+      return 0;
+    }
+
     /** Learns a receiver's {@link RowStatus#horizonMillis}. */
     default void handleHorizon(int edge, long horizonMillis) {}
 

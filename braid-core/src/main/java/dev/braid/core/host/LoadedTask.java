@@ -3,6 +3,7 @@ package dev.braid.core.host;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.aggregate.AggregateTask;
 import dev.braid.core.aggregate.OwnedRowLayout;
+import dev.braid.core.aggregate.PartialRowLayout;
 import dev.braid.core.aggregate.PartialTask;
 import dev.braid.core.channel.Message;
 import dev.braid.core.job.JobPlacement;
@@ -143,9 +144,9 @@ final class LoadedTask {
     return new StoreSpecification(
         topology.getStoragePrefix(id),
         epoch,
-        id.kind() == TaskKind.AGGREGATE ? layout : layout.omitAddedMarks(),
+        id.kind() == TaskKind.AGGREGATE ? layout : PartialRowLayout.of(topology.plan(), id.stage()),
         residentRowCount * layout.view().getWidth(),
-        residentRowCount * layout.getBlobCount(),
+        residentRowCount * layout.view().getBlobCount(),
         topology.id());
   }
 }

@@ -23,7 +23,7 @@ public enum TaskMetric {
   SPILLED_EDGES(false, "Sink tasks for which further unconfirmed rows are kept in the store."),
   FILLING_SINKS(false, "Added sinks for which the task has yet to queue some existing rows."),
   COMPLETE_THROUGH_MILLIS(false, "Time before which every acknowledged event is included."),
-  SPLIT_ROWS(false, "Rows of split keys, which stay in memory."),
+  SPLIT_ROWS(false, "Split keys of an aggregate task, or those that a partial task changed last."),
   EXPIRED_EVENTS(
       true, "Events left out of an expired window since the job's start, across epochs."),
   EXPIRY_HORIZON_MILLIS(false, "Windows that end at or before this time have expired."),

@@ -117,4 +117,10 @@ public record RowLayout(
   public int getOriginalWidth() {
     return getWidth();
   }
+
+  @JsonIgnore
+  @Override
+  public int getRequiredBlobCount() {
+    return getBlobCount();
+  }
 }

@@ -51,7 +51,7 @@ class ResultEncoderTest {
     ByteReader rows = new ByteReader(entries.toByteArray());
     return new SinkFrame(
         edge,
-        new RowFrame(1, 2, false, true, false, false, false, 0, new long[0], null, rows),
+        new RowFrame(1, 2, false, true, false, false, false, 0, new long[0], null, 0, rows),
         null);
   }
 }

@@ -12,20 +12,24 @@ import java.util.Arrays;
  * a delta that is merged with the key's entries in older runs.
  *
  * <pre>
- * varint  key length * 2, plus 1 for a delta
+ * varint  key length * 2, plus 1 for a delta, plus 2^30 if the entry has an optional blob
  * bytes   key
  * varint  value length in bytes
+ * bytes   the {@linkplain RowMerger#getRequiredBlobCount optional blob} with its length, if the entry has one
  * bytes   the row's words as zigzag varints, then its blobs, if rows have any; otherwise without trailing zeros
  * bytes   after blobs: the words beyond {@link RowMerger#getOriginalWidth}
  * </pre>
  */
 public final class EntryCursor {
+  static final int OPTIONAL_BLOB_FLAG = 1 << 30;
+
   private final ByteReader reader;
   private int entryOffset;
   private int keyOffset;
   private int keyLength;
   private int valueOffset;
   private boolean isDelta;
+  private boolean hasOptionalBlob;
 
   /** Creates a cursor that is positioned before the first entry of the range. */
   public EntryCursor(byte[] bytes, int offset, int length) {
@@ -40,7 +44,8 @@ public final class EntryCursor {
     entryOffset = reader.getPosition();
     int tag = reader.readVarInt();
     isDelta = (tag & 1) != 0;
-    keyLength = tag >>> 1;
+    hasOptionalBlob = (tag & OPTIONAL_BLOB_FLAG) != 0;
+    keyLength = (tag & ~OPTIONAL_BLOB_FLAG) >>> 1;
     keyOffset = reader.skipBytes(keyLength);
     valueOffset = reader.skipBytes(reader.readVarInt());
     return true;
@@ -85,20 +90,37 @@ public final class EntryCursor {
    * into {@code blobs}.
    */
   public void readValue(long[] target, int offset, int width, byte[][] blobs) {
-    readValue(target, offset, width, width, blobs);
+    readValue(target, offset, width, width, blobs, blobs.length);
   }
 
   /** Decodes the value of a row of {@code layout}. */
   public void readValue(RowMerger layout, long[] target, byte[][] blobs) {
-    readValue(target, 0, layout.getOriginalWidth(), layout.getWidth(), blobs);
+    readValue(
+        target,
+        0,
+        layout.getOriginalWidth(),
+        layout.getWidth(),
+        blobs,
+        layout.getRequiredBlobCount());
   }
 
-  private void readValue(long[] target, int offset, int originalWidth, int width, byte[][] blobs) {
+  private void readValue(
+      long[] target,
+      int offset,
+      int originalWidth,
+      int width,
+      byte[][] blobs,
+      int requiredBlobCount) {
     ByteReader value = new ByteReader(getArray(), valueOffset, reader.getPosition() - valueOffset);
+    if (requiredBlobCount < blobs.length) {
+      blobs[requiredBlobCount] = hasOptionalBlob ? value.readSizedBytes() : null;
+    } else if (hasOptionalBlob) {
+      throw new FormatException("entry has an optional blob, but its table has none");
+    }
     for (int word = 0; word < originalWidth; word++) {
       target[offset + word] = value.hasRemaining() ? value.readSignedVarLong() : 0;
     }
-    Blobs.readBlobs(value, blobs);
+    Blobs.readBlobs(value, blobs, requiredBlobCount);
     for (int word = originalWidth; word < width; word++) {
       target[offset + word] = value.hasRemaining() ? value.readSignedVarLong() : 0;
     }

@@ -9,24 +9,29 @@ final class EntryWriter {
   private static final int MAX_SHORT_VALUE_WORDS = 12;
 
   private final ByteWriter target;
+  private final int requiredBlobCount;
   private final ByteWriter value = new ByteWriter();
 
-  EntryWriter(ByteWriter target) {
+  /** Of a row's blobs, one that follows the first {@code requiredBlobCount} is optional. */
+  EntryWriter(ByteWriter target, int requiredBlobCount) {
     this.target = target;
+    this.requiredBlobCount = requiredBlobCount;
   }
 
-  /** Starts an entry, which {@link #writeValue} completes. */
-  void writeKey(byte[] key, int offset, int length, boolean isDelta) {
-    target.writeVarLong(2L * length + (isDelta ? 1 : 0));
+  /** Starts an entry, which {@link #writeValue} completes with the same {@code blobs}. */
+  void writeKey(byte[] key, int offset, int length, boolean isDelta, byte[][] blobs) {
+    int flags = (isDelta ? 1 : 0) | (hasOptionalBlob(blobs) ? EntryCursor.OPTIONAL_BLOB_FLAG : 0);
+    target.writeVarLong(2L * length + flags);
     target.writeBytes(key, offset, length);
   }
 
   void writeValue(long[] words, int offset, int originalWidth, int width, byte[][] blobs) {
+    boolean hasOnlyWords = requiredBlobCount == 0 && !hasOptionalBlob(blobs);
     int wordCount = width;
-    while (blobs.length == 0 && wordCount > 0 && words[offset + wordCount - 1] == 0) {
+    while (hasOnlyWords && wordCount > 0 && words[offset + wordCount - 1] == 0) {
       wordCount--;
     }
-    if (blobs.length == 0 && wordCount <= MAX_SHORT_VALUE_WORDS) {
+    if (hasOnlyWords && wordCount <= MAX_SHORT_VALUE_WORDS) {
       int lengthOffset = target.size();
       target.writeByte(0);
       target.writeWords(words, offset, wordCount);
@@ -34,10 +39,17 @@ final class EntryWriter {
       return;
     }
     value.clear();
+    if (hasOptionalBlob(blobs)) {
+      value.writeSizedBytes(blobs[requiredBlobCount], 0, blobs[requiredBlobCount].length);
+    }
     int leadingCount = Math.min(wordCount, originalWidth);
     value.writeWords(words, offset, leadingCount);
-    Blobs.writeBlobs(blobs, value);
+    Blobs.writeBlobs(blobs, requiredBlobCount, value);
     value.writeWords(words, offset + leadingCount, wordCount - leadingCount);
     target.writeSizedBytes(value.getArray(), 0, value.size());
+  }
+
+  private boolean hasOptionalBlob(byte[][] blobs) {
+    return requiredBlobCount < blobs.length && blobs[requiredBlobCount] != null;
   }
 }

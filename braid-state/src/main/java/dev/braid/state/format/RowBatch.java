@@ -15,6 +15,7 @@ public final class RowBatch {
 
   private final int originalWidth;
   private final int width;
+  private final int requiredBlobCount;
   private final ByteWriter keys;
   private final int[] keyOffsets;
   private final long[] words;
@@ -24,14 +25,21 @@ public final class RowBatch {
   private int rowCount;
 
   public RowBatch(int width, int blobCount, int rowCapacity) {
-    this(width, width, blobCount, rowCapacity);
+    this(width, width, blobCount, blobCount, rowCapacity);
   }
 
   public RowBatch(RowMerger layout, int rowCapacity) {
-    this(layout.getOriginalWidth(), layout.getWidth(), layout.getBlobCount(), rowCapacity);
+    this(
+        layout.getOriginalWidth(),
+        layout.getWidth(),
+        layout.getRequiredBlobCount(),
+        layout.getBlobCount(),
+        rowCapacity);
   }
 
-  private RowBatch(int originalWidth, int width, int blobCount, int rowCapacity) {
+  private RowBatch(
+      int originalWidth, int width, int requiredBlobCount, int blobCount, int rowCapacity) {
+    this.requiredBlobCount = requiredBlobCount;
     this.originalWidth = originalWidth;
     this.blobs = new BlobTable(blobCount);
     this.blobBuffer = Blobs.createBlobs(blobCount);
@@ -64,7 +72,7 @@ public final class RowBatch {
   /** Encodes the rows as entries in the order in which they were added. */
   public byte[] encodeEntries() {
     ByteWriter target = new ByteWriter();
-    EntryWriter entries = new EntryWriter(target);
+    EntryWriter entries = new EntryWriter(target, requiredBlobCount);
     for (int row = 0; row < rowCount; row++) {
       writeEntry(row, entries);
     }
@@ -79,7 +87,7 @@ public final class RowBatch {
     ByteWriter encoded =
         new ByteWriter(
             Math.toIntExact(keys.size() + rowCount * (2 * width + 2) + blobs.getMemoryBytes()));
-    EntryWriter entries = new EntryWriter(encoded);
+    EntryWriter entries = new EntryWriter(encoded, requiredBlobCount);
     long[] hashes = new long[rowCount];
     long[] ranges = new long[rowCount];
     for (int row = 0; row < rowCount; row++) {
@@ -127,8 +135,9 @@ public final class RowBatch {
   }
 
   private void writeEntry(int row, EntryWriter entries) {
-    entries.writeKey(keys.getArray(), keyOffsets[row], getKeyLength(row), deltaRows.get(row));
     blobs.readRow(row, blobBuffer);
+    entries.writeKey(
+        keys.getArray(), keyOffsets[row], getKeyLength(row), deltaRows.get(row), blobBuffer);
     entries.writeValue(words, row * width, originalWidth, width, blobBuffer);
   }
 

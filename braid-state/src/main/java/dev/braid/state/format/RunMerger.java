@@ -27,7 +27,7 @@ public final class RunMerger {
   private final byte[][] mergedBlobs;
   private final byte[][] entryBlobs;
   private final ByteWriter mergedEntry = new ByteWriter();
-  private final EntryWriter mergedEntryWriter = new EntryWriter(mergedEntry);
+  private final EntryWriter mergedEntryWriter;
 
   /** Bit masks of inputs. */
   private int inputsWithEntry;
@@ -54,6 +54,7 @@ public final class RunMerger {
     this.cursors = new EntryCursor[inputCount];
     this.hashes = new long[inputCount];
     this.inputsWithMoreSegments = (1 << inputCount) - 1;
+    this.mergedEntryWriter = new EntryWriter(mergedEntry, merger.getRequiredBlobCount());
     this.mergedValue = new long[merger.getWidth()];
     this.entryValue = new long[merger.getWidth()];
     this.mergedBlobs = Blobs.createBlobs(merger.getBlobCount());
@@ -154,7 +155,8 @@ public final class RunMerger {
           entry.getArray(),
           entry.getKeyOffset(),
           entry.getKeyLength(),
-          isDelta && !includesOldestRun);
+          isDelta && !includesOldestRun,
+          mergedBlobs);
       mergedEntryWriter.writeValue(
           mergedValue, 0, merger.getOriginalWidth(), mergedValue.length, mergedBlobs);
       output.addEntry(hash, mergedEntry.getArray(), 0, mergedEntry.size());

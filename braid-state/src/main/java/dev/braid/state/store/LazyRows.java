@@ -127,7 +127,12 @@ final class LazyRows implements LazyTable {
 
   @Override
   public KeyScan scanKeys(int word, long sinceNanos) {
-    return new RunScan(context, runSet, segments, word, sinceNanos);
+    return new RunScan(context, runSet, segments, value -> value[word] != 0, sinceNanos);
+  }
+
+  @Override
+  public KeyScan scanAllKeys() {
+    return new RunScan(context, runSet, segments, value -> true, Long.MIN_VALUE);
   }
 
   @Override

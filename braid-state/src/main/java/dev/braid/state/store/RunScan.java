@@ -5,29 +5,35 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.KeyScan;
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.table.Blobs;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the keys of the entries in which one word is not zero, a segment at a time. It claims the
- * run that it reads, as a compaction does. The others may be compacted meanwhile, and pass the scan
- * on to the result.
+ * Finds the keys of the entries whose words match a filter, a segment at a time. It claims the run
+ * that it reads, as a compaction does. The others may be compacted meanwhile, and pass the scan on
+ * to the result.
  */
 final class RunScan implements KeyScan {
   private final StoreContext context;
   private final RunSet runSet;
   private final SegmentReader segments;
-  private final int word;
+  private final Predicate<long[]> filter;
   private ByteReader keys = new ByteReader(new byte[0]);
   private @Nullable Run claimedRun;
   private int nextSegmentIndex;
   private boolean isReading;
   private boolean isClosed;
 
-  RunScan(StoreContext context, RunSet runSet, SegmentReader segments, int word, long sinceNanos) {
+  RunScan(
+      StoreContext context,
+      RunSet runSet,
+      SegmentReader segments,
+      Predicate<long[]> filter,
+      long sinceNanos) {
     this.context = context;
     this.runSet = runSet;
     this.segments = segments;
-    this.word = word;
+    this.filter = filter;
     for (Run run : runSet.getRuns()) {
       if (run.newestChangeNanos >= sinceNanos) {
         run.pendingScans.add(this);
@@ -99,7 +105,7 @@ final class RunScan implements KeyScan {
     byte[][] blobs = Blobs.createBlobs(context.specification.merger().getBlobCount());
     while (entries.advanceEntry()) {
       entries.readValue(context.specification.merger(), value, blobs);
-      if (value[word] != 0) {
+      if (filter.test(value)) {
         selected.writeSizedBytes(
             entries.getArray(), entries.getKeyOffset(), entries.getKeyLength());
       }

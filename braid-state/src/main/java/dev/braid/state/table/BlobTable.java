@@ -47,10 +47,13 @@ public final class BlobTable {
     }
   }
 
-  /** Merges {@code source} into the row, and returns by how much {@link #getRowBytes} has grown. */
+  /**
+   * Merges {@code source} into the row's first blobs, and returns by how much {@link #getRowBytes}
+   * has grown.
+   */
   public int mergeRow(int row, byte[][] source, RowMerger merger) {
     int growthBytes = 0;
-    for (int index = 0; index < blobCount; index++) {
+    for (int index = 0; index < source.length; index++) {
       byte[] addition = source[index];
       if (addition != null) {
         byte[] current = getBlob(row, index);

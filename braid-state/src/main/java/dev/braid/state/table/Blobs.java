@@ -24,7 +24,13 @@ public final class Blobs {
   }
 
   public static void writeBlobs(byte[][] blobs, ByteWriter target) {
-    for (byte[] blob : blobs) {
+    writeBlobs(blobs, blobs.length, target);
+  }
+
+  /** Writes the first {@code count} of {@code blobs}. */
+  public static void writeBlobs(byte[][] blobs, int count, ByteWriter target) {
+    for (int index = 0; index < count; index++) {
+      byte[] blob = blobs[index];
       target.writeVarLong(blob == null ? 0 : blob.length + 1L);
       if (blob != null) {
         target.writeBytes(blob, 0, blob.length);
@@ -34,7 +40,12 @@ public final class Blobs {
 
   /** Fills {@code target} with new arrays. */
   public static void readBlobs(ByteReader source, byte[][] target) {
-    for (int index = 0; index < target.length; index++) {
+    readBlobs(source, target, target.length);
+  }
+
+  /** Fills the first {@code count} elements of {@code target} with new arrays. */
+  public static void readBlobs(ByteReader source, byte[][] target, int count) {
+    for (int index = 0; index < count; index++) {
       int length = source.readVarInt() - 1;
       int start = length < 0 ? -1 : source.skipBytes(length);
       target[index] =

@@ -24,6 +24,14 @@ public interface RowMerger {
     return 0;
   }
 
+  /**
+   * Returns the blob count, or 1 less if the last blob is optional. An optional blob takes no space
+   * in an entry while it is null, so an existing table can gain one.
+   */
+  default int getRequiredBlobCount() {
+    return getBlobCount();
+  }
+
   /** Returns the merge of two values of the blob at {@code index}, which may be one of them. */
   default byte[] mergeBlob(int index, byte[] left, byte[] right) {
     throw new IndexOutOfBoundsException("a row has no blob " + index);

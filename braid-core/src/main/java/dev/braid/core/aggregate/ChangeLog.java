@@ -1,0 +1,111 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.task.TaskSettings;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Gives each change of a partial task a <em>stamp</em>, and remembers the keys that changed last.
+ *
+ * <p>Stamps rise within an epoch and from one epoch to the next. An epoch publishes only once it
+ * covers everything that earlier ones have applied (R7). So an owner that has all rows as of some
+ * published stamp lacks only the rows whose last change has a higher one, whichever checkpoints the
+ * two tasks have restored since.
+ */
+final class ChangeLog {
+  /** An epoch can make 2^40 changes, which is a year of 35,000 a second. */
+  private static final int CHANGE_BITS = 40;
+
+  /** Each checkpoint holds the whole log. */
+  private static final int MAX_KEY_COUNT = 1024;
+
+  private static final int MAX_KEY_BYTES = 64 << 10;
+
+  /** The last change of a key. */
+  private record Change(byte[] key, long stamp) {}
+
+  private final int maxKeyCount;
+
+  /** In the order of the stamps. */
+  private final Map<ByteBuffer, Change> changes = new LinkedHashMap<>();
+
+  private final long stampLimit;
+  private long lastStamp;
+  private long forgottenStamp;
+  private int keyBytes;
+
+  ChangeLog(int epoch, TaskSettings settings, Optional<ByteReader> metadata) {
+    maxKeyCount = Math.min(MAX_KEY_COUNT, settings.spillRowCount());
+    lastStamp = Math.multiplyExact(epoch, 1L << CHANGE_BITS);
+    stampLimit = lastStamp + (1L << CHANGE_BITS) - 1;
+    metadata.ifPresent(this::restoreFrom);
+  }
+
+  long getLastStamp() {
+    return lastStamp;
+  }
+
+  int countKeys() {
+    return changes.size();
+  }
+
+  /** Returns the stamp of a new change of the key. */
+  long recordChange(byte[] key, int offset, int length) {
+    if (lastStamp == stampLimit) {
+      throw new IllegalStateException(
+          "the epoch has used all its change stamps, and needs a successor");
+    }
+    addChange(new Change(Arrays.copyOfRange(key, offset, offset + length), ++lastStamp));
+    return lastStamp;
+  }
+
+  /** Returns whether the log has every key whose last change is above {@code stamp}. */
+  boolean hasAllChangesAfter(long stamp) {
+    return stamp >= forgottenStamp;
+  }
+
+  Stream<byte[]> streamKeysChangedAfter(long stamp) {
+    return changes.values().stream().filter(change -> change.stamp() > stamp).map(Change::key);
+  }
+
+  /** Removes keys that no owner needs any more. */
+  void removeKeys(Predicate<byte[]> filter) {
+    changes.values().removeIf(change -> filter.test(change.key()));
+    keyBytes = changes.values().stream().mapToInt(change -> change.key().length).sum();
+  }
+
+  void captureMetadata(ByteWriter metadata) {
+    metadata.writeVarLong(forgottenStamp);
+    metadata.writeVarLong(changes.size());
+    for (Change change : changes.values()) {
+      metadata.writeSizedBytes(change.key(), 0, change.key().length);
+      metadata.writeVarLong(change.stamp());
+    }
+  }
+
+  private void restoreFrom(ByteReader metadata) {
+    forgottenStamp = metadata.readVarLong();
+    for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
+      addChange(new Change(metadata.readSizedBytes(), metadata.readVarLong()));
+    }
+  }
+
+  private void addChange(Change change) {
+    ByteBuffer key = ByteBuffer.wrap(change.key());
+    keyBytes += changes.remove(key) == null ? change.key().length : 0;
+    changes.put(key, change);
+    while (changes.size() > maxKeyCount || keyBytes > MAX_KEY_BYTES) {
+      Change oldest = changes.values().iterator().next();
+      changes.remove(ByteBuffer.wrap(oldest.key()));
+      keyBytes -= oldest.key().length;
+      forgottenStamp = oldest.stamp();
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.plan.RowLayout;
+import dev.braid.state.table.Blobs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots of one key, which are stored as one blob of the owner's row.
+ *
+ * <pre>
+ * varint  revision
+ * varint  slot count
+ * for each slot: varints of the candidate and its reset count, the words, and the blobs
+ * </pre>
+ *
+ * @param revision rises with each change, so that merging two encoded lists selects the newer
+ */
+record SlotList(long revision, List<Slot> slots) {
+  static final SlotList EMPTY = new SlotList(0, List.of());
+
+  /**
+   * The last row that the owner took from a partial task.
+   *
+   * @param resetCount how often a repair had reset that task when it sent the row
+   */
+  record Slot(int candidate, long resetCount, long[] words, byte[][] blobs) {
+    long getVersion() {
+      return words[RowLayout.VERSION];
+    }
+
+    boolean hasSameSender(Slot other) {
+      return candidate == other.candidate && resetCount == other.resetCount;
+    }
+  }
+
+  static SlotList decodeList(byte @Nullable [] blob, RowLayout layout) {
+    if (blob == null) {
+      return EMPTY;
+    }
+    ByteReader reader = new ByteReader(blob);
+    SlotList list = new SlotList(reader.readVarLong(), new ArrayList<>());
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      Slot slot =
+          new Slot(
+              reader.readVarInt(),
+              reader.readVarLong(),
+              new long[layout.getWidth()],
+              Blobs.createBlobs(layout.getBlobCount()));
+      reader.readWords(slot.words(), 0, layout.getWidth());
+      Blobs.readBlobs(reader, slot.blobs());
+      list.slots().add(slot);
+    }
+    return list;
+  }
+
+  static byte[] selectNewerBlob(byte[] left, byte[] right) {
+    return new ByteReader(left).readVarLong() >= new ByteReader(right).readVarLong() ? left : right;
+  }
+
+  /** Returns the slot that {@code slot} would replace. */
+  Optional<Slot> findPredecessor(Slot slot) {
+    return slots.stream().filter(slot::hasSameSender).findFirst();
+  }
+
+  SlotList withSlot(Slot slot) {
+    List<Slot> updated = new ArrayList<>(slots);
+    updated.removeIf(slot::hasSameSender);
+    updated.add(slot);
+    return new SlotList(revision + 1, updated);
+  }
+
+  byte[] encodeList() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarLong(revision);
+    writer.writeVarLong(slots.size());
+    for (Slot slot : slots) {
+      writer.writeVarLong(slot.candidate());
+      writer.writeVarLong(slot.resetCount());
+      writer.writeWords(slot.words(), 0, slot.words().length);
+      Blobs.writeBlobs(slot.blobs(), writer);
+    }
+    return writer.toByteArray();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.plan.WindowPlan;
+import dev.braid.core.record.WindowKey;
+import dev.braid.state.KeyTime;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Counters for each unexpired window that has a split key. The rows that they summarize may not be
+ * in memory when their window expires (R13).
+ */
+final class WindowCounts {
+  private final KeyTime windowEnd;
+  private final int counterCount;
+  private final NavigableMap<Long, long[]> countsByWindowEnd = new TreeMap<>();
+
+  WindowCounts(WindowPlan window, int counterCount) {
+    this.windowEnd = WindowKey.createEndParser(window);
+    this.counterCount = counterCount;
+  }
+
+  /** Returns the counters of the key's window, which the caller may change. */
+  long[] getCounts(byte[] key, int offset, int length) {
+    return countsByWindowEnd.computeIfAbsent(
+        windowEnd.getTime(key, offset, length), endMillis -> new long[counterCount]);
+  }
+
+  /** Clears one counter of the windows that end by {@code horizonMillis}, and returns their sum. */
+  long takeCount(int counter, long horizonMillis) {
+    long sum = 0;
+    for (Iterator<long[]> windows =
+            countsByWindowEnd.headMap(horizonMillis, true).values().iterator();
+        windows.hasNext(); ) {
+      long[] counts = windows.next();
+      sum += counts[counter];
+      counts[counter] = 0;
+      if (Arrays.stream(counts).allMatch(count -> count == 0)) {
+        windows.remove();
+      }
+    }
+    return sum;
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(countsByWindowEnd.size());
+    countsByWindowEnd.forEach(
+        (endMillis, counts) -> {
+          writer.writeSignedVarLong(endMillis);
+          writer.writeWords(counts, 0, counterCount);
+        });
+  }
+
+  void restoreFrom(ByteReader reader) {
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      long[] counts = new long[counterCount];
+      countsByWindowEnd.put(reader.readSignedVarLong(), counts);
+      reader.readWords(counts, 0, counterCount);
+    }
+  }
+}
