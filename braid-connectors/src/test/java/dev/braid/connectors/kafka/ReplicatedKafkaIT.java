@@ -196,7 +196,7 @@ class ReplicatedKafkaIT {
     return fixture.kafka.getBrokers().stream().filter(broker -> !broker.equals(excluded)).toList();
   }
 
-  private static void sendSignal(String signal, List<KafkaBroker> brokers) throws Exception {
+  static void sendSignal(String signal, List<KafkaBroker> brokers) throws Exception {
     for (KafkaBroker broker : brokers) {
       String command = "kill -" + signal + " " + broker.findPid().orElseThrow();
       assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();

@@ -62,7 +62,7 @@ class ResultWriterIT extends SingleBrokerTestBase {
 
     long[] end = commitValues(writer, 0, values);
 
-    assertThat(end).containsExactly(values.size());
+    assertThat(end).containsExactly(values.size() + 1L);
     assertThat(fixture.consumeValues(topic, 0)).isEqualTo(values);
     assertThat(scanValues(writer, start, end)).isEqualTo(values);
   }
@@ -123,15 +123,14 @@ class ResultWriterIT extends SingleBrokerTestBase {
 
     assertThatThrownBy(() -> waitForResult(closed::initialize))
         .hasStackTraceContaining("is closed");
-    assertThat(commitValues(current, 0, List.of("a"))).containsExactly(1);
+    assertThat(commitValues(current, 0, List.of("a"))).containsExactly(2);
   }
 
   @Test
   void abortsThePredecessorsOpenTransaction() throws Exception {
     JobTopology job = fixture.createResultJob(topic, 1, 1);
-    String transactionalId = "braid-" + job.uniqueName() + "-sink-results-0";
     try (KafkaProducer<String, String> predecessor =
-        fixture.createProducer(Map.of("transactional.id", transactionalId))) {
+        fixture.createProducer(Map.of("transactional.id", formatTransactionalId(job)))) {
       predecessor.initTransactions();
       predecessor.beginTransaction();
       sendValues(predecessor, topic, List.of("committed"));
@@ -142,7 +141,8 @@ class ResultWriterIT extends SingleBrokerTestBase {
       ResultWriter writer = fixture.openWriter(job, 0);
       long[] end = waitForResult(writer::initialize);
 
-      assertThat(end).containsExactly(4);
+      // Two records, their markers, and the marker of the initialization.
+      assertThat(end).containsExactly(5);
       assertThat(scanValues(writer, new long[] {0}, end)).containsExactly("committed");
     }
   }
@@ -207,7 +207,11 @@ class ResultWriterIT extends SingleBrokerTestBase {
         .containsExactly("before", "after");
   }
 
-  private static List<String> scanValues(ResultWriter writer, long[] fromOffsets, long[] toOffsets)
+  static String formatTransactionalId(JobTopology job) {
+    return "braid-" + job.uniqueName() + "-sink-results-0";
+  }
+
+  static List<String> scanValues(ResultWriter writer, long[] fromOffsets, long[] toOffsets)
       throws Exception {
     List<String> values = new ArrayList<>();
     ResultWriter.RecordVisitor visitor = (key, value) -> values.add(new String(value, UTF_8));

@@ -1,7 +1,6 @@
 package dev.braid.connectors.kafka.result;
 
 import dev.braid.base.bytes.ByteWriter;
-import dev.braid.core.connector.ResultBatch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
@@ -55,16 +54,24 @@ final class BatchEncoder {
     this.expectedRemainingBytes = expectedBytes;
   }
 
-  /** Returns the batches of each partition that has a record, in the order of their sequence. */
+  /**
+   * Returns the batches of each partition that has a record, in the order of their sequence.
+   *
+   * @param limitBytes the size of the keys and values after which no further record is encoded
+   */
   static Map<Integer, Queue<MemoryRecords>> encodeTransaction(
-      ResultBatch records, ProducerIdAndEpoch producer, int partitionCount, int topicBatchBytes) {
+      UncommittedRecords records,
+      int limitBytes,
+      ProducerIdAndEpoch producer,
+      int partitionCount,
+      int topicBatchBytes) {
     int maxBatchBytes = Math.min(topicBatchBytes, MAX_BATCH_BYTES);
-    long totalBytes =
-        records.getSizeBytes() + (long) MAX_RECORD_OVERHEAD_BYTES * records.getRecordCount();
+    long totalBytes = records.estimateBytes(limitBytes, MAX_RECORD_OVERHEAD_BYTES);
     Int2ObjectMap<BatchEncoder> encoders = new Int2ObjectOpenHashMap<>();
     IntFunction<BatchEncoder> createEncoder =
         partition -> new BatchEncoder(producer, maxBatchBytes, totalBytes / partitionCount);
     records.readRecords(
+        limitBytes,
         (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
             encoders
                 .computeIfAbsent(partition, createEncoder)

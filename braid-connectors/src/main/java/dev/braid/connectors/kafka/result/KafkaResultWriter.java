@@ -1,13 +1,16 @@
 package dev.braid.connectors.kafka.result;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
+
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
+import dev.braid.connectors.kafka.result.TransactionProtocol.Commit;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicSettings;
-import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
@@ -16,11 +19,14 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +43,12 @@ public final class KafkaResultWriter implements ResultWriter {
   private final Executor loop;
   private final String transactionalId;
   private final TransactionCoordinator coordinator;
+  private final TransactionProtocol protocol;
+  private final TransactionLimit limit = new TransactionLimit();
   private final int topicPartitionCount;
   private final int[] partitions;
-  private long[] endOffsets = new long[0];
+  private final long[] endOffsets;
+  private boolean hasStartedInitialization;
 
   /** Null until initialized, while a request is in progress, and after one has failed. */
   private @Nullable ProducerIdAndEpoch producer;
@@ -58,8 +67,10 @@ public final class KafkaResultWriter implements ResultWriter {
     this.loop = loop;
     this.transactionalId = transactionalId;
     this.coordinator = new TransactionCoordinator(client, transactionalId);
+    this.protocol = new TransactionProtocol(client, coordinator);
     this.topicPartitionCount = topic.startOffsets().size();
     this.partitions = topic.listPartitions(taskIndex);
+    this.endOffsets = new long[partitions.length];
   }
 
   /** Looks up the leaders and the transaction coordinator, which has no effect on other writers. */
@@ -78,7 +89,7 @@ public final class KafkaResultWriter implements ResultWriter {
 
   @Override
   public void commitBatch(ResultBatch batch, Callback<long[]> callback) {
-    startRequest(() -> writeTransaction(batch), callback);
+    startRequest(() -> writeBatch(batch), callback);
   }
 
   @Override
@@ -120,58 +131,139 @@ public final class KafkaResultWriter implements ResultWriter {
     Futures.deliverOutcome(client.thread().submitOperation(request), loop, callback);
   }
 
+  /**
+   * The end offsets are read after the fence, and are replaced by those of the empty transaction's
+   * markers, because its commit can expose records.
+   */
   private CompletableFuture<long[]> fenceEarlierWriters() {
     producer = null;
     return checkTopic()
-        .thenCompose(ignored -> repeatWhileOpen(coordinator::initializeProducer))
+        .thenCompose(ignored -> checkLeadersBeforeRetry())
+        .thenCompose(
+            ignored ->
+                repeatWhileOpen(() -> coordinator.initializeProducer(ProducerIdAndEpoch.NONE)))
         .thenCompose(
             identity ->
-                Futures.collectResults(
-                        Arrays.stream(partitions)
-                            .mapToObj(client.offsets()::requestOffsets)
-                            .toList())
-                    .thenApply(offsets -> completeInitialization(identity, offsets)));
+                requestEndOffsets()
+                    .thenCompose(offsets -> protocol.commitEmptyTransaction(identity, offsets)))
+        .thenApply(
+            commit -> {
+              checkPartitionCount();
+              Arrays.fill(endOffsets, 0);
+              recordEndOffsets(commit);
+              return completeRequest(commit.nextProducer());
+            });
   }
 
-  private long[] completeInitialization(
-      ProducerIdAndEpoch identity, List<PartitionOffsets> offsets) {
-    checkPartitionCount();
-    producer = identity;
-    endOffsets = offsets.stream().mapToLong(PartitionOffsets::endOffset).toArray();
-    return endOffsets.clone();
+  /** Each attempt to initialize uses up producer epochs, so none is repeated during an outage. */
+  private CompletableFuture<?> checkLeadersBeforeRetry() {
+    boolean isRetry = hasStartedInitialization;
+    hasStartedInitialization = true;
+    return isRetry ? requestEndOffsets() : completedFuture(null);
   }
 
-  private CompletableFuture<long[]> writeTransaction(ResultBatch batch) {
+  /**
+   * Leaves out the empty partitions. They get no marker, so that a topic without rows still counts
+   * as unused.
+   */
+  private CompletableFuture<Map<Integer, Long>> requestEndOffsets() {
+    return Futures.collectResults(
+            Arrays.stream(partitions).mapToObj(client.offsets()::requestOffsets).toList())
+        .thenApply(
+            offsets ->
+                IntStream.range(0, partitions.length)
+                    .filter(index -> offsets.get(index).endOffset() > 0)
+                    .boxed()
+                    .collect(
+                        toMap(
+                            index -> partitions[index], index -> offsets.get(index).endOffset())));
+  }
+
+  private CompletableFuture<long[]> writeBatch(ResultBatch batch) {
     ProducerIdAndEpoch identity = producer;
     if (identity == null) {
       throw new IllegalStateException("The writer for " + coordinator + " is not initialized");
     }
     producer = null;
     if (batch.getRecordCount() == 0) {
-      return checkTopic().thenApply(ignored -> completeTransaction(identity, Map.of()));
+      return checkTopic().thenApply(ignored -> completeRequest(identity));
     }
+    CompletableFuture<long[]> result = new CompletableFuture<>();
+    writeRemainingRecords(new UncommittedRecords(batch), identity, result);
+    return result;
+  }
+
+  private void writeRemainingRecords(
+      UncommittedRecords records, ProducerIdAndEpoch identity, CompletableFuture<long[]> result) {
+    if (records.isEmpty()) {
+      result.complete(completeRequest(identity));
+      return;
+    }
+    Futures.handleOutcome(
+        protocol
+            .skipReservedEpochs(identity)
+            .thenCompose(current -> writeTransaction(records, current)),
+        commit -> {
+          recordEndOffsets(commit);
+          writeRemainingRecords(records, commit.nextProducer(), result);
+        },
+        result::completeExceptionally);
+  }
+
+  private CompletableFuture<Commit> writeTransaction(
+      UncommittedRecords records, ProducerIdAndEpoch identity) {
+    int limitBytes = limit.getLimitBytes();
     return checkTopic()
         .thenApplyAsync(
             settings ->
                 BatchEncoder.encodeTransaction(
-                    batch, identity, partitions.length, settings.maxBatchBytes()),
+                    records, limitBytes, identity, partitions.length, settings.maxBatchBytes()),
             executors.encoder())
-        .thenComposeAsync(
-            batches -> new TransactionUpload(client, transactionalId, batches).appendBatches(),
-            client.thread())
+        .thenComposeAsync(this::uploadBatches, client.thread())
         .thenCompose(
-            appendedOffsets ->
-                Retry.repeatAttempt(
-                        client.thread(), TIMEOUT, () -> coordinator.commitTransaction(identity))
-                    .thenApply(nextIdentity -> completeTransaction(nextIdentity, appendedOffsets)));
+            upload -> {
+              checkFirstRecords(upload);
+              records.removeRecords(upload.getRecordCounts());
+              return protocol.commitTransaction(identity, upload.getEndOffsets());
+            });
   }
 
-  private long[] completeTransaction(
-      ProducerIdAndEpoch nextIdentity, Map<Integer, Long> appendedOffsets) {
+  private CompletableFuture<TransactionUpload> uploadBatches(
+      Map<Integer, Queue<MemoryRecords>> batches) {
+    TransactionUpload upload = new TransactionUpload(client, transactionalId, batches);
+    return (limit.isActive() ? upload.appendWithOneRequest() : upload.appendBatches())
+        .whenComplete(
+            (ignored, failure) -> limit.recordUpload(upload.getAppendedBytes(), upload.isDelayed()))
+        .thenApply(ignored -> upload);
+  }
+
+  /**
+   * A partition that was empty at the initialization has no marker of this writer, so its leader
+   * may since have accepted a predecessor's delayed request.
+   */
+  private void checkFirstRecords(TransactionUpload upload) {
+    upload
+        .getEndOffsets()
+        .forEach(
+            (partition, endOffset) -> {
+              if (endOffsets[Arrays.binarySearch(partitions, partition)] == 0
+                  && endOffset > upload.getRecordCounts().getOrDefault(partition, 0)) {
+                throw new KafkaException(
+                    "Another producer has written to "
+                        + client.getTopic().describePartition(partition));
+              }
+            });
+  }
+
+  private void recordEndOffsets(Commit commit) {
+    commit
+        .endOffsets()
+        .forEach(
+            (partition, offset) -> endOffsets[Arrays.binarySearch(partitions, partition)] = offset);
+  }
+
+  private long[] completeRequest(ProducerIdAndEpoch nextIdentity) {
     producer = nextIdentity;
-    for (int index = 0; index < partitions.length; index++) {
-      endOffsets[index] = appendedOffsets.getOrDefault(partitions[index], endOffsets[index]);
-    }
     return endOffsets.clone();
   }
 

@@ -5,9 +5,11 @@ import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MIL
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
@@ -15,8 +17,11 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
@@ -29,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Single attempts of the requests to the broker that coordinates one transactional id. */
 final class TransactionCoordinator {
   /** How long an abandoned transaction can block consumers, if no successor fences it. */
-  private static final int TRANSACTION_TIMEOUT_MILLIS = 30_000;
+  static final int TRANSACTION_TIMEOUT_MILLIS = 30_000;
 
   private final TopicClient client;
   private final String transactionalId;
@@ -49,13 +54,18 @@ final class TransactionCoordinator {
   }
 
   /**
-   * Fences every earlier producer. Kafka answers {@code CONCURRENT_TRANSACTIONS} until the markers
-   * of that producer's last transaction have been written to all of its partitions.
+   * Raises the epoch, which fences every earlier producer. Kafka answers {@code
+   * CONCURRENT_TRANSACTIONS} until it has written or dropped the last transaction's markers.
+   *
+   * @param expected the current identity, without which the request fails, or {@link
+   *     ProducerIdAndEpoch#NONE} to fence any producer
    */
-  CompletableFuture<ProducerIdAndEpoch> initializeProducer() {
+  CompletableFuture<ProducerIdAndEpoch> initializeProducer(ProducerIdAndEpoch expected) {
     InitProducerIdRequestData request =
         new InitProducerIdRequestData()
             .setTransactionalId(transactionalId)
+            .setProducerId(expected.producerId)
+            .setProducerEpoch(expected.epoch)
             .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MILLIS);
     return sendRequest(
         new InitProducerIdRequest.Builder(request),
@@ -64,6 +74,26 @@ final class TransactionCoordinator {
           InitProducerIdResponseData data = response.data();
           Futures.checkErrorCode(data.errorCode(), this);
           return new ProducerIdAndEpoch(data.producerId(), data.producerEpoch());
+        });
+  }
+
+  /** Opens a transaction in {@code partitions} without writing a record. */
+  CompletableFuture<ProducerIdAndEpoch> addPartitions(
+      ProducerIdAndEpoch producer, Set<Integer> partitions) {
+    String topic = client.getTopic().name();
+    return sendRequest(
+        AddPartitionsToTxnRequest.Builder.forClient(
+            transactionalId,
+            producer.producerId,
+            producer.epoch,
+            partitions.stream().map(partition -> new TopicPartition(topic, partition)).toList()),
+        AddPartitionsToTxnResponse.class,
+        response -> {
+          response.errors().values().stream()
+              .flatMap(errors -> errors.values().stream())
+              .filter(error -> error != Errors.OPERATION_NOT_ATTEMPTED)
+              .forEach(error -> Futures.checkErrorCode(error.code(), this));
+          return producer;
         });
   }
 

@@ -2,21 +2,21 @@ package dev.braid.connectors.kafka.result;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.groupingBy;
 
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -38,10 +38,17 @@ final class TransactionUpload {
   private static final short ACKS_ALL = -1;
   private static final int TIMEOUT_MILLIS = 5000;
 
+  /** An upload starts no further batch after this time, which is well within Kafka's timeout. */
+  private static final Duration MAX_DURATION = Duration.ofSeconds(5);
+
   private final TopicClient client;
   private final String transactionalId;
   private final Map<Integer, Queue<MemoryRecords>> unacknowledgedBatches;
   private final Map<Integer, Long> endOffsets = new HashMap<>();
+  private final Map<Integer, Integer> recordCounts = new HashMap<>();
+  private final long startNanos = System.nanoTime();
+  private long appendedBytes;
+  private boolean wasThrottled;
 
   TransactionUpload(
       TopicClient client, String transactionalId, Map<Integer, Queue<MemoryRecords>> batches) {
@@ -50,34 +57,58 @@ final class TransactionUpload {
     this.unacknowledgedBatches = batches;
   }
 
-  /** Returns the offset after the last appended record of each partition. */
-  CompletableFuture<Map<Integer, Long>> appendBatches() {
-    if (unacknowledgedBatches.isEmpty()) {
-      return completedFuture(endOffsets);
-    }
-    return Retry.repeatAttempt(client.thread(), KafkaResultWriter.TIMEOUT, this::sendFirstBatches)
-        .thenCompose(ignored -> appendBatches());
+  /** Appends all batches, or stops early if the upload {@link #isDelayed}. */
+  CompletableFuture<?> appendBatches() {
+    return appendFirstBatches()
+        .thenCompose(
+            ignored ->
+                unacknowledgedBatches.isEmpty() || isDelayed()
+                    ? completedFuture(null)
+                    : appendBatches());
   }
 
-  private CompletableFuture<List<Void>> sendFirstBatches() {
-    return client
-        .metadata()
-        .refreshLeaders()
-        .thenCompose(
-            ignored -> {
-              List<CompletableFuture<Void>> requests = new ArrayList<>();
-              unacknowledgedBatches.keySet().stream()
-                  .collect(groupingBy(client.metadata()::getLeader))
-                  .forEach((leader, partitions) -> requests.add(sendRequest(leader, partitions)));
-              return Futures.collectResults(requests);
-            })
-        .whenComplete(
-            (ignored, failure) -> {
-              if (failure != null
-                  && !(Futures.unwrapFailure(failure) instanceof ConcurrentTransactionsException)) {
-                client.metadata().invalidateLeaders();
-              }
-            });
+  /**
+   * Sends only one request, to one leader. The transaction begins with that request, so its timeout
+   * does not run while the request waits for the end of a throttle.
+   */
+  CompletableFuture<?> appendWithOneRequest() {
+    int largestPartition =
+        Collections.max(
+            unacknowledgedBatches.keySet(),
+            Comparator.comparingInt(partition -> getBatches(partition).element().sizeInBytes()));
+    int leaderId = client.metadata().getPartition(largestPartition).leaderId();
+    unacknowledgedBatches
+        .keySet()
+        .removeIf(partition -> client.metadata().getPartition(partition).leaderId() != leaderId);
+    return appendFirstBatches();
+  }
+
+  /** Returns the offset after the last appended record of each partition. */
+  Map<Integer, Long> getEndOffsets() {
+    return endOffsets;
+  }
+
+  /** Returns the number of appended records of each partition. */
+  Map<Integer, Integer> getRecordCounts() {
+    return recordCounts;
+  }
+
+  long getAppendedBytes() {
+    return appendedBytes;
+  }
+
+  boolean isDelayed() {
+    return wasThrottled || System.nanoTime() - startNanos > MAX_DURATION.toNanos();
+  }
+
+  /** Succeeds only when every batch that was sent is acknowledged, so the counts are exact. */
+  private CompletableFuture<List<Void>> appendFirstBatches() {
+    return Retry.repeatAttempt(
+        client.thread(),
+        KafkaResultWriter.TIMEOUT,
+        () ->
+            LeaderRequests.sendToLeaders(
+                client, unacknowledgedBatches.keySet(), this::sendRequest));
   }
 
   private CompletableFuture<Void> sendRequest(Node leader, List<Integer> partitions) {
@@ -102,12 +133,16 @@ final class TransactionUpload {
   }
 
   private void handleResponse(ProduceResponse response) {
+    wasThrottled |= response.throttleTimeMs() > 0;
     List<PartitionProduceResponse> results =
         response.data().responses().iterator().next().partitionResponses();
     for (PartitionProduceResponse result : results) {
       if (result.errorCode() == Errors.NONE.code()) {
         Queue<MemoryRecords> batches = getBatches(result.index());
-        int recordCount = batches.remove().firstBatch().countOrNull();
+        MemoryRecords batch = batches.remove();
+        int recordCount = batch.firstBatch().countOrNull();
+        appendedBytes += batch.sizeInBytes();
+        recordCounts.merge(result.index(), recordCount, Integer::sum);
         endOffsets.put(result.index(), result.baseOffset() + recordCount);
         if (batches.isEmpty()) {
           unacknowledgedBatches.remove(result.index());

@@ -1,0 +1,87 @@
+package dev.braid.connectors.kafka.result;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.braid.connectors.kafka.client.Retry;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+
+/**
+ * Begins and ends the transactions of one transactional id in such a way that none stays open for
+ * good. Only a marker of the same producer id can end a transaction whose own marker was lost, so
+ * the producer id changes only while no transaction is open. See journal/transaction-markers.md.
+ */
+final class TransactionProtocol {
+  /** Kafka 4.0.0 cannot abort a transaction that is open at this epoch (KAFKA-19367). */
+  private static final int LAST_EPOCH = Short.MAX_VALUE - 1;
+
+  /**
+   * The epochs from this one on carry no rows. They are kept for repairing a lost marker, each
+   * attempt of which takes up to three.
+   */
+  private static final int FIRST_RESERVED_EPOCH = LAST_EPOCH - 32;
+
+  /**
+   * A transaction whose markers are in its partitions.
+   *
+   * @param endOffsets the offset after each partition's marker
+   */
+  record Commit(ProducerIdAndEpoch nextProducer, Map<Integer, Long> endOffsets) {}
+
+  private final TopicClient client;
+  private final TransactionCoordinator coordinator;
+
+  TransactionProtocol(TopicClient client, TransactionCoordinator coordinator) {
+    this.client = client;
+    this.coordinator = coordinator;
+  }
+
+  /**
+   * Commits a transaction without records in the partitions of {@code endOffsets}. Its markers end
+   * any transaction whose own marker was lost, and make the leaders refuse all earlier epochs. An
+   * abort would do that too, but would erase rows whose commit Kafka has acknowledged.
+   */
+  CompletableFuture<Commit> commitEmptyTransaction(
+      ProducerIdAndEpoch producer, Map<Integer, Long> endOffsets) {
+    if (endOffsets.isEmpty()) {
+      return completedFuture(new Commit(producer, endOffsets));
+    }
+    return skipEpochs(producer, LAST_EPOCH)
+        .thenCompose(
+            current ->
+                repeatAttempt(() -> coordinator.addPartitions(current, endOffsets.keySet()))
+                    .thenCompose(ignored -> commitTransaction(current, endOffsets)));
+  }
+
+  /** Returns the identity for a transaction with rows. No transaction may be open. */
+  CompletableFuture<ProducerIdAndEpoch> skipReservedEpochs(ProducerIdAndEpoch producer) {
+    return skipEpochs(producer, FIRST_RESERVED_EPOCH);
+  }
+
+  /** Commits the open transaction, whose records end at {@code endOffsets}. */
+  CompletableFuture<Commit> commitTransaction(
+      ProducerIdAndEpoch producer, Map<Integer, Long> endOffsets) {
+    return repeatAttempt(() -> coordinator.commitTransaction(producer))
+        .thenCompose(
+            nextProducer ->
+                new MarkerReader(client, producer, endOffsets)
+                    .waitForMarkers()
+                    .thenApply(markerEndOffsets -> new Commit(nextProducer, markerEndOffsets)));
+  }
+
+  /** From {@code firstSkippedEpoch} on, raises the epoch until Kafka assigns a new producer id. */
+  private CompletableFuture<ProducerIdAndEpoch> skipEpochs(
+      ProducerIdAndEpoch producer, int firstSkippedEpoch) {
+    return producer.epoch < firstSkippedEpoch
+        ? completedFuture(producer)
+        : repeatAttempt(() -> coordinator.initializeProducer(producer))
+            .thenCompose(next -> skipEpochs(next, firstSkippedEpoch));
+  }
+
+  private <T> CompletableFuture<T> repeatAttempt(Supplier<CompletableFuture<T>> attempt) {
+    return Retry.repeatAttempt(client.thread(), KafkaResultWriter.TIMEOUT, attempt);
+  }
+}
