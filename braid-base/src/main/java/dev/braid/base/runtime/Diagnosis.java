@@ -37,7 +37,9 @@ public record Diagnosis(Kind kind, int partition, long fromOffset, long toOffset
     /** A user-defined function has failed, and no single record is known as the cause. */
     FUNCTION_FAILED,
     /** The restored checkpoint is older than one that the task had acknowledged, as a backup is. */
-    STATE_OUTDATED
+    STATE_OUTDATED,
+    /** A result topic belongs to another cluster, whose store this cluster has a copy of. */
+    TOPIC_IN_USE
   }
 
   public static Diagnosis ofKind(Kind kind) {

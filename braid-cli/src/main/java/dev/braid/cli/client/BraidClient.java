@@ -188,8 +188,9 @@ public final class BraidClient {
   }
 
   /** Starts the repair of the job's failed tasks, and returns the route's response. */
-  public JsonNode repairJob(String job, boolean acceptsLoss) {
-    String target = formatJobPath(job) + "/repair?accept_loss=" + acceptsLoss;
+  public JsonNode repairJob(String job, boolean acceptsLoss, boolean takesOver) {
+    String target =
+        formatJobPath(job) + "/repair?accept_loss=" + acceptsLoss + "&take_over=" + takesOver;
     return transport.sendRequest(new ApiRequest("POST", target, "", false, CHANGE_TIMEOUT));
   }
 

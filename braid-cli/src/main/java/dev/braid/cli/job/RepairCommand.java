@@ -33,6 +33,12 @@ public final class RepairCommand implements Runnable {
   private boolean acceptsLoss;
 
   @Option(
+      names = "--take-over",
+      description =
+          "Write to result topics that belong to the cluster on another store. Use it after the store was moved, when that cluster is gone for good.")
+  private boolean takesOver;
+
+  @Option(
       names = "--timeout",
       paramLabel = "DURATION",
       defaultValue = "30m",
@@ -46,7 +52,7 @@ public final class RepairCommand implements Runnable {
   @Override
   public void run() {
     BraidClient client = clientOptions.openClient();
-    JsonNode repair = client.repairJob(job, acceptsLoss);
+    JsonNode repair = client.repairJob(job, acceptsLoss, takesOver);
     outputOptions.printResult(
         repair,
         output -> {

@@ -15,8 +15,11 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.FinalizedVersionRange;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -31,6 +34,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -89,13 +93,24 @@ final class AdminSession implements AutoCloseable {
     }
   }
 
-  TopicDescription createCompactedTopic(int partitionCount) throws TopicException {
-    NewTopic topic =
-        new NewTopic(topicName, Optional.of(partitionCount), Optional.empty())
-            .configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT));
-    CreateTopicsOptions options = new CreateTopicsOptions().timeoutMs(CREATION_TIMEOUT_MILLIS);
+  /**
+   * Creates the topic with at least the broker's default replication and at least {@code minimum},
+   * as far as the cluster has brokers for it.
+   */
+  TopicDescription createTopic(
+      int partitionCount, Replication minimum, Map<String, String> settings) throws TopicException {
     try {
-      waitForResult(admin.createTopics(List.of(topic), options).all());
+      CreateTopicsResult defaults =
+          admin.createTopics(
+              List.of(
+                  new NewTopic(topicName, Optional.of(partitionCount), Optional.empty())
+                      .configs(settings)),
+              new CreateTopicsOptions().timeoutMs(CREATION_TIMEOUT_MILLIS).validateOnly(true));
+      Replication replication =
+          Replication.ofTopic(
+              waitForResult(defaults.replicationFactor(topicName)),
+              waitForResult(defaults.config(topicName)));
+      createReplicatedTopic(partitionCount, replication.raiseTo(minimum), settings);
     } catch (TopicException failure) {
       if (!(failure.getCause() instanceof TopicExistsException)) {
         throw failure;
@@ -105,11 +120,24 @@ final class AdminSession implements AutoCloseable {
   }
 
   TopicSettings describeSettings() throws TopicException {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
-    Config config =
-        waitUntilTopicIsKnown(
-            () -> requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource)));
+    Config config = describeConfig();
     return TopicSettings.parseSettings(name -> config.get(name).value());
+  }
+
+  Config describeConfig() throws TopicException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
+    return waitUntilTopicIsKnown(
+        () -> requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource)));
+  }
+
+  void alterSettings(Map<String, String> settings) throws TopicException {
+    List<AlterConfigOp> changes =
+        settings.entrySet().stream()
+            .map(entry -> new ConfigEntry(entry.getKey(), entry.getValue()))
+            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+            .toList();
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
+    waitForResult(admin.incrementalAlterConfigs(Map.of(resource, changes)).all());
   }
 
   /** Returns one offset for each partition of {@code topic}, in order. */
@@ -166,6 +194,30 @@ final class AdminSession implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
+  }
+
+  private void createReplicatedTopic(
+      int partitionCount, Replication replication, Map<String, String> settings)
+      throws TopicException {
+    Map<String, String> allSettings = new HashMap<>(settings);
+    allSettings.put(
+        TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, Integer.toString(replication.minInSyncReplicas()));
+    NewTopic topic =
+        new NewTopic(topicName, partitionCount, (short) replication.replicaCount())
+            .configs(allSettings);
+    try {
+      waitForResult(
+          admin
+              .createTopics(
+                  List.of(topic), new CreateTopicsOptions().timeoutMs(CREATION_TIMEOUT_MILLIS))
+              .all());
+    } catch (TopicException failure) {
+      if (!(failure.getCause() instanceof InvalidReplicationFactorException)
+          || replication.replicaCount() == 1) {
+        throw failure;
+      }
+      createReplicatedTopic(partitionCount, replication.removeReplica(), settings);
+    }
   }
 
   private KafkaFuture<TopicDescription> describeTopic() {

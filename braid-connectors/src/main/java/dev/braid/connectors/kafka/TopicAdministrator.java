@@ -6,20 +6,33 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.repair.TopicSnapshot;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Prepares a job's topics and its consumer group. Its methods block, and are thread-safe. */
 public final class TopicAdministrator {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicAdministrator.class);
   private static final int REQUIRED_TRANSACTION_VERSION = 2;
 
   private final List<KafkaSettings> clientSettings;
+  private final String storage;
 
-  public TopicAdministrator(List<KafkaSettings> clientSettings) {
+  /** {@code storage} is the URI of this cluster's store, which owns the topics that it prepares. */
+  public TopicAdministrator(List<KafkaSettings> clientSettings, String storage) {
     this.clientSettings = List.copyOf(clientSettings);
+    this.storage = storage;
+  }
+
+  public String getStorage() {
+    return storage;
   }
 
   /** Returns the input topic, with the offsets that the source's {@code start_from} denotes now. */
@@ -48,13 +61,18 @@ public final class TopicAdministrator {
   }
 
   /**
-   * Returns the sink's topic. A missing one is created, compacted and with the broker's default
-   * replication factor.
+   * Returns the sink's topic. A missing one is created with the cleanup settings that its view
+   * needs, and with at least the replication of the topic of {@code source}.
    *
    * @param defaultPartitionCount the number of partitions if the topic is created
    * @param maxTaskCount the number of sink tasks, unless the topic has fewer partitions
    */
-  public ResultTopic prepareResultTopic(SinkPlan sink, int defaultPartitionCount, int maxTaskCount)
+  public ResultTopic prepareResultTopic(
+      SourcePlan source,
+      @Nullable WindowPlan window,
+      SinkPlan sink,
+      int defaultPartitionCount,
+      int maxTaskCount)
       throws TopicException {
     try (AdminSession session =
         new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
@@ -70,14 +88,57 @@ public final class TopicAdministrator {
       }
       TopicDescription topic = session.findTopic().orElse(null);
       if (topic == null) {
-        topic = session.createCompactedTopic(defaultPartitionCount);
+        topic =
+            session.createTopic(
+                defaultPartitionCount,
+                describeReplication(source),
+                CleanupSettings.createDefaults(window));
       }
       // The writer needs the settings, so a missing permission is reported here.
       session.describeSettings();
 
       List<Long> endOffsets = session.listOffsets(topic, OffsetSpec.latest());
       int taskCount = Math.min(maxTaskCount, endOffsets.size());
-      return new ResultTopic(topic.topicId().toString(), endOffsets, taskCount);
+      return new ResultTopic(topic.topicId().toString(), endOffsets, taskCount, storage);
+    }
+  }
+
+  /**
+   * Applies {@link CleanupSettings#planChanges} to the sink's topic, and refuses a topic that would
+   * still lose rows of its view. The caller must know that the topic belongs to this sink.
+   *
+   * @param isJobInput whether a job reads the topic, which must then stay as it is
+   */
+  public void adjustCleanupSettings(SinkPlan sink, @Nullable WindowPlan window, boolean isJobInput)
+      throws TopicException {
+    try (AdminSession session =
+        new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
+      CleanupSettings settings = new CleanupSettings(window, session.describeConfig());
+      Map<String, String> changes = isJobInput ? Map.of() : settings.planChanges();
+      boolean isChanged = !changes.isEmpty() && tryAlterSettings(session, sink, changes);
+      if (!isChanged && settings.losesRows()) {
+        throw TopicException.ofRefusal(settings.describeLoss(sink.topic()));
+      }
+    }
+  }
+
+  /** Returns the explanation if the topic's settings let Kafka delete current rows of the view. */
+  public Optional<String> findRowLoss(SinkPlan sink, @Nullable WindowPlan window)
+      throws TopicException {
+    try (AdminSession session =
+        new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
+      return Optional.of(new CleanupSettings(window, session.describeConfig()))
+          .filter(CleanupSettings::losesRows)
+          .map(settings -> settings.describeLoss(sink.topic()));
+    }
+  }
+
+  /** Returns the end offset of each partition of the sink's topic, or none if it was deleted. */
+  public List<Long> listEndOffsets(SinkPlan sink) throws TopicException {
+    try (AdminSession session =
+        new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
+      TopicDescription topic = session.findTopic().orElse(null);
+      return topic == null ? List.of() : session.listOffsets(topic, OffsetSpec.latest());
     }
   }
 
@@ -89,10 +150,13 @@ public final class TopicAdministrator {
   public boolean tryReserveResultTopic(SinkPlan sink, ResultTopic topic, long clusterId)
       throws TopicException {
     String reservationId = "braid-reservation-" + topic.topicId();
-    String holderId = reservationId + "-" + Long.toHexString(clusterId);
+    String earlierReleaseHolderId = reservationId + "-" + Long.toHexString(clusterId);
+    // A copy of the store has the same cluster id.
+    String holderId = earlierReleaseHolderId + "-" + Integer.toHexString(storage.hashCode());
     try (AdminSession session =
         new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
       return session.hasTransactionalId(holderId)
+          || session.hasTransactionalId(earlierReleaseHolderId)
           || (session.tryCreateTransactionalId(reservationId)
               && session.tryCreateTransactionalId(holderId));
     }
@@ -110,6 +174,34 @@ public final class TopicAdministrator {
     try (AdminSession session =
         new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
       session.commitOffsets(formatGroupId(job), offsets);
+    }
+  }
+
+  private Replication describeReplication(SourcePlan source) throws TopicException {
+    try (AdminSession session =
+        new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
+      int replicaCount =
+          findInputTopic(session, source).partitions().stream()
+              .mapToInt(partition -> partition.replicas().size())
+              .max()
+              .orElse(1);
+      return Replication.ofTopic(replicaCount, session.describeConfig());
+    }
+  }
+
+  /** Returns false if Kafka refuses the change, as it does without the permission AlterConfigs. */
+  private static boolean tryAlterSettings(
+      AdminSession session, SinkPlan sink, Map<String, String> changes) throws TopicException {
+    try {
+      session.alterSettings(changes);
+      LOG.info("Set {} on result topic {}", changes, sink.topic());
+      return true;
+    } catch (TopicException failure) {
+      if (failure.isTransient()) {
+        throw failure;
+      }
+      LOG.warn("Cannot set {} on result topic {}: {}", changes, sink.topic(), failure.getMessage());
+      return false;
     }
   }
 

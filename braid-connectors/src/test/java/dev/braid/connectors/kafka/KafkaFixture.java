@@ -55,7 +55,7 @@ final class KafkaFixture implements AutoCloseable {
 
   final LocalKafka kafka;
   final Admin admin;
-  final TopicAdministrator administrator = new TopicAdministrator(List.of());
+  final TopicAdministrator administrator = new TopicAdministrator(List.of(), "file:///store");
   final KafkaConnectors worker = new KafkaConnectors(List.of());
   private final ExecutorService loop = Executors.newSingleThreadExecutor();
   private final Connectors connectors = worker.createConnectors(loop);
@@ -100,10 +100,18 @@ final class KafkaFixture implements AutoCloseable {
         List.of());
   }
 
+  /** Prepares the result topic of a view without windows, whose input has the default settings. */
+  ResultTopic prepareResultTopic(String topic, int partitionCount, int taskCount)
+      throws IOException, TopicException {
+    kafka.createTopic("input", 1);
+    return administrator.prepareResultTopic(
+        createSourcePlan("input"), null, createSinkPlan(topic), partitionCount, taskCount);
+  }
+
   JobTopology createResultJob(String topic, int partitionCount, int taskCount)
-      throws TopicException {
+      throws IOException, TopicException {
     SinkPlan sink = createSinkPlan(topic);
-    ResultTopic result = administrator.prepareResultTopic(sink, partitionCount, taskCount);
+    ResultTopic result = prepareResultTopic(topic, partitionCount, taskCount);
     return createJob(
         new JobPlan(createSourcePlan(topic), List.of(), List.of(sink)),
         new InputTopic(result.topicId(), result.startOffsets()),

@@ -131,6 +131,32 @@ class LostMarkerIT {
     assertThat(fixture.consumeValues(topic, 0)).isEqualTo(scannedValues);
   }
 
+  @Test
+  void newResultTopicHasAtLeastTheReplicationOfTheInput() throws Exception {
+    String input = generateTopicName();
+    String results = generateTopicName();
+    NewTopic inputTopic =
+        new NewTopic(input, 1, (short) 3).configs(Map.of("min.insync.replicas", "2"));
+    fixture.admin.createTopics(List.of(inputTopic)).all().get();
+    fixture.produceValues(input, List.of("event"));
+
+    fixture.administrator.prepareResultTopic(
+        fixture.createSourcePlan(input), null, fixture.createSinkPlan(results), 2, 1);
+
+    assertThat(
+            fixture
+                .admin
+                .describeTopics(List.of(results))
+                .allTopicNames()
+                .get()
+                .get(results)
+                .partitions())
+        .hasSize(2)
+        .allSatisfy(partition -> assertThat(partition.replicas()).hasSize(3));
+    assertThat(ResultTopicSettingsIT.readSettings(fixture, results, "min.insync.replicas"))
+        .isEqualTo("2");
+  }
+
   private void stopLeaderOfFirstPartition() throws Exception {
     fixture.kafka.getBrokers().get(1).stop();
     waitUntil(
@@ -166,6 +192,7 @@ class LostMarkerIT {
         "controller.quorum.voters", "0@127.0.0.1:" + brokers.get(0).getAddress().controllerPort());
     settings.put("transaction.state.log.replication.factor", "1");
     settings.put("transaction.state.log.min.isr", "1");
+    settings.put("default.replication.factor", "1");
     settings.put("min.insync.replicas", "1");
     if (nodeId > 0) {
       String listener = "PLAINTEXT://" + brokers.get(nodeId).getAddress().formatHostAndPort();

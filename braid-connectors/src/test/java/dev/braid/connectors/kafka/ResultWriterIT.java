@@ -10,12 +10,14 @@ import static dev.braid.connectors.kafka.KafkaFixture.waitForResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
 import dev.braid.localkafka.KafkaBroker;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +113,49 @@ class ResultWriterIT extends SingleBrokerTestBase {
 
     assertThat(fixture.consumeValues(topic, 0))
         .containsExactly("before fencing", "successor", "predecessor");
+  }
+
+  @Test
+  void writerOfAnUnownedTopicStopsWithoutFencingAnActiveWriter() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 1, 1);
+    ResultTopic unowned = new ResultTopic(job.results().get(0).topicId(), List.of(0L), 1);
+    JobTopology copiedJob = job.withRepairs(job.input().topicId(), List.of(unowned), job.repairs());
+    ResultWriter original = fixture.openWriter(job, 0);
+    waitForResult(original::initialize);
+    commitValues(original, 0, List.of("first"));
+    CompletableFuture<long[]> initialization = new CompletableFuture<>();
+
+    fixture
+        .openWriter(copiedJob, 0)
+        .initialize(Callback.of(initialization::complete, initialization::completeExceptionally));
+    while (!initialization.isDone()) {
+      commitValues(original, 0, List.of("row"));
+    }
+
+    assertThatThrownBy(initialization::join)
+        .hasCauseInstanceOf(PermanentFailureException.class)
+        .hasMessageContaining("is writing to this sink's partitions");
+    commitValues(original, 0, List.of("last"));
+    assertThat(waitForResult(fixture.openWriter(copiedJob, 0)::initialize)[0]).isPositive();
+  }
+
+  @Test
+  void stopsWhenAnotherWriterKeepsFencingIt() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 1, 1);
+    ResultWriter writer = fixture.openWriter(job, 0);
+    ResultWriter otherWriter = fixture.openWriter(job, 0);
+    List<Throwable> failures = new ArrayList<>();
+
+    KafkaFixture.waitUntil(
+        () -> {
+          waitForResult(writer::initialize);
+          waitForResult(otherWriter::initialize);
+          failures.add(0, catchThrowable(() -> commitValues(writer, 0, List.of("fenced"))));
+          return failures.get(0) instanceof PermanentFailureException;
+        });
+
+    assertThat(failures).hasSizeGreaterThan(5);
+    assertThat(failures.get(0)).hasMessageContaining("copies of one store");
   }
 
   @Test

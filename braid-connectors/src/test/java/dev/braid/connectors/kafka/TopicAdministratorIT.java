@@ -90,11 +90,15 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
   @Test
   void reservesAResultTopicForOneCluster() throws Exception {
     SinkPlan sink = fixture.createSinkPlan(topic);
-    ResultTopic result = fixture.administrator.prepareResultTopic(sink, 1, 1);
+    ResultTopic result = fixture.prepareResultTopic(topic, 1, 1);
 
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThat(fixture.administrator.tryReserveResultTopic(sink, result, 1)).isTrue();
       assertThat(fixture.administrator.tryReserveResultTopic(sink, result, 2)).isFalse();
+      assertThat(
+              new TopicAdministrator(List.of(), "file:///copy")
+                  .tryReserveResultTopic(sink, result, 1))
+          .isFalse();
     }
   }
 
@@ -133,11 +137,9 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
 
   @Test
   void createsACompactedResultTopicAndKeepsAnExistingOne() throws Exception {
-    ResultTopic created =
-        fixture.administrator.prepareResultTopic(fixture.createSinkPlan(topic), 3, 2);
+    ResultTopic created = fixture.prepareResultTopic(topic, 3, 2);
     fixture.produceValues(topic, List.of("row"));
-    ResultTopic existing =
-        fixture.administrator.prepareResultTopic(fixture.createSinkPlan(topic), 8, 8);
+    ResultTopic existing = fixture.prepareResultTopic(topic, 8, 8);
 
     assertThat(created.startOffsets()).containsExactly(0L, 0L, 0L);
     assertThat(created.taskCount()).isEqualTo(2);
@@ -151,8 +153,7 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
   void refusesASinkWithoutTransactionVersion2() throws Exception {
     setTransactionVersion(1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
     try {
-      assertThatThrownBy(
-              () -> fixture.administrator.prepareResultTopic(fixture.createSinkPlan(topic), 1, 1))
+      assertThatThrownBy(() -> fixture.prepareResultTopic(topic, 1, 1))
           .isInstanceOf(TopicException.class)
           .hasMessageContaining("transaction.version=1");
     } finally {

@@ -19,6 +19,9 @@ final class RepairAdvice {
           case FUNCTION_FAILED ->
               "To try again, run " + repair + ". A corrected function needs a new job";
           case STATE_OUTDATED -> "To replay from this older checkpoint, run " + repair;
+          case TOPIC_IN_USE ->
+              "If the other cluster is gone for good, run `braid repair %s --take-over`"
+                  .formatted(job.name());
           case STATE_LOST -> "To rebuild the task from Kafka, run " + repair;
           case DELETED, TRUNCATED, DIVERGED -> "To continue without those records, run " + accept;
           case UNREADABLE ->

@@ -147,7 +147,7 @@ public final class RepairPlanner {
       }
       case DIVERGED ->
           beginGeneration(source, Kind.DIVERGED, 0, JobOffsets.toKafkaOffset(sentOffset));
-      case EXTERNAL, TOPIC_CHANGED, FUNCTION_FAILED, STATE_OUTDATED -> {}
+      case EXTERNAL, TOPIC_CHANGED, TOPIC_IN_USE, FUNCTION_FAILED, STATE_OUTDATED -> {}
     }
   }
 

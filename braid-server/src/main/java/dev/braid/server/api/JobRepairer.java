@@ -21,7 +21,8 @@ import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 
 /**
- * Repairs the failed tasks of a job. A repair that loses records needs {@code accept_loss}.
+ * Repairs the failed tasks of a job. A repair that loses records needs {@code accept_loss}, and one
+ * that writes to the result topics of another cluster needs {@code take_over}.
  *
  * @param executor runs the blocking calls to Kafka
  */
@@ -35,30 +36,35 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
 
   CompletableFuture<Response> repairJob(JobTopology job, Request request) {
     boolean acceptsLoss = request.getBooleanParameter("accept_loss");
+    boolean takesOver = request.getBooleanParameter("take_over");
     return access
         .submitQuery(coordinator -> coordinator.listFailures(job.name()))
         .thenCombineAsync(
             access.submitQuery(
                 coordinator -> coordinator.getClusterState().getHeader().clusterId()),
-            (failures, clusterId) -> planRepair(job, failures, clusterId),
+            (failures, clusterId) -> planRepair(job, failures, clusterId, takesOver),
             executor)
         .thenCompose(plan -> applyPlan(plan, acceptsLoss));
   }
 
-  private RepairPlan planRepair(JobTopology job, List<TaskReport> failures, long clusterId) {
+  private RepairPlan planRepair(
+      JobTopology job, List<TaskReport> failures, long clusterId, boolean takesOver) {
     if (failures.isEmpty()) {
       throw HttpException.ofConflict("job '" + job.name() + "' has no failed task");
     }
     try {
+      ResultTopicTakeover takeover = new ResultTopicTakeover(topics, job, failures);
+      takeover.checkPermitted(takesOver);
       Map<Integer, String> newTopicIds = new TreeMap<>();
       for (int sink : RepairPlanner.listSinksWithoutTopic(failures)) {
         newTopicIds.put(sink, prepareResultTopic(job, sink, clusterId));
       }
-      return RepairPlanner.planRepair(
-          job,
-          failures,
-          topics.captureTopics(job.plan().source(), newTopicIds),
-          System.currentTimeMillis());
+      return takeover.assignOwners(
+          RepairPlanner.planRepair(
+              job,
+              failures,
+              topics.captureTopics(job.plan().source(), newTopicIds),
+              System.currentTimeMillis()));
     } catch (TopicException failure) {
       String message = String.valueOf(failure.getMessage());
       throw failure.isTransient()
@@ -75,7 +81,13 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
     SinkPlan sink = job.plan().sinks().get(sinkIndex);
     ResultTopic stored = job.results().get(sinkIndex);
     int partitionCount = stored.startOffsets().size();
-    ResultTopic topic = topics.prepareResultTopic(sink, partitionCount, stored.taskCount());
+    ResultTopic topic =
+        topics.prepareResultTopic(
+            job.plan().source(),
+            job.plan().views().get(sink.view()).window(),
+            sink,
+            partitionCount,
+            stored.taskCount());
     boolean hasSamePartitions = topic.startOffsets().size() == partitionCount;
     if (hasSamePartitions && topic.topicId().equals(stored.topicId())) {
       return stored.topicId();

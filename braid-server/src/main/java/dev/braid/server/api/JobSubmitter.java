@@ -17,7 +17,9 @@ import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.WindowPlan;
 import dev.braid.server.http.HttpException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -138,7 +140,8 @@ final class JobSubmitter {
     }
     InputTopic input = topics.describeInputTopic(request.plan().source());
     List<ResultTopic> results =
-        List.copyOf(prepareResultTopics(request.plan().sinks(), input, cluster).values());
+        List.copyOf(
+            prepareResultTopics(request.plan(), request.plan().sinks(), input, cluster).values());
     Integer aggregateCount = request.aggregateCount();
     if (aggregateCount == null) {
       int partitionCount =
@@ -175,12 +178,20 @@ final class JobSubmitter {
         job,
         request.plan(),
         startOffsets,
-        prepareResultTopics(change.addedSinks(), job.input(), cluster));
+        prepareResultTopics(
+            request.plan(), listAddedSinks(request.plan(), change), job.input(), cluster));
+  }
+
+  /** Returns the added sinks as {@code plan} has them, where they refer to its own views. */
+  private static List<SinkPlan> listAddedSinks(JobPlan plan, PlanChange change) {
+    List<String> names = change.addedSinks().stream().map(SinkPlan::name).toList();
+    return plan.sinks().stream().filter(sink -> names.contains(sink.name())).toList();
   }
 
   /** Returns the topics by the names of {@code sinks}, in their order. */
   private Map<String, ResultTopic> prepareResultTopics(
-      List<SinkPlan> sinks, InputTopic input, ClusterSnapshot cluster) throws TopicException {
+      JobPlan plan, List<SinkPlan> sinks, InputTopic input, ClusterSnapshot cluster)
+      throws TopicException {
     int workerCount = cluster.status().countActiveWorkers();
     Map<String, String> usersByTopicId = describeResultTopicUsers(cluster.jobs());
     usersByTopicId.put(input.topicId(), "this job's source");
@@ -188,8 +199,13 @@ final class JobSubmitter {
     int maxTaskCount = JobDefaults.chooseSinkTaskCount(workerCount, defaultPartitionCount);
     Map<String, ResultTopic> results = new LinkedHashMap<>();
     for (SinkPlan sink : sinks) {
-      ResultTopic topic = topics.prepareResultTopic(sink, defaultPartitionCount, maxTaskCount);
+      WindowPlan window = plan.views().get(sink.view()).window();
+      ResultTopic topic =
+          topics.prepareResultTopic(
+              plan.source(), window, sink, defaultPartitionCount, maxTaskCount);
       reserveTopic(sink, topic, usersByTopicId, cluster.status().clusterId());
+      topics.adjustCleanupSettings(
+          sink, window, ResultTopicMonitor.isJobInput(topic, cluster.jobs()));
       results.put(sink.name(), topic);
     }
     return results;

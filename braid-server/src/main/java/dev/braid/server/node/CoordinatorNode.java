@@ -1,5 +1,6 @@
 package dev.braid.server.node;
 
+import dev.braid.server.api.ResultTopicMonitor;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.placement.ClusterState;
@@ -63,8 +64,10 @@ public final class CoordinatorNode {
             loop.submitQuery(
                 () -> new ClusterMetrics(coordinator.getClusterStatus(), coordinator.listJobs())));
     Router router = new Router();
+    CoordinatorAccess access = new CoordinatorAccess(coordinator, loop, runtime.httpExecutor);
+    runtime.addResource(new ResultTopicMonitor(runtime.info.id(), access, runtime.topics));
     new CoordinatorRoutes(
-            new CoordinatorAccess(coordinator, loop, runtime.httpExecutor),
+            access,
             () -> clusterState,
             runtime.client,
             runtime.topics,

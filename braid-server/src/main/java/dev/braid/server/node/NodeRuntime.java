@@ -87,7 +87,7 @@ final class NodeRuntime {
                 startPool("tls", TLS_THREAD_COUNT));
     client = new NodeClient(httpExecutor, resolver, tls);
     functions = new FunctionDirectory(options.functionDirectory());
-    topics = new TopicAdministrator(options.kafka());
+    topics = new TopicAdministrator(options.kafka(), formatStorage());
     metrics = new NodeMetrics(httpExecutor);
     objectStore =
         resources.addResource(
@@ -116,6 +116,10 @@ final class NodeRuntime {
     return loop;
   }
 
+  <T extends AutoCloseable> T addResource(T resource) {
+    return resources.addResource(resource);
+  }
+
   BackgroundPool startPool(String name, int threadCount) {
     return resources.addResource(new BackgroundPool(options.id() + "-" + name, threadCount));
   }
@@ -129,8 +133,13 @@ final class NodeRuntime {
 
   /** Names the store, so that a node which was given another one cannot join with empty state. */
   String getControlScope() {
+    return "control traffic for the storage " + formatStorage();
+  }
+
+  /** Returns the store's URI in the spelling that all nodes of the cluster share. */
+  String formatStorage() {
     URI storage = options.storage().normalize();
-    return "control traffic for the storage %s://%s%s"
+    return "%s://%s%s"
         .formatted(
             storage.getScheme(),
             Objects.requireNonNullElse(storage.getAuthority(), ""),

@@ -77,11 +77,16 @@ final class OffsetCommitter implements AutoCloseable {
     for (JobPlacement placement : clusterState.get().listRunningJobs()) {
       JobTopology job = placement.getTopology();
       Map<Integer, Long> offsets = offsetsByJobId.get(job.id());
-      if (offsets != null && !commitJobOffsets(job, offsets)) {
+      if (offsets != null && !isCopy(job) && !commitJobOffsets(job, offsets)) {
         failedJobIds.add(job.id());
       }
     }
     failingJobIds = failedJobIds;
+  }
+
+  /** The consumer group of a job in a copied store is the original's. */
+  private boolean isCopy(JobTopology job) {
+    return job.results().stream().anyMatch(topic -> topic.hasOtherOwner(topics.getStorage()));
   }
 
   private boolean commitJobOffsets(JobTopology job, Map<Integer, Long> offsets) {

@@ -131,7 +131,7 @@ public final class WorkerNode {
                     background.bindToLoop(loop),
                     storeResources),
                 background.bindToLoop(loop),
-                kafka.createConnectors(loop),
+                new ResultTopicGuard(kafka.createConnectors(loop), runtime.formatStorage()),
                 new ReportForwarder(),
                 memory,
                 chunkBudget,

@@ -108,13 +108,17 @@ final class MainJob {
 
   /** Compares every key with all loads so far (P1), and checks the topics' versions (P2). */
   void assertExactTotals() throws InterruptedException {
+    assertExactTotals(cluster.openWorkerClients());
+  }
+
+  void assertExactTotals(List<BraidClient> clients) throws InterruptedException {
     String kafka = cluster.readManifest().kafka();
     try (ResultVerifier verifier =
         new ResultVerifier(kafka, SELLER_COUNT, new Violations(), (view, key, row, nanos) -> {})) {
       for (Load load : loads) {
         verifier.countEvents(load.generator()::generateEvent, load.runner().awaitCompletion());
       }
-      Verification verification = verifier.verifyResults(cluster.openWorkerClients());
+      Verification verification = verifier.verifyResults(clients);
       assertThat(verification.examples()).isEmpty();
       assertThat(verification.keyCount()).isPositive();
     }

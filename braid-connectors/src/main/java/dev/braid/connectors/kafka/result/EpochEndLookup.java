@@ -1,13 +1,11 @@
 package dev.braid.connectors.kafka.result;
 
 import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MILLIS;
-import static java.util.stream.Collectors.groupingBy;
 
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,26 +38,9 @@ final class EpochEndLookup {
   }
 
   CompletableFuture<ResultPosition> findEpochEnds() {
-    return client
-        .metadata()
-        .refreshLeaders()
-        .thenCompose(ignored -> sendRequests())
-        .thenApply(ignored -> new ResultPosition(endOffsets, foundEpochs))
-        .whenComplete(
-            (position, failure) -> {
-              if (failure != null) {
-                client.metadata().invalidateLeaders();
-              }
-            });
-  }
-
-  private CompletableFuture<List<Void>> sendRequests() {
-    List<CompletableFuture<Void>> requests = new ArrayList<>();
-    Arrays.stream(partitions)
-        .boxed()
-        .collect(groupingBy(client.metadata()::getLeader))
-        .forEach((leader, ledPartitions) -> requests.add(sendRequest(leader, ledPartitions)));
-    return Futures.collectResults(requests);
+    return LeaderRequests.sendToLeaders(
+            client, Arrays.stream(partitions).boxed().toList(), this::sendRequest)
+        .thenApply(ignored -> new ResultPosition(endOffsets, foundEpochs));
   }
 
   /** The leader refuses the request unless the cached metadata has its current epoch. */

@@ -45,6 +45,8 @@ public final class KafkaResultWriter implements ResultWriter {
   private final TransactionCoordinator coordinator;
   private final TransactionProtocol protocol;
   private final TransactionLimit limit = new TransactionLimit();
+  private final OtherWriterDetector otherWriters;
+  private final boolean hasOwner;
   private final int topicPartitionCount;
   private final int[] partitions;
   private final long[] endOffsets;
@@ -68,6 +70,8 @@ public final class KafkaResultWriter implements ResultWriter {
     this.transactionalId = transactionalId;
     this.coordinator = new TransactionCoordinator(client, transactionalId);
     this.protocol = new TransactionProtocol(client, coordinator);
+    this.otherWriters = new OtherWriterDetector(client);
+    this.hasOwner = topic.ownerStorage() != null;
     this.topicPartitionCount = topic.startOffsets().size();
     this.partitions = topic.listPartitions(taskIndex);
     this.endOffsets = new long[partitions.length];
@@ -138,6 +142,7 @@ public final class KafkaResultWriter implements ResultWriter {
   private CompletableFuture<long[]> fenceEarlierWriters() {
     producer = null;
     return checkTopic()
+        .thenCompose(ignored -> checkUnownedTopic())
         .thenCompose(ignored -> checkLeadersBeforeRetry())
         .thenCompose(
             ignored ->
@@ -153,6 +158,13 @@ public final class KafkaResultWriter implements ResultWriter {
               recordEndOffsets(commit);
               return completeRequest(commit.nextProducer());
             });
+  }
+
+  /** The store of an earlier release names no owner, so it may be a copy of one that is in use. */
+  private CompletableFuture<?> checkUnownedTopic() {
+    return hasOwner || hasStartedInitialization
+        ? completedFuture(null)
+        : otherWriters.checkPartitionsIdle(this::requestEndOffsets);
   }
 
   /** Each attempt to initialize uses up producer epochs, so none is repeated during an outage. */
@@ -199,15 +211,20 @@ public final class KafkaResultWriter implements ResultWriter {
       result.complete(completeRequest(identity));
       return;
     }
+    long startNanos = System.nanoTime();
     Futures.handleOutcome(
         protocol
             .skipReservedEpochs(identity)
             .thenCompose(current -> writeTransaction(records, current)),
         commit -> {
+          otherWriters.recordCommit();
           recordEndOffsets(commit);
           writeRemainingRecords(records, commit.nextProducer(), result);
         },
-        result::completeExceptionally);
+        failure ->
+            result.completeExceptionally(
+                otherWriters.classifyFailure(
+                    failure, Duration.ofNanos(System.nanoTime() - startNanos))));
   }
 
   private CompletableFuture<Commit> writeTransaction(

@@ -1,0 +1,133 @@
+package dev.braid.connectors.kafka;
+
+import static dev.braid.connectors.kafka.KafkaFixture.generateTopicName;
+import static dev.braid.connectors.kafka.KafkaFixture.waitUntil;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.WindowPlan;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The cleanup settings of result topics. Each case begins with the view's retention, which is
+ * missing for a view without windows, and 0 for windows that never expire. Windows last 1,000 ms.
+ * Expected settings are {@code cleanup.policy}, {@code retention.ms} and {@code retention.bytes}.
+ */
+class ResultTopicSettingsIT extends SingleBrokerTestBase {
+  private final String topic = generateTopicName();
+  private final SinkPlan sink = fixture.createSinkPlan(topic);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+           | compact 604800000 -1
+      0    | compact,delete -1 -1
+      5000 | compact,delete 604806000 -1
+      """)
+  void newTopicKeepsRowsAtLeastAsLongAsItsView(Long retentionMillis, String expected)
+      throws Exception {
+    fixture.administrator.prepareResultTopic(
+        fixture.createSourcePlan(fixture.createTopic(1)),
+        createWindow(retentionMillis),
+        sink,
+        1,
+        1);
+
+    assertThat(readCleanupSettings()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+           | segment.ms=60000                         | compact 604800000 -1
+           | cleanup.policy=compact retention.ms=1    | compact 1 -1
+           | cleanup.policy=delete retention.ms=-1    | delete -1 -1
+      0    | segment.ms=60000                         | compact,delete -1 -1
+      5000 | segment.ms=60000                         | delete 604800000 -1
+      5000 | cleanup.policy=compact                   | compact,delete -1 -1
+      5000 | cleanup.policy=compact retention.ms=6000 | compact,delete 6000 -1
+      5000 | cleanup.policy=compact retention.ms=5999 | compact 5999 -1
+      """)
+  void existingTopicIsAdjustedWithoutDeletingCurrentRows(
+      Long retentionMillis, String settings, String expected) throws Exception {
+    createTopic(settings);
+
+    fixture.administrator.adjustCleanupSettings(sink, createWindow(retentionMillis), false);
+
+    waitUntil(() -> readCleanupSettings().equals(expected));
+    assertThat(fixture.administrator.findRowLoss(sink, createWindow(retentionMillis))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+           | cleanup.policy=delete
+           | cleanup.policy=compact,delete
+           | retention.ms=86400000
+           | retention.ms=-1 retention.bytes=1000000
+      0    | cleanup.policy=compact,delete
+      5000 | cleanup.policy=compact,delete retention.ms=5999
+      """)
+  void topicThatIsSetToDeleteCurrentRowsIsRefused(Long retentionMillis, String settings)
+      throws Exception {
+    createTopic(settings);
+
+    assertRefusal(createWindow(retentionMillis), false);
+  }
+
+  @Test
+  void inputOfAnotherJobIsRefusedAndNotCompacted() throws Exception {
+    fixture.kafka.createTopic(topic, 1);
+
+    assertRefusal(null, true);
+  }
+
+  static String readSettings(KafkaFixture kafka, String topic, String... names) throws Exception {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    Config config = kafka.admin.describeConfigs(List.of(resource)).all().get().get(resource);
+    return Arrays.stream(names).map(name -> config.get(name).value()).collect(joining(" "));
+  }
+
+  private void assertRefusal(WindowPlan window, boolean isJobInput) throws Exception {
+    String expectedSettings = readCleanupSettings();
+    assertThatThrownBy(() -> fixture.administrator.adjustCleanupSettings(sink, window, isJobInput))
+        .isInstanceOf(TopicException.class)
+        .hasMessageContaining("needs cleanup.policy=compact");
+    assertThat(readCleanupSettings()).isEqualTo(expectedSettings);
+  }
+
+  private String readCleanupSettings() throws Exception {
+    return readSettings(fixture, topic, "cleanup.policy", "retention.ms", "retention.bytes");
+  }
+
+  private void createTopic(String settings) throws Exception {
+    fixture.kafka.createTopic(
+        topic,
+        1,
+        Arrays.stream(settings.split(" "))
+            .map(setting -> setting.split("="))
+            .collect(toMap(parts -> parts[0], parts -> parts[1])));
+  }
+
+  private static WindowPlan createWindow(Long retentionMillis) {
+    return retentionMillis == null
+        ? null
+        : new WindowPlan(Expression.TRUE, 1000, 1000, 0, retentionMillis);
+  }
+}
