@@ -329,6 +329,10 @@ paths:
           in: query
           description: Continue without records that Kafka cannot supply. Otherwise such a repair is refused with 409.
           schema: { type: boolean, default: false }
+        - name: take_over
+          in: query
+          description: Write to result topics that belong to the cluster on another store, which must be gone for good.
+          schema: { type: boolean, default: false }
       responses:
         "202":
           description: The repair is stored. Each `epoch` is the one that has failed.

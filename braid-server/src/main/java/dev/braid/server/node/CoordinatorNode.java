@@ -1,11 +1,11 @@
 package dev.braid.server.node;
 
-import dev.braid.server.api.ResultTopicMonitor;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.server.api.CoordinatorAccess;
 import dev.braid.server.api.CoordinatorRoutes;
+import dev.braid.server.api.ResultTopicMonitor;
 import dev.braid.server.http.Router;
 import dev.braid.server.metrics.ClusterMetrics;
 import dev.braid.server.runtime.EventLoop;
