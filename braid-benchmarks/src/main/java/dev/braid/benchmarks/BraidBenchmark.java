@@ -6,6 +6,7 @@ import dev.braid.benchmarks.freshness.FreshnessOptions;
 import dev.braid.benchmarks.plot.PlotCommand;
 import dev.braid.benchmarks.reads.ReadsCommand;
 import dev.braid.benchmarks.rocksdb.StoreComparisonCommand;
+import dev.braid.benchmarks.soak.SoakCommand;
 import dev.braid.benchmarks.state.LargeStateCommand;
 import dev.braid.benchmarks.state.PlannedMovesCommand;
 import dev.braid.benchmarks.state.RackLossCommand;
@@ -45,6 +46,7 @@ import picocli.CommandLine.Spec;
       RackLossCommand.class,
       PlannedMovesCommand.class,
       LargeStateCommand.class,
+      SoakCommand.class,
       StoreRequestsCommand.class,
       StoreComparisonCommand.class
     })
