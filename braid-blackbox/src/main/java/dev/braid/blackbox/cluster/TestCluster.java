@@ -4,6 +4,7 @@ import dev.braid.blackbox.record.ClientThreads.Step;
 import dev.braid.localkafka.DetachedJvm;
 import dev.braid.localkafka.KafkaBroker;
 import dev.braid.localkafka.LocalKafka;
+import dev.braid.localkafka.PortRanges;
 import dev.braid.localminio.LocalMinio;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +30,8 @@ public final class TestCluster implements AutoCloseable {
       System.getenv().getOrDefault("BRAID_CLUSTER_SECRET", "").isEmpty() ? "http://" : "https://";
 
   private static final int COORDINATOR_COUNT = 3;
-  // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
-  private static final int MIN_PORT = 10_000;
-  private static final int MAX_PORT = 32_000;
 
+  // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
   /** The listeners of a node, and the proxies that it advertises. */
   private record Ports(int node, int nodeProxy, int http, int httpProxy) {}
 
@@ -46,7 +44,6 @@ public final class TestCluster implements AutoCloseable {
   // A node refuses to start without its storage directory, so starts and outages exclude each
   // other.
   private final Object storageLock = new Object();
-  private int nextPort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
   private @Nullable LocalMinio minio;
   private String coordinatorsOption = "";
 
@@ -257,13 +254,13 @@ public final class TestCluster implements AutoCloseable {
     IOException lastFailure = null;
     for (int attempt = 0; attempt < 500; attempt++) {
       try (ServerSocket socket =
-          new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+          new ServerSocket(PortRanges.takeNextRange(1), 1, InetAddress.getLoopbackAddress())) {
         return socket.getLocalPort();
       } catch (IOException portInUse) {
         lastFailure = portInUse;
       }
     }
-    throw new IOException("No free port below " + nextPort, lastFailure);
+    throw new IOException("Found no free port", lastFailure);
   }
 
   private static String formatAddress(int port) {

@@ -1,43 +1,40 @@
 package dev.braid.cli.cluster;
 
 import dev.braid.cli.CommandException;
+import dev.braid.localkafka.PortRanges;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds ports for nodes that must get the same ones again after a restart. */
 public final class LoopbackPorts {
   public static final String HOST = "127.0.0.1";
 
-  private static final int FIRST_PORT = 10_000;
-
-  /** Linux's default. From here on, any outgoing connection may take a stopped node's port. */
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
-
   private static final int MAX_ATTEMPT_COUNT = 1000;
 
   private LoopbackPorts() {}
 
-  /**
-   * Returns the first of {@code portCount} consecutive free ports. Clusters that start at the same
-   * time cannot see each other's choice, and two random ranges overlap far less often than two sets
-   * of scattered ports.
-   */
+  /** Returns the first of {@code portCount} consecutive free ports. */
   public static int findFreeRange(int portCount, Set<Integer> reservedPorts) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      int first = ThreadLocalRandom.current().nextInt(FIRST_PORT, FIRST_EPHEMERAL_PORT - portCount);
+      int first = takeNextRange(portCount);
       if (IntStream.range(first, first + portCount)
           .allMatch(port -> !reservedPorts.contains(port) && isFree(port))) {
         return first;
       }
     }
-    throw new CommandException(
-        "found no %d consecutive free ports between %d and %d"
-            .formatted(portCount, FIRST_PORT, FIRST_EPHEMERAL_PORT));
+    throw new CommandException("found no %d consecutive free ports".formatted(portCount));
+  }
+
+  private static int takeNextRange(int portCount) {
+    try {
+      return PortRanges.takeNextRange(portCount);
+    } catch (IOException e) {
+      throw new CommandException("cannot choose ports: " + e, e);
+    }
   }
 
   static boolean isFree(int port) {

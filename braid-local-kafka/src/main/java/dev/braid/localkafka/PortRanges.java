@@ -1,0 +1,48 @@
+package dev.braid.localkafka;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Hands out ranges of ports in rotation to all processes of a user. A port looks free while its
+ * node is starting or stopped, so clusters that chose at random would sometimes choose the same.
+ */
+public final class PortRanges {
+  private static final int FIRST_PORT = 10_000;
+
+  /** Linux's default. From here on, any outgoing connection may take a stopped node's port. */
+  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+
+  private PortRanges() {}
+
+  /** Returns the first of the next {@code portCount} ports, which other programs may be using. */
+  public static synchronized int takeNextRange(int portCount) throws IOException {
+    Path cursorFile =
+        Path.of(
+            System.getProperty("java.io.tmpdir"),
+            ".braid-next-port-" + System.getProperty("user.name"));
+    try (FileChannel file =
+            FileChannel.open(cursorFile, CREATE, READ, WRITE, LinkOption.NOFOLLOW_LINKS);
+        FileLock unused = file.lock()) {
+      ByteBuffer cursor = ByteBuffer.allocate(Integer.BYTES);
+      int firstPort =
+          file.read(cursor, 0) == Integer.BYTES
+              ? cursor.getInt(0)
+              : ThreadLocalRandom.current().nextInt(FIRST_PORT, FIRST_EPHEMERAL_PORT);
+      if (firstPort < FIRST_PORT || firstPort > FIRST_EPHEMERAL_PORT - portCount) {
+        firstPort = FIRST_PORT;
+      }
+      file.write(cursor.clear().putInt(0, firstPort + portCount), 0);
+      return firstPort;
+    }
+  }
+}
