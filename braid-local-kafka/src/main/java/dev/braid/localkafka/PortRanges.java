@@ -5,12 +5,17 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * Hands out ranges of ports in rotation to all processes of a user. A port looks free while its
@@ -22,10 +27,41 @@ public final class PortRanges {
   /** Linux's default. From here on, any outgoing connection may take a stopped node's port. */
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
+  private static final int MAX_ATTEMPT_COUNT = 1000;
+
   private PortRanges() {}
 
+  /**
+   * Returns the first of {@code portCount} consecutive loopback ports that are free and not
+   * reserved.
+   */
+  public static int findFreeRange(int portCount, Set<Integer> reservedPorts) throws IOException {
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      int first = takeNextRange(portCount);
+      if (IntStream.range(first, first + portCount)
+          .allMatch(port -> !reservedPorts.contains(port) && isFree(port))) {
+        return first;
+      }
+    }
+    throw new IOException("found no %d consecutive free ports".formatted(portCount));
+  }
+
+  public static int findFreePort() throws IOException {
+    return findFreeRange(1, Set.of());
+  }
+
+  public static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** Returns the first of the next {@code portCount} ports, which other programs may be using. */
-  public static synchronized int takeNextRange(int portCount) throws IOException {
+  private static synchronized int takeNextRange(int portCount) throws IOException {
     Path cursorFile =
         Path.of(
             System.getProperty("java.io.tmpdir"),

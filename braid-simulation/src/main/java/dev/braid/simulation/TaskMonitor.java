@@ -23,6 +23,7 @@ import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.state.RestoredCheckpoint;
 import dev.braid.state.StoreSpecification;
+import dev.braid.state.store.LostSegmentException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,7 +141,14 @@ public final class TaskMonitor implements TaskObserver {
     }
     boolean isSuperseded = report.epoch() < registry.getEpoch(report.task());
     simulation.getCheckers().getFinalCheckpoint().checkReport(taskName, report);
-    simulation.getCheckers().getTaskFailure().checkReport(taskName, report, isSuperseded);
+    // An epoch has to restart if a fault has destroyed the rows that it had spilled to the disk.
+    boolean hasLostSpilledRows =
+        report.state() != TaskState.FAILED
+            && loop.getWorker().getDisk().wasDamaged()
+            && cause.contains(LostSegmentException.class.getSimpleName());
+    if (!hasLostSpilledRows) {
+      simulation.getCheckers().getTaskFailure().checkReport(taskName, report, isSuperseded);
+    }
     simulation.getCheckers().getFencing().checkReport(storagePrefix, loop, report);
     registry.handleTaskReport(loop, report);
   }

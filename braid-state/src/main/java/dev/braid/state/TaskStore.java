@@ -37,6 +37,16 @@ public interface TaskStore {
   void writeCheckpoint(byte[] metadata, Runnable onStored);
 
   /**
+   * While the object store delays the running checkpoint, writes the rows that are changed during
+   * this call to the local disk. {@code onSpilled} runs before that checkpoint's {@code onStored}.
+   * From then on, the spill counts for {@link LazyTable#scanKeys} as a stored checkpoint that was
+   * written during this call. It is not durable.
+   *
+   * @return false, without any effect, if no checkpoint is delayed or another spill is running
+   */
+  boolean trySpillRows(Runnable onSpilled);
+
+  /**
    * Declares that the task still owned its state after the last checkpoint was stored (R11). The
    * store keeps that checkpoint and the confirmed or restored one before it, and may delete older
    * ones.

@@ -1,15 +1,14 @@
 package dev.braid.blackbox.cluster;
 
+import static dev.braid.localkafka.PortRanges.findFreePort;
+
 import dev.braid.blackbox.record.ClientThreads.Step;
 import dev.braid.localkafka.DetachedJvm;
 import dev.braid.localkafka.KafkaBroker;
 import dev.braid.localkafka.LocalKafka;
-import dev.braid.localkafka.PortRanges;
 import dev.braid.localminio.LocalMinio;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -248,19 +247,6 @@ public final class TestCluster implements AutoCloseable {
 
   private Ports findFreePorts() throws IOException {
     return new Ports(findFreePort(), findFreePort(), findFreePort(), findFreePort());
-  }
-
-  private int findFreePort() throws IOException {
-    IOException lastFailure = null;
-    for (int attempt = 0; attempt < 500; attempt++) {
-      try (ServerSocket socket =
-          new ServerSocket(PortRanges.takeNextRange(1), 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (IOException portInUse) {
-        lastFailure = portInUse;
-      }
-    }
-    throw new IOException("Found no free port", lastFailure);
   }
 
   private static String formatAddress(int port) {

@@ -2,6 +2,7 @@ package dev.braid.cli.cluster;
 
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
+import dev.braid.localkafka.PortRanges;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -74,7 +75,7 @@ final class NodeSignals {
     boolean hasExited() {
       return !process.isAlive()
           || (findProcess(node).isEmpty()
-              && node.getLayout().listPorts().stream().allMatch(LoopbackPorts::isFree));
+              && node.getLayout().listPorts().stream().allMatch(PortRanges::isFree));
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.braid.cli.cluster;
 
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
+import dev.braid.localkafka.PortRanges;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
@@ -59,7 +60,7 @@ final class NodeStarter {
     }
     NodeLayout layout = node.getLayout();
     for (int port : layout.listPorts()) {
-      if (!new Deadline(PORT_TIMEOUT).waitUntil(() -> LoopbackPorts.isFree(port))) {
+      if (!new Deadline(PORT_TIMEOUT).waitUntil(() -> PortRanges.isFree(port))) {
         throw new CommandException(
             "cannot start " + layout.formatId() + ": another process uses its port " + port);
       }

@@ -11,12 +11,19 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +37,11 @@ public final class DirectoryDiskCache implements DiskCache {
   private static final Pattern OWN_FILE_NAME =
       Pattern.compile("[0-9a-f]{32}(\\.segment|-[0-9]+\\.partial)");
 
+  private static final Pattern PREFIX = Pattern.compile("([^/]*/){3}");
+
+  /** The first digits of a file's name identify the prefix of its entry. */
+  private static final int PREFIX_HASH_LENGTH = 8;
+
   /** Every file is charged whole file system blocks, which also bounds the number of files. */
   private static final long FILE_BLOCK_BYTES = 4096;
 
@@ -39,6 +51,8 @@ public final class DirectoryDiskCache implements DiskCache {
   private final Path directory;
   private final long budgetBytes;
   private final AtomicLong writeCount = new AtomicLong();
+
+  private final Set<String> pinnedFileNames = ConcurrentHashMap.newKeySet();
 
   /** The charged bytes by file name, least recently used first. Guarded by {@code this}. */
   private final Map<String, Long> entries = new LinkedHashMap<>(16, 0.75f, true);
@@ -103,6 +117,35 @@ public final class DirectoryDiskCache implements DiskCache {
     deleteEntry(hashName(name) + ENTRY_SUFFIX);
   }
 
+  @Override
+  public void setPinned(String name, boolean isPinned) {
+    String fileName = hashName(name) + ENTRY_SUFFIX;
+    if (isPinned) {
+      pinnedFileNames.add(fileName);
+    } else {
+      pinnedFileNames.remove(fileName);
+    }
+  }
+
+  /**
+   * Deletes the entries that have none of {@code prefixes}, unless they are pinned. An entry's
+   * prefix is its name up to and including the third slash: {@code jobs/JOB/TASK/}.
+   */
+  public void retainPrefixes(Collection<String> prefixes) throws IOException {
+    Set<String> prefixHashes =
+        prefixes.stream().map(DirectoryDiskCache::hashPrefix).collect(Collectors.toSet());
+    for (String fileName : listFileNames()) {
+      if (!prefixHashes.contains(fileName.substring(0, PREFIX_HASH_LENGTH))
+          && !pinnedFileNames.contains(fileName)) {
+        deleteEntry(fileName);
+      }
+    }
+  }
+
+  private synchronized List<String> listFileNames() {
+    return List.copyOf(entries.keySet());
+  }
+
   private synchronized void adoptFiles() throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
       for (Path file : files) {
@@ -122,8 +165,13 @@ public final class DirectoryDiskCache implements DiskCache {
   }
 
   private synchronized void reserveBytes(long byteCount) throws IOException {
-    while (byteCount <= budgetBytes && usedBytes + byteCount > budgetBytes && !entries.isEmpty()) {
-      deleteEntry(entries.keySet().iterator().next());
+    while (byteCount <= budgetBytes && usedBytes + byteCount > budgetBytes) {
+      Optional<String> oldest =
+          entries.keySet().stream().filter(name -> !pinnedFileNames.contains(name)).findFirst();
+      if (oldest.isEmpty()) {
+        break;
+      }
+      deleteEntry(oldest.get());
     }
     if (usedBytes + byteCount > budgetBytes) {
       throw new IOException(
@@ -166,7 +214,16 @@ public final class DirectoryDiskCache implements DiskCache {
 
   /** An entry's name may hold any text, so it is never part of a path. */
   private static String hashName(String name) {
-    byte[] encoded = name.getBytes(StandardCharsets.UTF_8);
+    return hashPrefix(name) + hashText(name).substring(PREFIX_HASH_LENGTH);
+  }
+
+  private static String hashPrefix(String name) {
+    Matcher prefix = PREFIX.matcher(name);
+    return hashText(prefix.lookingAt() ? prefix.group() : "").substring(0, PREFIX_HASH_LENGTH);
+  }
+
+  private static String hashText(String text) {
+    byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
     return HexFormat.of().formatHex(Hashing.xxh3_128().hashBytesTo128Bits(encoded).toByteArray());
   }
 }

@@ -18,6 +18,33 @@ class DirectoryDiskCacheTest {
   @TempDir Path directory;
 
   @Test
+  void pinnedEntryIsEvictedOnlyAfterItsPinEnds() throws IOException {
+    DiskCache cache = new DirectoryDiskCache(directory, ENTRY_BYTES);
+    cache.setPinned("a", true);
+    cache.write("a", new byte[] {7});
+
+    assertThatThrownBy(() -> cache.write("b", new byte[1])).isInstanceOf(IOException.class);
+    assertThat(cache.read("a", 0, 1)).containsExactly(7);
+
+    cache.setPinned("a", false);
+    cache.write("b", new byte[1]);
+    assertThat(cache.read("a", 0, 1)).isNull();
+  }
+
+  @Test
+  void entriesOfOtherPrefixesAreDeletedAlsoAfterARestart() throws IOException {
+    DiskCache earlier = new DirectoryDiskCache(directory, 2 * ENTRY_BYTES);
+    earlier.write("jobs/kept/task/1.run", new byte[] {7});
+    earlier.write("jobs/deleted/task/1.run", new byte[] {8});
+    DirectoryDiskCache cache = new DirectoryDiskCache(directory, 2 * ENTRY_BYTES);
+
+    cache.retainPrefixes(List.of("jobs/kept/task/"));
+
+    assertThat(cache.read("jobs/kept/task/1.run", 0, 1)).containsExactly(7);
+    assertThat(directory.toFile().list()).hasSize(1);
+  }
+
+  @Test
   void readsRangesUntilTheEntryIsDeleted() throws IOException {
     DiskCache cache = new DirectoryDiskCache(directory, ENTRY_BYTES);
     cache.write("task/a", new byte[] {1, 2, 3, 4});

@@ -81,11 +81,13 @@ public final class WorkerNode {
             options.loopCount());
     Path dataDirectory = options.node().dataDirectory();
     long diskCacheBytes = Files.getFileStore(dataDirectory).getTotalSpace() / 2;
+    DirectoryDiskCache diskCache =
+        new DirectoryDiskCache(dataDirectory.resolve("cache"), diskCacheBytes);
     storeResources =
         new StoreResources(
             StoreSettings.forMemoryBudget(memory.getLimitBytes(MemoryArea.STATE)),
             memory.getPool(MemoryArea.STATE),
-            new DirectoryDiskCache(dataDirectory.resolve("cache"), diskCacheBytes));
+            diskCache);
     taskTransport = runtime.createTransport("data", runtime.networkLoop, new TaskConnections());
     List<HostLoop> hostLoops = new ArrayList<>();
     for (int loopIndex = 0; loopIndex < options.loopCount(); loopIndex++) {
@@ -108,6 +110,7 @@ public final class WorkerNode {
             this::applyAssignment);
     resources.addResource(
         new OffsetCommitter(runtime.info.id(), runtime.topics, taskLoops, agent::getClusterState));
+    resources.addResource(new CacheCleaner(runtime.info.id(), diskCache, agent::getClusterState));
   }
 
   /** Returns once both ports are bound, without waiting for the store or for other nodes. */

@@ -6,16 +6,17 @@ import static org.awaitility.Awaitility.await;
 import dev.braid.connectors.kafka.KafkaSettings;
 import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.localkafka.LocalKafka;
+import dev.braid.localkafka.PortRanges;
 import dev.braid.server.security.SecuritySettings;
-import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -100,14 +101,10 @@ final class TestCluster implements AutoCloseable {
 
   /** Returns distinct loopback addresses that were free during the call. */
   static List<String> allocateAddresses(int count) throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    for (int index = 0; index < count; index++) {
-      sockets.add(new ServerSocket(0, 1, NetUtil.LOCALHOST4));
-    }
-    for (ServerSocket socket : sockets) {
-      socket.close();
-    }
-    return sockets.stream().map(socket -> "127.0.0.1:" + socket.getLocalPort()).toList();
+    int firstPort = PortRanges.findFreeRange(count, Set.of());
+    return IntStream.range(firstPort, firstPort + count)
+        .mapToObj(port -> "127.0.0.1:" + port)
+        .toList();
   }
 
   @Override

@@ -14,6 +14,7 @@ public final class SimulatedDisk implements DiskCache {
   private final SimulationContext context;
   private final Map<String, byte[]> files = new TreeMap<>();
   private long failingUntilNanos;
+  private boolean wasDamaged;
 
   public SimulatedDisk(SimulationContext context) {
     this.context = context;
@@ -42,12 +43,18 @@ public final class SimulatedDisk implements DiskCache {
     files.remove(name);
   }
 
+  public boolean wasDamaged() {
+    return wasDamaged;
+  }
+
   public void eraseFiles() {
+    wasDamaged = true;
     files.clear();
   }
 
   /** Truncates about half of the files, as a power loss does, and flips a bit in the others. */
   public void corruptFiles() {
+    wasDamaged = true;
     SeededRandom random = context.random();
     files.replaceAll(
         (name, content) ->
@@ -57,6 +64,7 @@ public final class SimulatedDisk implements DiskCache {
   }
 
   public void failRequestsFor(long durationNanos) {
+    wasDamaged = true;
     failingUntilNanos = context.getNanos() + durationNanos;
   }
 

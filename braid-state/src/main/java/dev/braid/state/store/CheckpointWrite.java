@@ -1,44 +1,54 @@
 package dev.braid.state.store;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.state.CheckpointId;
 import dev.braid.state.format.CheckpointObject;
-import dev.braid.state.format.EncodedSegment;
 import dev.braid.state.format.Manifest;
 import dev.braid.state.format.ObjectName;
-import dev.braid.state.format.RowBatch;
-import dev.braid.state.format.SegmentDescriptor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One checkpoint on its way to the object store. The changed rows are captured on the event loop
- * and encoded in the background. Their run's last segment shares the checkpoint object, which is
- * stored after all others, so a checkpoint of up to one segment takes one PUT.
+ * One checkpoint on its way to the object store. The last segment of the changed rows' run shares
+ * the checkpoint object, which is stored after all segments that it references, so a checkpoint of
+ * up to one segment takes one PUT.
+ *
+ * <p>While the object store delays the checkpoint, rows that change later are <em>spilled</em>:
+ * they become further runs on the local disk, which only the next checkpoint references.
  */
 final class CheckpointWrite {
   /** A resident table is stored whole in every checkpoint while it takes only a few blocks. */
   private static final int BLOCK_BYTES_PER_RESIDENT_ROW = 4;
+
+  /** The object store counts as stalled once a checkpoint has waited for it this long. */
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final StoreContext context;
   private final MemoryTable table;
   private final ResidentRows resident;
   private final RunSet runSet;
   private final SegmentCache cache;
+  private final SegmentUploader uploader;
   private final byte[] metadata;
   private final Consumer<Manifest> onStored;
-  private final List<Segment> segments = new ArrayList<>();
-  private @Nullable Snapshot snapshot;
+  private final CheckpointId id;
+  private final CheckpointObject object;
+  private @Nullable TableFlush capturingFlush;
   private @Nullable Run run;
-  private final long snapshotBytes;
-  private int unfinishedCount;
+  private @Nullable EncodedResidentRows residentRows;
+  private @Nullable Manifest storedManifest;
 
-  private record Snapshot(RowBatch lazyRows, ResidentRows.Snapshot resident) {}
+  private long stallNanos = Clock.NEVER;
 
-  private record Encoded(
-      List<EncodedSegment> segments, byte[] residentEntries, boolean isResidentBase) {}
+  /** Whether a spill's rows are not yet on the disk or in the object store. */
+  private boolean isSpilling;
+
+  private boolean isLastSegmentCounted;
+
+  private record EncodedResidentRows(byte[] entries, boolean isBase) {}
 
   CheckpointWrite(
       StoreContext context,
@@ -46,6 +56,7 @@ final class CheckpointWrite {
       ResidentRows resident,
       RunSet runSet,
       SegmentCache cache,
+      SegmentUploader uploader,
       byte[] metadata,
       Consumer<Manifest> onStored) {
     this.context = context;
@@ -53,108 +64,137 @@ final class CheckpointWrite {
     this.resident = resident;
     this.runSet = runSet;
     this.cache = cache;
+    this.uploader = uploader;
     this.metadata = metadata.clone();
     this.onStored = onStored;
-    long extraBytes = table.getDirtyExtraBytes();
-    RowBatch lazyRows = table.beginSnapshot();
-    this.snapshot =
-        new Snapshot(
-            lazyRows,
-            resident.takeSnapshot(context.settings.blockBytes() / BLOCK_BYTES_PER_RESIDENT_ROW));
-    this.snapshotBytes = lazyRows.getMemoryBytes() + extraBytes;
-    context.memory.addBufferBytes(snapshotBytes);
+    this.id = runSet.getNextCheckpointId();
+    this.object = new CheckpointObject(id);
+    this.capturingFlush =
+        new TableFlush(context, table, runSet, object::addSegment, this::handleRun);
+    ResidentRows.Snapshot snapshot =
+        resident.takeSnapshot(context.settings.blockBytes() / BLOCK_BYTES_PER_RESIDENT_ROW);
+    context.runInBackground(
+        () -> new EncodedResidentRows(snapshot.rows().encodeEntries(), snapshot.isBase()),
+        encoded -> {
+          residentRows = encoded;
+          maybeStoreManifest();
+        });
   }
 
-  /** Captures some more rows, and returns whether the next step has to capture more. */
-  boolean captureRows() {
-    Snapshot captured = snapshot;
-    if (captured == null) {
+  /**
+   * Does a bounded amount of work, and returns the time of the next call.
+   *
+   * @param isFlushNeeded whether changed rows take too much memory
+   */
+  long step(long nowNanos, boolean isFlushNeeded) {
+    if (capturingFlush != null && capturingFlush.captureRows()) {
+      return nowNanos;
+    }
+    capturingFlush = null;
+    if (!isStalled(nowNanos)) {
+      return stallNanos;
+    }
+    // Scans and compactions can read the last segment from memory, so they need not wait for it.
+    countLastSegment();
+    return isFlushNeeded && trySpillRows(() -> {}) ? nowNanos : Clock.NEVER;
+  }
+
+  /** See {@link dev.braid.state.TaskStore#trySpillRows}. */
+  boolean trySpillRows(Runnable onSpilled) {
+    if (isSpilling || !isStalled(context.getNanos())) {
       return false;
     }
-    if (!table.captureRows()) {
-      return true;
-    }
-    snapshot = null;
-    StoreSettings settings = context.settings;
-    context.runInBackground(
-        () ->
-            new Encoded(
-                captured.lazyRows().encodeRun(settings.segmentBytes(), settings.blockBytes()),
-                captured.resident().rows().encodeEntries(),
-                captured.resident().isBase()),
-        this::handleEncoded);
-    return false;
+    isSpilling = true;
+    capturingFlush =
+        new TableFlush(
+            context,
+            table,
+            runSet,
+            runSet::allocateObject,
+            spilled -> {
+              onSpilled.run();
+              handleSpilledRun(spilled);
+            });
+    context.requestStep();
+    return true;
   }
 
-  private void handleEncoded(Encoded encoded) {
-    CheckpointId id = runSet.getNextCheckpointId();
-    CheckpointObject object = new CheckpointObject(id);
-    installRun(object, encoded.segments());
+  boolean isStalled(long nowNanos) {
+    return nowNanos >= stallNanos;
+  }
+
+  private void handleRun(Run installed) {
+    run = installed;
+    for (int index = 0; index < installed.segments.size() - 1; index++) {
+      uploader.addSegment(installed.segments.get(index), installed::countWrittenSegment);
+    }
+    maybeStoreManifest();
+  }
+
+  private void maybeStoreManifest() {
+    Run ownRun = run;
+    if (ownRun == null || residentRows == null) {
+      return;
+    }
+    List<Run> runs = runSet.getRuns();
     Manifest manifest =
         new Manifest(
             id,
             context.specification.merger().getWidth(),
             context.specification.residentWidth(),
-            runSet.getRuns().stream().map(Run::listDescriptors).toList(),
-            resident.listSections(object, encoded.residentEntries(), encoded.isResidentBase()),
+            runs.stream().map(Run::listDescriptors).toList(),
+            resident.listSections(object, residentRows.entries(), residentRows.isBase()),
             metadata);
     runSet.advanceCheckpointId();
-
-    Runnable storeCheckpoint =
+    stallNanos = context.getNanos() + STALL_NANOS;
+    uploader.awaitRuns(
+        runs,
         () ->
             context.runInBackground(
                 () -> object.encodeObject(manifest),
                 content ->
                     context.putObject(
-                        ObjectName.ofCheckpoint(id), content, () -> handleStored(manifest)));
-    unfinishedCount = segments.size() - 1;
-    if (unfinishedCount <= 0) {
-      storeCheckpoint.run();
+                        ObjectName.ofCheckpoint(id),
+                        content,
+                        () -> handleStored(manifest, ownRun))));
+  }
+
+  private void handleStored(Manifest manifest, Run ownRun) {
+    storedManifest = manifest;
+    maybeReportStored();
+    Segment segment =
+        ownRun.segments.isEmpty() ? null : ownRun.segments.get(ownRun.segments.size() - 1);
+    if (segment == null || segment.isRetired) {
+      return;
     }
-    for (int index = 0; index < segments.size() - 1; index++) {
-      context.putObject(
-          segments.get(index).descriptor.getObject(),
-          encoded.segments().get(index).content(),
-          () -> {
-            if (--unfinishedCount == 0) {
-              storeCheckpoint.run();
-            }
-          });
+    cache.writeSegment(
+        segment,
+        Objects.requireNonNull(segment.getData()),
+        () -> {
+          segment.setData(null);
+          countLastSegment();
+        });
+  }
+
+  private void countLastSegment() {
+    if (!isLastSegmentCounted) {
+      isLastSegmentCounted = true;
+      Objects.requireNonNull(run).countWrittenSegment();
     }
   }
 
-  /** Makes the snapshot the newest run, which lookups read from memory until it is stored. */
-  private void installRun(CheckpointObject object, List<EncodedSegment> encodedSegments) {
-    for (EncodedSegment encoded : encodedSegments) {
-      SegmentDescriptor descriptor =
-          segments.size() == encodedSegments.size() - 1
-              ? object.addSegment(encoded)
-              : encoded.describeAt(runSet.allocateSegmentName(), 0);
-      Segment segment = new Segment(descriptor, context);
-      segment.setContent(encoded.content());
-      segments.add(segment);
+  private void handleSpilledRun(Run spilled) {
+    isSpilling = !spilled.segments.isEmpty();
+    for (Segment segment : spilled.segments) {
+      uploader.addSegment(segment, () -> isSpilling = !spilled.countWrittenSegment());
     }
-    if (!segments.isEmpty()) {
-      long nowNanos = context.getNanos();
-      run = new Run(segments, nowNanos, nowNanos);
-      runSet.addNewestRun(run);
-    }
-    table.endSnapshot();
-    context.memory.addBufferBytes(-snapshotBytes);
+    maybeReportStored();
   }
 
-  private void handleStored(Manifest manifest) {
-    unfinishedCount = segments.size();
-    for (Segment segment : segments) {
-      byte[] content = Objects.requireNonNull(segment.getData());
-      cache.writeSegment(
-          segment,
-          content,
-          () -> {
-            segment.setData(null);
-            Objects.requireNonNull(run).isCompactable = --unfinishedCount == 0;
-          });
+  /** Waits for a spill's snapshot, because the task's next checkpoint has to open another. */
+  private void maybeReportStored() {
+    if (storedManifest != null && !table.hasOpenSnapshot()) {
+      onStored.accept(storedManifest);
     }
-    onStored.accept(manifest);
   }
 }

@@ -18,7 +18,7 @@ final class Compaction {
 
   private final StoreContext context;
   private final RunSet runSet;
-  private final SegmentCache cache;
+  private final SegmentUploader uploader;
   private final SegmentReader segments;
   private final RunMerger merger;
   private final Consumer<Compaction> onFinished;
@@ -28,14 +28,14 @@ final class Compaction {
   Compaction(
       StoreContext context,
       RunSet runSet,
-      SegmentCache cache,
+      SegmentUploader uploader,
       SegmentReader segments,
       List<Run> inputs,
       @Nullable Horizon horizon,
       Consumer<Compaction> onFinished) {
     this.context = context;
     this.runSet = runSet;
-    this.cache = cache;
+    this.uploader = uploader;
     this.segments = segments;
     this.inputs = List.copyOf(inputs);
     this.onFinished = onFinished;
@@ -51,11 +51,11 @@ final class Compaction {
             context.settings.blockBytes());
   }
 
-  /** Returns the size of one segment of each input, and of two of the output. */
+  /** Returns the size of one segment of each input, and of the output segment being built. */
   long getMemoryBytes() {
     long inputBytes =
         inputs.stream().mapToLong(run -> run.segments.get(0).descriptor.getSizeBytes()).sum();
-    return inputBytes + 2 * Math.min(inputBytes, context.settings.segmentBytes());
+    return inputBytes + Math.min(inputBytes, context.settings.segmentBytes());
   }
 
   void start() {
@@ -81,13 +81,11 @@ final class Compaction {
   }
 
   private void storeSegment(EncodedSegment encoded) {
-    Segment segment = new Segment(encoded.describeAt(runSet.allocateSegmentName(), 0), context);
+    Segment segment = new Segment(runSet.allocateObject(encoded), context);
     segment.setContent(encoded.content());
-    segment.setData(null);
     outputSegments.add(segment);
-    pendingOperationCount += 2;
-    context.putObject(segment.descriptor.getObject(), encoded.content(), this::finishOperation);
-    cache.writeSegment(segment, encoded.content(), this::finishOperation);
+    pendingOperationCount++;
+    uploader.addSegment(segment, this::finishOperation);
   }
 
   private void readNextSegment(int input) {

@@ -18,7 +18,7 @@ final class Compactor {
 
   private final StoreContext context;
   private final RunSet runSet;
-  private final SegmentCache cache;
+  private final SegmentUploader uploader;
   private final SegmentReader segments;
   private final BlockReader blocks;
   private final CompactionPolicy policy;
@@ -35,12 +35,12 @@ final class Compactor {
   Compactor(
       StoreContext context,
       RunSet runSet,
-      SegmentCache cache,
+      SegmentUploader uploader,
       SegmentReader segments,
       BlockReader blocks) {
     this.context = context;
     this.runSet = runSet;
-    this.cache = cache;
+    this.uploader = uploader;
     this.segments = segments;
     this.blocks = blocks;
     this.expiredRuns = new ExpiredRuns(context, segments);
@@ -109,7 +109,7 @@ final class Compactor {
 
   private void startCompaction(List<Run> inputs) {
     Compaction compaction =
-        new Compaction(context, runSet, cache, segments, inputs, horizon, this::installOutput);
+        new Compaction(context, runSet, uploader, segments, inputs, horizon, this::installOutput);
     inputs.forEach(run -> run.isCompactable = false);
     running.add(compaction);
     context.memory.addBufferBytes(compaction.getMemoryBytes());
@@ -134,6 +134,7 @@ final class Compactor {
       for (Segment segment : input.segments) {
         segments.retireSegment(segment);
         blocks.handleRetirement(segment);
+        uploader.discardSegment(segment);
       }
     }
   }

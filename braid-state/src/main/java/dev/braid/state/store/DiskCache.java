@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's local copy of stored segments. Calls block, and come from any background thread. An
- * implementation keeps its own size within the disk budget. It may drop an entry at any time, and
- * callers verify every byte that they read.
+ * implementation keeps its own size within the disk budget. It may drop an entry that is not pinned
+ * at any time, and callers verify every byte that they read.
  */
 public interface DiskCache {
   /** Caches nothing. */
@@ -37,6 +37,12 @@ public interface DiskCache {
 
   /** Returns up to {@code length} bytes from {@code offset}, or null if there is no such entry. */
   byte @Nullable [] read(String name, int offset, int length) throws IOException;
+
+  /**
+   * Exempts the entry, which need not exist yet, from eviction, or ends that. This call does not
+   * block. A cache that never evicts can ignore it.
+   */
+  default void setPinned(String name, boolean isPinned) {}
 
   /** Deletes an entry if it exists. */
   void delete(String name) throws IOException;

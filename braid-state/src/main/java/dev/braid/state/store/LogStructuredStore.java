@@ -72,6 +72,11 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
+  public boolean trySpillRows(Runnable onSpilled) {
+    return getRestored().trySpillRows(onSpilled);
+  }
+
+  @Override
   public void confirmCheckpoint() {
     getRestored().confirmCheckpoint();
   }

@@ -28,6 +28,7 @@ final class RestoredStore {
   private final MemoryTable table;
   private final RunSet runSet;
   private final SegmentCache cache;
+  private final SegmentUploader uploader;
   private final SegmentReader segments;
   private final BlockReader blocks;
   private final RowLoader loader;
@@ -46,6 +47,7 @@ final class RestoredStore {
     this.context = context;
     this.resident = loaded.resident();
     this.cache = new SegmentCache(context);
+    this.uploader = new SegmentUploader(context, cache);
     this.segments = new SegmentReader(context, cache);
     CheckpointLoader.Checkpoint checkpoint = loaded.checkpoint();
     List<Run> runs = checkpoint == null ? List.of() : restoreRuns(context, checkpoint);
@@ -58,7 +60,7 @@ final class RestoredStore {
     this.lazyRows = new LazyRows(context, table, loader, runSet, segments, resident);
     this.evictor = new RowEvictor(table, context.memory, this::reportMemory);
     this.downloader = new RunDownloader(context, table, segments, blocks, runs);
-    this.compactor = new Compactor(context, runSet, cache, segments, blocks);
+    this.compactor = new Compactor(context, runSet, uploader, segments, blocks);
     this.expirer = new RowExpirer(table);
     this.collector = new GarbageCollector(context);
     if (!runs.isEmpty()) {
@@ -68,7 +70,10 @@ final class RestoredStore {
 
   long step(long nowNanos) {
     reportMemory();
-    boolean hasMoreWork = runningWrite != null && runningWrite.captureRows();
+    long deadline =
+        runningWrite == null ? Clock.NEVER : runningWrite.step(nowNanos, isCheckpointNeeded());
+    boolean hasMoreWork =
+        uploader.advanceUploads(runningWrite != null && runningWrite.isStalled(nowNanos));
     hasMoreWork |= downloader.advanceDownload();
     hasMoreWork |= loader.resumeLookups(nowNanos);
     if (downloader.isPreloading()) {
@@ -76,7 +81,9 @@ final class RestoredStore {
     } else {
       hasMoreWork |= loader.startRequestedLookups();
     }
-    long deadline = mayWrite ? compactor.startCompactions(nowNanos) : Clock.NEVER;
+    if (mayWrite) {
+      deadline = Math.min(deadline, compactor.startCompactions(nowNanos));
+    }
     cache.submitReads();
     deadline = Math.min(deadline, segments.startFetches(nowNanos));
     deadline = Math.min(deadline, blocks.startFetches(nowNanos));
@@ -101,8 +108,13 @@ final class RestoredStore {
           onStored.run();
         };
     runningWrite =
-        new CheckpointWrite(context, table, resident, runSet, cache, metadata, handleStored);
+        new CheckpointWrite(
+            context, table, resident, runSet, cache, uploader, metadata, handleStored);
     context.requestStep();
+  }
+
+  boolean trySpillRows(Runnable onSpilled) {
+    return runningWrite != null && runningWrite.trySpillRows(onSpilled);
   }
 
   void confirmCheckpoint() {
@@ -145,6 +157,7 @@ final class RestoredStore {
   void close() {
     downloader.close();
     compactor.close();
+    uploader.close();
   }
 
   private boolean hasManyDirtyRows() {

@@ -18,7 +18,7 @@ final class Run {
 
   final long newestChangeNanos;
 
-  /** False while the run is being uploaded, downloaded, compacted or scanned. */
+  /** False while the run is being written, downloaded, compacted or scanned. */
   boolean isCompactable;
 
   /** An estimate of the median time of its keys, once {@link ExpiredRuns} has sampled them. */
@@ -26,6 +26,8 @@ final class Run {
 
   /** The scans that have yet to read this run's entries. */
   final List<RunScan> pendingScans = new ArrayList<>(0);
+
+  private int writtenSegmentCount;
 
   Run(List<Segment> segments, long oldestChangeNanos, long newestChangeNanos) {
     this.segments = List.copyOf(segments);
@@ -36,6 +38,12 @@ final class Run {
 
   static long sumBytes(List<Run> runs) {
     return runs.stream().mapToLong(run -> run.sizeBytes).sum();
+  }
+
+  /** Counts a segment of a new run as written. The last makes it compactable, and returns true. */
+  boolean countWrittenSegment() {
+    isCompactable = ++writtenSegmentCount == segments.size();
+    return isCompactable;
   }
 
   /** Returns the only segment that can hold a key with {@code hash}. */

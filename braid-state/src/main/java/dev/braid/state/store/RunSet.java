@@ -1,7 +1,9 @@
 package dev.braid.state.store;
 
 import dev.braid.state.CheckpointId;
+import dev.braid.state.format.EncodedSegment;
 import dev.braid.state.format.ObjectName;
+import dev.braid.state.format.SegmentDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -67,8 +69,9 @@ final class RunSet {
     lastSequence++;
   }
 
-  ObjectName allocateSegmentName() {
-    return new ObjectName(epoch, lastSequence + 1, ++lastPart);
+  /** Gives {@code segment} an object of its own. */
+  SegmentDescriptor allocateObject(EncodedSegment segment) {
+    return segment.describeAt(new ObjectName(epoch, lastSequence + 1, ++lastPart), 0);
   }
 
   /** Drops one index from memory, from the oldest run that has one. Returns false if none has. */

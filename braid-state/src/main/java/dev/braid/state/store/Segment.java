@@ -26,6 +26,9 @@ final class Segment {
   /** Whether the download reaches the segment so early that few lookups fetch ahead of it. */
   boolean isInRecentRun;
 
+  /** Whether the object store has yet to get the segment, so that a read cannot fall back to it. */
+  boolean isUploadPending;
+
   /** Whether a compaction has replaced the segment, so that its object may be deleted. */
   boolean isRetired;
 

@@ -5,18 +5,27 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One store's access to the disk cache. A failed or corrupt read counts as a miss. */
+/**
+ * One store's access to the disk cache. A failed or corrupt read counts as a miss, unless the
+ * object store does not have the segment yet.
+ */
 final class SegmentCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCache.class);
   private static final int MAX_BATCH_READS = 128;
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_RUNNING_BATCHES = 4;
+
+  /** A segment that is only on the disk counts as lost after this many failed reads. */
+  private static final int MAX_LOCAL_READ_ATTEMPTS = 20;
+
+  private static final long LOCAL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final StoreContext context;
   private final DiskCache disk;
@@ -35,6 +44,7 @@ final class SegmentCache {
     private final Consumer<T> onHit;
     private final Runnable onMiss;
     private boolean isQueued;
+    private int failureCount;
 
     private Read(Segment segment, SegmentRange<T> range, Consumer<T> onHit, Runnable onMiss) {
       this.segment = segment;
@@ -70,15 +80,13 @@ final class SegmentCache {
       Consumer<T> onHit,
       Runnable onMiss) {
     Read<T> read = new Read<>(segment, range, onHit, onMiss);
-    read.isQueued = segment.mayBeCached;
-    if (!read.isQueued) {
-      onMiss.run();
-    } else if (range.length() > MAX_BATCH_BYTES) {
-      queuedLargeReads.add(read);
-    } else {
-      queuedReads.addFetch(priority, read);
-    }
+    queueRead(read, priority);
     return read;
+  }
+
+  /** Keeps the segment's entry from eviction, or ends that. */
+  void setPinned(Segment segment, boolean isPinned) {
+    disk.setPinned(segment.cacheEntryName, isPinned);
   }
 
   void raisePriority(@Nullable Read<?> read, LookupPriority priority) {
@@ -166,6 +174,25 @@ final class SegmentCache {
         deleted -> {});
   }
 
+  private void queueRead(Read<?> read, LookupPriority priority) {
+    read.isQueued = read.segment.mayBeCached;
+    if (!read.isQueued) {
+      read.onMiss.run();
+    } else if (read.range.length() > MAX_BATCH_BYTES) {
+      queuedLargeReads.add(read);
+    } else {
+      queuedReads.addFetch(priority, read);
+    }
+  }
+
+  private void retryLocalRead(Read<?> read) {
+    if (++read.failureCount == MAX_LOCAL_READ_ATTEMPTS) {
+      throw new LostSegmentException(read.segment);
+    }
+    context.scheduleAction(
+        context.getNanos() + LOCAL_RETRY_NANOS, () -> queueRead(read, LookupPriority.ACTIVE));
+  }
+
   /** Returns whether a read from the queue needs the disk. A known miss ends here. */
   private static boolean claimRead(Read<?> read) {
     if (!read.isQueued) {
@@ -204,7 +231,9 @@ final class SegmentCache {
         LOGGER.debug("disk cache cannot read {}", name, exception);
       }
       return () -> {
-        if (segment.cacheWriteCount == cacheWriteCount) {
+        if (segment.isUploadPending) {
+          retryLocalRead(read);
+        } else if (segment.cacheWriteCount == cacheWriteCount) {
           segment.mayBeCached = false;
           read.onMiss.run();
         } else {

@@ -98,6 +98,12 @@ final class SegmentReader {
    */
   void readData(Segment segment, Consumer<byte[]> onRead) {
     byte[] content = segment.getData();
+    if (content != null && segment.isUploadPending) {
+      // The uploader has written it to the disk, and a failed second write would hide that copy.
+      context.scheduleAction(context.getNanos(), () -> onRead.accept(content));
+      context.requestStep();
+      return;
+    }
     if (content != null) {
       cache.writeSegment(segment, content, () -> onRead.accept(content));
       return;
@@ -180,8 +186,6 @@ final class SegmentReader {
   void retireSegment(Segment segment) {
     segment.isRetired = true;
     segment.setIndex(null);
-    segment.setData(null);
-    cache.deleteSegment(segment);
     takeIndexWaiters(segment).forEach(Waiter::handleRetirement);
   }
 

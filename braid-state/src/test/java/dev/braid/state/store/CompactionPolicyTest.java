@@ -3,6 +3,7 @@ package dev.braid.state.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.state.StoreSpecification;
+import dev.braid.state.format.ObjectName;
 import dev.braid.state.format.Section;
 import dev.braid.state.format.SegmentDescriptor;
 import java.util.ArrayList;
@@ -80,7 +81,7 @@ class CompactionPolicyTest {
     List<Segment> segments = new ArrayList<>();
     for (long remaining = sizeBytes; remaining > 0; remaining -= SEGMENT_BYTES) {
       int dataBytes = (int) Math.min(remaining, SEGMENT_BYTES);
-      Section index = new Section(runSet.allocateSegmentName(), dataBytes, 0, 0);
+      Section index = new Section(new ObjectName(1, 1, 1), dataBytes, 0, 0);
       segments.add(new Segment(new SegmentDescriptor(0, dataBytes, index), context));
     }
     Run run = new Run(segments, oldestChangeNanos, newestChangeNanos);

@@ -22,6 +22,7 @@ class RandomScheduleTest {
   private TestWorker worker;
   private TestLoop loop;
   private int keyCount;
+  private boolean hasOutages;
   private TestTask task;
   private final TestScan scan = new TestScan(100);
   private final Map<Integer, Integer> pinnedRows = new TreeMap<>();
@@ -39,6 +40,13 @@ class RandomScheduleTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void everyReadMatchesTheReferenceAcrossCrashes(long seed) {
+    runSchedule(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyReadMatchesTheReferenceAcrossCrashesAndOutages(long seed) {
+    hasOutages = true;
     runSchedule(seed);
   }
 
@@ -88,6 +96,11 @@ class RandomScheduleTest {
   private void runRound() {
     LazyTable table = task.store.getLazyTable();
     scan.pollPage(task);
+    if (hasOutages && loop.drawChance(0.02)) {
+      worker.objects.holdCondition = TestObjectStore.Request::isWrite;
+      loop.scheduleAction(
+          drawOne(1500, 5000) * TestLoop.MILLISECOND, worker.objects::releaseRequests);
+    }
     for (int count = loop.random.nextInt(drawOne(4, 300)); count > 0; count--) {
       int key = (int) (keyCount * Math.pow(loop.random.nextDouble(), 2));
       switch (loop.random.nextInt(8)) {

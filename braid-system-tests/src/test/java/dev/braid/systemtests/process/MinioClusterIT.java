@@ -4,10 +4,8 @@ import static dev.braid.cli.pollenfeed.PollenfeedJob.NAME;
 
 import dev.braid.cli.load.KafkaEventWriter.Partitioning;
 import dev.braid.cli.pollenfeed.TaskSnapshot;
-import dev.braid.localminio.LocalMinio;
 import dev.braid.systemtests.process.MainJob.Load;
 import dev.braid.systemtests.storage.TestMinio;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -19,7 +17,11 @@ class MinioClusterIT {
 
   @RegisterExtension
   @Order(2)
-  static final TestCluster CLUSTER = new TestCluster(MinioClusterIT::formatClusterOptions);
+  static final TestCluster CLUSTER =
+      new TestCluster(
+          () ->
+              "--workers 3 --partitions 4 --worker-memory 512m --worker-threads 2 "
+                  + MINIO.formatClusterOptions());
 
   @Test
   void totalsAreExactAfterTheKillOfAWorker() throws Exception {
@@ -40,14 +42,5 @@ class MinioClusterIT {
       monitor.waitForNewVersions(load.listBusiestSellers());
     }
     job.assertExactTotals();
-  }
-
-  private static String formatClusterOptions() {
-    LocalMinio server = MINIO.getServer();
-    return "--workers 3 --partitions 4 --worker-memory 512m --worker-threads 2"
-        + " --storage s3://%s/prefix".formatted(LocalMinio.BUCKET)
-        + server.listJvmOptions(server.getEndpoint()).stream()
-            .map(option -> " --jvm-option=" + option)
-            .collect(Collectors.joining());
   }
 }

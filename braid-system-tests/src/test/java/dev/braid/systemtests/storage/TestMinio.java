@@ -4,6 +4,7 @@ import dev.braid.localminio.LocalMinio;
 import dev.braid.systemtests.OmittedTests;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ConditionEvaluationResult;
@@ -32,6 +33,14 @@ public final class TestMinio implements ExecutionCondition, BeforeAllCallback, A
     if (server != null) {
       server.close();
     }
+  }
+
+  /** Returns the options of {@code braid cluster up} that select this server as the store. */
+  public String formatClusterOptions() {
+    return "--storage s3://%s/prefix".formatted(LocalMinio.BUCKET)
+        + server.listJvmOptions(server.getEndpoint()).stream()
+            .map(option -> " --jvm-option=" + option)
+            .collect(Collectors.joining());
   }
 
   public LocalMinio getServer() {
