@@ -2,6 +2,7 @@ package dev.braid.systemtests.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.cli.Deadline;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClusterManifest;
 import dev.braid.cli.cluster.LocalCluster;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -98,6 +100,19 @@ final class TestCluster
   /** Returns the handle through which tests inject faults. */
   LocalCluster openNodes() {
     return LocalCluster.openCluster(getDirectory());
+  }
+
+  /**
+   * Sends SIGTERM, and SIGKILL after {@code stopTimeout}, as a service manager does. Then starts
+   * the node from this JVM's class path.
+   */
+  void replaceNode(String id, Duration stopTimeout) {
+    LocalCluster nodes = openNodes();
+    nodes.findProcess(id).orElseThrow().destroy();
+    if (!new Deadline(stopTimeout).waitUntil(() -> nodes.findProcess(id).isEmpty())) {
+      nodes.killNode(id);
+    }
+    nodes.startNode(id);
   }
 
   /** Sends SIGTERM, waits for the exit, and starts the node from this JVM's class path. */

@@ -9,6 +9,7 @@ import dev.braid.cli.load.KafkaEventWriter;
 import dev.braid.systemtests.OmittedTests;
 import dev.braid.systemtests.process.MainJob.Load;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExecutionCondition;
@@ -38,7 +39,8 @@ class UpgradeIT {
         VersionMonitor monitor = job.monitorVersions(load)) {
       for (NodeRole role : List.of(NodeRole.COORDINATOR, NodeRole.WORKER)) {
         for (NodeEntry node : CLUSTER.readManifest().listNodes(role)) {
-          CLUSTER.restartNode(node.id());
+          // An old worker cannot finish its drain once the coordinators are new.
+          CLUSTER.replaceNode(node.id(), Duration.ofSeconds(5));
         }
       }
 
