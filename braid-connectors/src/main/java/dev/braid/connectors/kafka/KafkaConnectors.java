@@ -1,7 +1,10 @@
 package dev.braid.connectors.kafka;
 
+import dev.braid.base.memory.MemoryPool;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.fetch.FetchBudget;
+import dev.braid.connectors.kafka.fetch.FetchScheduler;
 import dev.braid.connectors.kafka.fetch.KafkaInputPartition;
 import dev.braid.connectors.kafka.fetch.PartitionFetcher;
 import dev.braid.connectors.kafka.fetch.PartitionFetcher.MissingOffsets;
@@ -39,19 +42,20 @@ public final class KafkaConnectors implements AutoCloseable {
   private static final int MAX_CACHED_TOPIC_COUNT = 1024;
 
   private final List<KafkaSettings> clientSettings;
-  private final Map<KafkaSettings, ClientThread> threads = new HashMap<>();
+  private final Map<KafkaSettings, FetchScheduler> schedulers = new HashMap<>();
+  private final FetchBudget fetchBudget;
   private final ResultExecutors executors = ResultExecutors.createExecutors();
   private final Cache<TopicReference, TopicClient> clients = new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
   private final Cache<String, TopicClient> clientsByBootstrapServers =
       new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
   private final Cache<String, Boolean> warmedJobNames = new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
 
-  public KafkaConnectors(List<KafkaSettings> clientSettings) {
+  /** {@code fetchMemory} limits the input that is in flight or buffered, for all jobs. */
+  public KafkaConnectors(List<KafkaSettings> clientSettings, MemoryPool fetchMemory) {
     this.clientSettings = List.copyOf(clientSettings);
-    threads.put(KafkaSettings.PLAINTEXT, ClientThread.startThread(Map.of()));
-    for (KafkaSettings settings : clientSettings) {
-      threads.put(settings, ClientThread.startThread(settings.getProperties()));
-    }
+    this.fetchBudget = new FetchBudget(fetchMemory);
+    startThread(KafkaSettings.PLAINTEXT);
+    clientSettings.forEach(this::startThread);
   }
 
   /** Returns the connectors for one event loop. All of their callbacks run through {@code loop}. */
@@ -59,7 +63,12 @@ public final class KafkaConnectors implements AutoCloseable {
     return new Connectors() {
       @Override
       public InputPartition openInputPartition(JobTopology job, int partition) {
-        return new KafkaInputPartition(getInputClient(job), partition, loop);
+        return new KafkaInputPartition(
+            getInputClient(job),
+            partition,
+            selectScheduler(job.plan().source().bootstrapServers()),
+            job.id(),
+            loop);
       }
 
       @Override
@@ -113,7 +122,7 @@ public final class KafkaConnectors implements AutoCloseable {
   /** Closes the connections without waiting. Requests in progress never complete. */
   @Override
   public void close() {
-    threads.values().forEach(ClientThread::close);
+    schedulers.values().forEach(scheduler -> scheduler.getThread().close());
     executors.close();
   }
 
@@ -137,9 +146,18 @@ public final class KafkaConnectors implements AutoCloseable {
     return writer;
   }
 
-  private ClientThread selectThread(String bootstrapServers) {
+  private void startThread(KafkaSettings settings) {
+    ClientThread thread = ClientThread.startThread(settings.getProperties());
+    schedulers.put(settings, new FetchScheduler(thread, fetchBudget));
+  }
+
+  private FetchScheduler selectScheduler(String bootstrapServers) {
     return Objects.requireNonNull(
-        threads.get(KafkaSettings.select(clientSettings, bootstrapServers)));
+        schedulers.get(KafkaSettings.select(clientSettings, bootstrapServers)));
+  }
+
+  private ClientThread selectThread(String bootstrapServers) {
+    return selectScheduler(bootstrapServers).getThread();
   }
 
   private static CompletableFuture<ApiVersionsResponse> requestVersions(

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.Connectors;
@@ -51,12 +52,13 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /** One worker's connectors on a cluster, with Kafka's stock clients as the independent side. */
 final class KafkaFixture implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(90);
+  static final long FETCH_BUDGET_BYTES = 16 << 20;
   private static final AtomicInteger TOPIC_COUNT = new AtomicInteger();
 
   final LocalKafka kafka;
   final Admin admin;
   final TopicAdministrator administrator = new TopicAdministrator(List.of(), "file:///store");
-  final KafkaConnectors worker = new KafkaConnectors(List.of());
+  final KafkaConnectors worker = new KafkaConnectors(List.of(), new MemoryPool(FETCH_BUDGET_BYTES));
   private final ExecutorService loop = Executors.newSingleThreadExecutor();
   private final Connectors connectors = worker.createConnectors(loop);
 
@@ -265,9 +267,9 @@ final class KafkaFixture implements AutoCloseable {
     }
   }
 
-  private static JobTopology createJob(JobPlan plan, InputTopic input, List<ResultTopic> results) {
+  static JobTopology createJob(JobPlan plan, InputTopic input, List<ResultTopic> results) {
     return new JobTopology(
-        1,
+        plan.source().topic().hashCode() & Integer.MAX_VALUE,
         "job",
         "job-" + plan.source().topic(),
         plan,

@@ -12,5 +12,10 @@ public interface RecordReader {
    */
   @Nullable RecordBatch pollBatch();
 
+  /** Returns why the reader's fetches are failing, or null if the last one has succeeded. */
+  default @Nullable InputStall findStall() {
+    return null;
+  }
+
   void close();
 }

@@ -5,6 +5,7 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
@@ -78,6 +79,11 @@ public final class RepairedPartition implements InputPartition {
         lastLeaderEpoch = batch.leaderEpoch();
       }
       return batch;
+    }
+
+    @Override
+    public @Nullable InputStall findStall() {
+      return kafkaReader == null ? null : kafkaReader.findStall();
     }
 
     @Override

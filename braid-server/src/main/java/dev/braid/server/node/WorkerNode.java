@@ -70,7 +70,9 @@ public final class WorkerNode {
 
   private WorkerNode(WorkerOptions options, NodeResources resources) throws IOException {
     runtime = new NodeRuntime(options.node(), options.rack(), resources);
-    kafka = resources.addResource(new KafkaConnectors(options.node().kafka()));
+    kafka =
+        resources.addResource(
+            new KafkaConnectors(options.node().kafka(), memory.getPool(MemoryArea.FETCHES)));
 
     int threadCount = Math.max(MIN_BACKGROUND_THREAD_COUNT, options.loopCount());
     background = runtime.startPool("background", threadCount);

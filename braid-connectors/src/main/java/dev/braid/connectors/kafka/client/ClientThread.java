@@ -19,7 +19,6 @@ import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.AbstractConfig;
-import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -38,10 +37,8 @@ public final class ClientThread implements Executor, AutoCloseable {
   public static final int REQUEST_TIMEOUT_MILLIS = 3000;
 
   private static final Logger LOG = LoggerFactory.getLogger(ClientThread.class);
-  private static final int MAX_RESPONSE_BYTES = 256 << 20;
-  private static final long MAX_CONNECTION_IDLE_MILLIS = 300_000;
 
-  /** The network client notices a request's timeout only when a poll returns. */
+  /** Timeouts are checked only when a poll returns. */
   private static final long MAX_POLL_MILLIS = 250;
 
   private record Timer(long deadlineNanos, Runnable action) {}
@@ -53,14 +50,20 @@ public final class ClientThread implements Executor, AutoCloseable {
       new PriorityQueue<>((left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos));
   private volatile boolean isClosed;
 
-  private ClientThread(NetworkClient network) {
-    this.network = network;
-    this.connections = new ConnectionPool(network);
+  private ClientThread(Map<String, String> clientSettings) {
+    AbstractConfig config =
+        new AbstractConfig(AdminClientConfig.configDef(), clientSettings, /* doLog= */ false);
+    LogContext logContext = new LogContext();
+    ProgressSelector selector =
+        new ProgressSelector(
+            ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext), logContext);
+    this.network = createNetworkClient(clientSettings, selector, logContext);
+    this.connections = new ConnectionPool(network, selector, this);
   }
 
   /** Starts the thread. {@code clientSettings} holds Kafka's security settings. */
   public static ClientThread startThread(Map<String, String> clientSettings) {
-    ClientThread client = new ClientThread(createNetworkClient(clientSettings));
+    ClientThread client = new ClientThread(clientSettings);
     Thread thread = new Thread(client::runLoop, "braid-kafka-client");
     thread.setDaemon(true);
     thread.start();
@@ -85,9 +88,39 @@ public final class ClientThread implements Executor, AutoCloseable {
     timers.add(new Timer(System.nanoTime() + delayNanos, action));
   }
 
+  /** Sends {@code request} in the class that its type implies. */
   public <R extends AbstractResponse> CompletableFuture<R> sendRequest(
       Node broker, AbstractRequest.Builder<?> request, Class<R> responseType, int timeoutMillis) {
-    return connections.sendRequest(broker, request, timeoutMillis).thenApply(responseType::cast);
+    RequestClass requestClass = RequestClass.selectDefaultClass(request.apiKey());
+    return sendRequest(broker, requestClass, request, responseType, timeoutMillis);
+  }
+
+  /**
+   * Sends {@code request} once {@code requestClass} has a free connection and is not throttled.
+   *
+   * @param timeoutMillis how long the request may make no progress. Neither a slow transfer nor a
+   *     throttle counts.
+   */
+  public <R extends AbstractResponse> CompletableFuture<R> sendRequest(
+      Node broker,
+      RequestClass requestClass,
+      AbstractRequest.Builder<?> request,
+      Class<R> responseType,
+      int timeoutMillis) {
+    return connections
+        .getConnections(broker)
+        .enqueueRequest(requestClass, request, timeoutMillis)
+        .thenApply(responseType::cast);
+  }
+
+  /** Returns true if a connection to {@code broker} has failed since its last response. */
+  public boolean isFailing(Node broker) {
+    return connections.isFailing(broker);
+  }
+
+  /** Returns {@code HOST:PORT}, which identifies a broker across clusters, unlike its id. */
+  public static String formatAddress(Node broker) {
+    return broker.host() + ":" + broker.port();
   }
 
   /** Closes the connections soon. Requests in flight never complete. */
@@ -101,8 +134,9 @@ public final class ClientThread implements Executor, AutoCloseable {
     while (!isClosed) {
       try {
         runDueActions();
-        connections.pollConnectingRequests();
+        connections.dispatchRequests();
         pollNetwork();
+        connections.maybeExpireRequests();
       } catch (RuntimeException failure) {
         LOG.error("Unexpected failure on the Kafka client thread", failure);
       }
@@ -138,21 +172,8 @@ public final class ClientThread implements Executor, AutoCloseable {
     return Math.max(0, Math.min(roundedUpMillis, MAX_POLL_MILLIS));
   }
 
-  private static NetworkClient createNetworkClient(Map<String, String> clientSettings) {
-    AbstractConfig config =
-        new AbstractConfig(AdminClientConfig.configDef(), clientSettings, /* doLog= */ false);
-    LogContext logContext = new LogContext();
-    Selector selector =
-        new Selector(
-            MAX_RESPONSE_BYTES,
-            MAX_CONNECTION_IDLE_MILLIS,
-            new Metrics(),
-            MonotonicTime.INSTANCE,
-            "braid",
-            /* metricTags= */ Map.of(),
-            /* metricsPerConnection= */ false,
-            ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
-            logContext);
+  private static NetworkClient createNetworkClient(
+      Map<String, String> clientSettings, Selector selector, LogContext logContext) {
     return new NetworkClient(
         selector,
         new ManualMetadataUpdater(),

@@ -1,169 +1,62 @@
 package dev.braid.connectors.kafka.client;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.DisconnectException;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AbstractResponse;
 
-/**
- * Gives each request in flight a connection of its own. A broker serves a connection's requests one
- * at a time, so on a shared connection a request would wait behind another task's long poll.
- */
+/** The {@link BrokerConnections} of every address that is in use. */
 final class ConnectionPool {
-  private static final int MAX_CONNECTIONS_PER_BROKER = 1024;
-  private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** The network client keys connections by node id, so each one is a node with a synthetic id. */
-  private static final class BrokerConnections {
-    final String address;
-    final ArrayDeque<Node> idleConnections = new ArrayDeque<>();
-    int connectionCount;
-    long reconnectNanos = System.nanoTime();
-
-    BrokerConnections(String address) {
-      this.address = address;
-    }
-  }
-
-  private record Request(
-      BrokerConnections broker,
-      Node connection,
-      AbstractRequest.Builder<?> builder,
-      int timeoutMillis,
-      CompletableFuture<AbstractResponse> response) {}
+  private static final long EXPIRY_INTERVAL_MILLIS = 100;
 
   private final NetworkClient network;
+  private final ProgressSelector selector;
+  private final ClientThread thread;
   private final Map<String, BrokerConnections> brokersByAddress = new HashMap<>();
-  private List<Request> connectingRequests = new ArrayList<>();
-  private final Set<Request> sentRequests = new HashSet<>();
   private int nextConnectionId;
+  private long nextExpiryMillis;
 
-  ConnectionPool(NetworkClient network) {
+  ConnectionPool(NetworkClient network, ProgressSelector selector, ClientThread thread) {
     this.network = network;
+    this.selector = selector;
+    this.thread = thread;
   }
 
-  CompletableFuture<AbstractResponse> sendRequest(
-      Node node, AbstractRequest.Builder<?> builder, int timeoutMillis) {
-    BrokerConnections broker =
-        brokersByAddress.computeIfAbsent(node.host() + ":" + node.port(), BrokerConnections::new);
-    if (System.nanoTime() - broker.reconnectNanos < 0) {
-      return CompletableFuture.failedFuture(createConnectFailure(broker));
-    }
-    Node connection = broker.idleConnections.pollLast();
-    if (connection == null) {
-      if (broker.connectionCount == MAX_CONNECTIONS_PER_BROKER) {
-        return CompletableFuture.failedFuture(
-            new DisconnectException(
-                "All %d connections to Kafka broker %s are in use"
-                    .formatted(MAX_CONNECTIONS_PER_BROKER, broker.address)));
-      }
-      broker.connectionCount++;
-      connection = new Node(nextConnectionId++, node.host(), node.port());
-    }
-    Request request =
-        new Request(broker, connection, builder, timeoutMillis, new CompletableFuture<>());
-    if (network.ready(connection, MonotonicTime.INSTANCE.milliseconds())) {
-      transmitRequest(request);
-    } else {
-      connectingRequests.add(request);
-    }
-    return request.response();
+  BrokerConnections getConnections(Node broker) {
+    return brokersByAddress.computeIfAbsent(
+        ClientThread.formatAddress(broker),
+        address ->
+            new BrokerConnections(network, selector, thread, address, () -> createNode(broker)));
   }
 
-  /** Sends or fails the requests whose connection attempt has ended. */
-  void pollConnectingRequests() {
-    if (connectingRequests.isEmpty()) {
-      return;
-    }
-    List<Request> requests = connectingRequests;
-    connectingRequests = new ArrayList<>();
-    for (Request request : requests) {
-      if (network.isReady(request.connection(), MonotonicTime.INSTANCE.milliseconds())) {
-        transmitRequest(request);
-      } else if (network.connectionFailed(request.connection())) {
-        Exception refusal = network.authenticationException(request.connection());
-        request.broker().reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
-        failRequest(request, refusal != null ? refusal : createConnectFailure(request.broker()));
-      } else {
-        connectingRequests.add(request);
-      }
-    }
+  boolean isFailing(Node broker) {
+    BrokerConnections connections = brokersByAddress.get(ClientThread.formatAddress(broker));
+    return connections != null && connections.isFailing();
   }
 
-  /** Fails every request in progress, because a poll that throws loses its other responses. */
-  void resetConnections(RuntimeException cause) {
-    connectingRequests.forEach(request -> network.disconnect(request.connection().idString()));
-    List<Request> requests = List.copyOf(sentRequests);
-    sentRequests.clear();
-    requests.forEach(request -> network.disconnect(request.connection().idString()));
-    for (Request request : requests) {
-      failRequest(
-          request, new DisconnectException("A Kafka broker sent an invalid response", cause));
-    }
+  void dispatchRequests() {
+    brokersByAddress.values().forEach(BrokerConnections::dispatchRequests);
   }
 
-  private void transmitRequest(Request request) {
+  /** Call it directly after a poll, so that a pause of this thread is not taken for a timeout. */
+  void maybeExpireRequests() {
     long nowMillis = MonotonicTime.INSTANCE.milliseconds();
-    try {
-      network.send(
-          network.newClientRequest(
-              request.connection().idString(),
-              request.builder(),
-              nowMillis,
-              /* expectResponse= */ true,
-              request.timeoutMillis(),
-              response -> handleResponse(request, response)),
-          nowMillis);
-      sentRequests.add(request);
-    } catch (RuntimeException invalidRequest) {
-      failRequest(request, invalidRequest);
+    if (nowMillis >= nextExpiryMillis) {
+      nextExpiryMillis = nowMillis + EXPIRY_INTERVAL_MILLIS;
+      brokersByAddress.values().forEach(BrokerConnections::expireRequests);
+      brokersByAddress.values().removeIf(BrokerConnections::isUnused);
     }
   }
 
-  private void handleResponse(Request request, ClientResponse response) {
-    if (!sentRequests.remove(request)) {
-      return;
-    }
-    if (response.hasResponse()) {
-      request.broker().idleConnections.addLast(request.connection());
-      request.response().complete(response.responseBody());
-    } else if (response.versionMismatch() != null) {
-      failRequest(request, response.versionMismatch());
-    } else if (response.wasTimedOut()) {
-      failRequest(
-          request,
-          new TimeoutException(
-              "Kafka broker %s did not answer a %s request within %d ms"
-                  .formatted(
-                      request.broker().address,
-                      request.builder().apiKey(),
-                      request.timeoutMillis())));
-    } else {
-      failRequest(
-          request,
-          new DisconnectException(
-              "Kafka broker " + request.broker().address + " closed the connection"));
-    }
+  /** Fails every request in flight, because a poll that throws loses its other responses. */
+  void resetConnections(RuntimeException cause) {
+    Exception failure = new DisconnectException("A Kafka broker sent an invalid response", cause);
+    brokersByAddress.values().forEach(connections -> connections.abortConnections(failure));
   }
 
-  private static void failRequest(Request request, Exception failure) {
-    request.broker().idleConnections.addFirst(request.connection());
-    request.response().completeExceptionally(failure);
-  }
-
-  private static DisconnectException createConnectFailure(BrokerConnections broker) {
-    return new DisconnectException("Cannot connect to Kafka broker " + broker.address);
+  /** The network client keys connections by node id, so each one is a node with a synthetic id. */
+  private Node createNode(Node broker) {
+    return new Node(nextConnectionId++ & Integer.MAX_VALUE, broker.host(), broker.port());
   }
 }

@@ -2,6 +2,7 @@ package dev.braid.connectors.kafka.fetch;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -17,12 +18,14 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Utils;
 
 /**
- * One fetch response, which covers the offsets {@code [fromOffset, toOffset)}.
+ * One partition's part of a fetch response, which covers the offsets {@code [fromOffset,
+ * toOffset)}.
  *
  * @param batches the committed data batches; the first may start before {@code fromOffset}
- * @param sizeBytes the memory that the batches retain
+ * @param sizeBytes the memory that the batches retain, and that their decompressor needs
  * @param lastLeaderEpoch the leader epoch in which the range was written
  * @param hasMissingOffsets whether the log lacks an offset of the range, as after compaction
  * @param hasBacklog whether the broker had committed records beyond {@code toOffset}
@@ -36,6 +39,11 @@ public record FetchedRecords(
     boolean hasMissingOffsets,
     boolean hasBacklog) {
 
+  /** About what the buffers of the largest decompressor, zstd's, take. */
+  private static final int MAX_DECOMPRESSOR_BYTES = 256 << 10;
+
+  private static final int HIGH_COMPRESSION_RATIO = 32;
+
   /** A batch whose records, compressed or not, start at {@code recordsStart} in {@code array}. */
   record Batch(DefaultRecordBatch header, byte[] array, int recordsStart) {}
 
@@ -46,7 +54,7 @@ public record FetchedRecords(
    */
   static FetchedRecords parseResponse(
       PartitionData response, long fromOffset, boolean isolatesLosses) {
-    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(response);
+    MemoryRecords records = detachRecords((MemoryRecords) FetchResponse.recordsOrFail(response));
     byte[] array = records.buffer().array();
     int batchStart = records.buffer().arrayOffset() + records.buffer().position();
     AbortFilter aborts = new AbortFilter(response);
@@ -99,10 +107,10 @@ public record FetchedRecords(
         fromOffset,
         toOffset,
         batches,
-        array.length,
+        array.length + estimateDecompressorBytes(batches),
         lastLeaderEpoch,
         hasMissingOffsets,
-        toOffset > fromOffset && toOffset < response.lastStableOffset());
+        toOffset < response.lastStableOffset());
   }
 
   /** Returns the response for a range that retention has deleted. */
@@ -115,6 +123,25 @@ public record FetchedRecords(
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
         /* hasMissingOffsets= */ true,
         /* hasBacklog= */ true);
+  }
+
+  /** Copies records that share their array, so that one slow reader cannot retain all of it. */
+  private static MemoryRecords detachRecords(MemoryRecords records) {
+    ByteBuffer buffer = records.buffer();
+    int precedingBytes = buffer.arrayOffset() + buffer.position();
+    int followingBytes = buffer.array().length - precedingBytes - buffer.remaining();
+    return precedingBytes + followingBytes <= buffer.remaining() / 8
+        ? records
+        : MemoryRecords.readableRecords(ByteBuffer.wrap(Utils.toArray(buffer)));
+  }
+
+  /** A small batch is read in one call, so its decompressor does not stay open. */
+  private static int estimateDecompressorBytes(List<Batch> batches) {
+    long compressedBytes = 0;
+    for (Batch batch : batches) {
+      compressedBytes += batch.header().isCompressed() ? batch.header().sizeInBytes() : 0;
+    }
+    return (int) Math.min(compressedBytes * HIGH_COMPRESSION_RATIO, MAX_DECOMPRESSOR_BYTES);
   }
 
   /** Prefers the start of the next batch, because the corrupt one's length may be wrong. */

@@ -3,7 +3,6 @@ package dev.braid.connectors.kafka.fetch;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
-import dev.braid.connectors.kafka.fetch.PartitionFetcher.MissingOffsets;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.connector.InputPartition;
@@ -16,24 +15,29 @@ import java.util.concurrent.Executor;
 public final class KafkaInputPartition implements InputPartition {
   private final TopicClient client;
   private final int partition;
+  private final FetchScheduler scheduler;
+  private final int jobId;
   private final Executor loop;
 
   /** Until it is set, a recovery is waiting for the offsets. For the client thread only. */
   private boolean hasDeliveredOffsets;
 
-  public KafkaInputPartition(TopicClient client, int partition, Executor loop) {
+  /** The readers with the same {@code jobId} share one part of the fetch budget. */
+  public KafkaInputPartition(
+      TopicClient client, int partition, FetchScheduler scheduler, int jobId, Executor loop) {
     this.client = client;
     this.partition = partition;
+    this.scheduler = scheduler;
+    this.jobId = jobId;
     this.loop = loop;
   }
 
   @Override
   public RecordReader openReader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
-    PartitionFetcher fetcher = new PartitionFetcher(client, partition, offset, MissingOffsets.FAIL);
-    fetcher.expectLastLeaderEpoch(lastLeaderEpoch);
-    Prefetcher prefetcher = new Prefetcher(client.thread(), fetcher, loop, onAvailable);
-    prefetcher.startFetching();
-    return new KafkaRecordReader(prefetcher, offset);
+    KafkaRecordReader reader =
+        new KafkaRecordReader(client, partition, scheduler, jobId, loop, onAvailable);
+    reader.startReading(offset, lastLeaderEpoch);
+    return reader;
   }
 
   @Override

@@ -1,10 +1,14 @@
 package dev.braid.connectors.kafka.fetch;
 
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.connectors.kafka.fetch.PartitionFetcher.MissingOffsets;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,30 +17,103 @@ import org.jspecify.annotations.Nullable;
  */
 final class KafkaRecordReader implements RecordReader {
   private static final int MAX_BATCH_RECORDS = 4096;
-  private static final int MAX_BATCH_VALUE_BYTES = 1 << 20;
 
-  private final Prefetcher prefetcher;
-  private final BufferSupplier decompressionBuffers = BufferSupplier.create();
+  /** The size of a record's entries in the arrays of a {@link RecordBatch}. */
+  private static final int INDEX_BYTES_PER_RECORD = 28;
+
+  private final TopicClient client;
+  private final int partition;
+  private final FetchScheduler scheduler;
+  private final Executor loop;
+  private final Runnable onAvailable;
+  private final FetchBudget.Share share;
+  private volatile boolean isClosed;
+  private volatile long lastPollNanos = System.nanoTime();
+
+  // The following fields are guarded by lock, since the client thread may discard the responses.
+  private final ReentrantLock lock = new ReentrantLock();
+  private @Nullable Prefetcher prefetcher;
   private @Nullable RecordCursor cursor;
+  private FetchBudget.@Nullable Reservation cursorReservation;
   private @Nullable PermanentFailureException failure;
   private long nextOffset;
+  private int lastLeaderEpoch;
 
-  KafkaRecordReader(Prefetcher prefetcher, long offset) {
-    this.prefetcher = prefetcher;
-    this.nextOffset = offset;
+  KafkaRecordReader(
+      TopicClient client,
+      int partition,
+      FetchScheduler scheduler,
+      int jobId,
+      Executor loop,
+      Runnable onAvailable) {
+    this.client = client;
+    this.partition = partition;
+    this.scheduler = scheduler;
+    this.loop = loop;
+    this.onAvailable = onAvailable;
+    this.share = scheduler.getBudget().openShare(jobId, this::maybeDiscardResponses);
+  }
+
+  /** Starts to fetch at {@code offset}, whose preceding record must have {@code leaderEpoch}. */
+  void startReading(long offset, int leaderEpoch) {
+    lock.lock();
+    try {
+      nextOffset = offset;
+      lastLeaderEpoch = leaderEpoch;
+      prefetcher = startPrefetcher();
+    } finally {
+      lock.unlock();
+    }
   }
 
   @Override
   public @Nullable RecordBatch pollBatch() {
+    lock.lock();
+    try {
+      return isClosed ? null : pollBatchLocked();
+    } finally {
+      lastPollNanos = System.nanoTime();
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public @Nullable InputStall findStall() {
+    lock.lock();
+    try {
+      return prefetcher == null ? null : prefetcher.findStall();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      isClosed = true;
+      discardResponses();
+      share.close();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private @Nullable RecordBatch pollBatchLocked() {
     if (failure != null) {
       throw failure;
     }
+    if (prefetcher == null) {
+      prefetcher = startPrefetcher();
+    }
     if (cursor == null) {
-      FetchedRecords records = prefetcher.pollRecords();
-      if (records == null) {
+      Prefetcher.Response response = prefetcher.pollResponse();
+      if (response == null) {
+        share.setLastBatchBytes(0);
         return null;
       }
-      cursor = new RecordCursor(records, decompressionBuffers);
+      cursor = new RecordCursor(response.records(), SharedBufferSupplier.INSTANCE);
+      cursorReservation = response.reservation();
     }
     RecordBatch batch = readBatch(cursor);
     if (failure != null && batch.toOffset() == batch.fromOffset()) {
@@ -45,39 +122,90 @@ final class KafkaRecordReader implements RecordReader {
     return batch;
   }
 
-  @Override
-  public void close() {
-    prefetcher.close();
-    if (cursor != null) {
-      cursor.close();
+  private Prefetcher startPrefetcher() {
+    PartitionFetcher fetcher =
+        new PartitionFetcher(client, partition, nextOffset, MissingOffsets.FAIL);
+    fetcher.expectLastLeaderEpoch(lastLeaderEpoch);
+    Prefetcher started =
+        new Prefetcher(scheduler, share, fetcher, () -> loop.execute(this::notifyCaller));
+    started.startFetching();
+    return started;
+  }
+
+  private void notifyCaller() {
+    if (!isClosed) {
+      onAvailable.run();
     }
   }
 
+  /**
+   * Frees the memory of a reader that is not being polled. Its next poll fetches the records again.
+   */
+  private void maybeDiscardResponses() {
+    if (System.nanoTime() - lastPollNanos < FetchBudget.MAX_IDLE_NANOS || !lock.tryLock()) {
+      return;
+    }
+    try {
+      if (cursor != null || (prefetcher != null && prefetcher.hasUnreadResponses())) {
+        discardResponses();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void discardResponses() {
+    closeCursor();
+    if (prefetcher != null) {
+      prefetcher.close();
+      prefetcher = null;
+    }
+  }
+
+  private void closeCursor() {
+    if (cursor != null && cursorReservation != null) {
+      cursor.close();
+      cursorReservation.release();
+    }
+    cursor = null;
+    cursorReservation = null;
+  }
+
   private RecordBatch readBatch(RecordCursor records) {
-    int capacity = (int) Math.min(records.getRemainingCount(), MAX_BATCH_RECORDS);
+    int maxBytes = share.computeMaxBatchBytes();
+    records.limitWindowBytes(maxBytes);
+    int maxRecordCount = Math.min(MAX_BATCH_RECORDS, maxBytes / 4 / INDEX_BYTES_PER_RECORD);
+    int capacity = (int) Math.min(records.getRemainingCount(), maxRecordCount);
     long[] offsets = new long[capacity];
     long[] timestamps = new long[capacity];
     byte[][] valueArrays = new byte[capacity][];
     int[] valueStarts = new int[capacity];
     int[] valueLengths = new int[capacity];
     int recordCount = 0;
-    int valueBytes = 0;
+    int recordBytes = 0;
+    long arrayBytes = 0;
+    byte[] lastArray = null;
     try {
-      while (recordCount < capacity
-          && valueBytes < MAX_BATCH_VALUE_BYTES
-          && records.advanceRecord()) {
+      while (recordCount < capacity && recordBytes < maxBytes && records.advanceRecord()) {
+        if (records.getArray() != lastArray) {
+          lastArray = records.getArray();
+          arrayBytes += lastArray.length;
+        }
         offsets[recordCount] = records.getOffset();
         timestamps[recordCount] = records.getTimestamp();
         valueArrays[recordCount] = records.getArray();
         valueStarts[recordCount] = records.getValueStart();
         valueLengths[recordCount] = records.getValueLength();
-        valueBytes += records.getValueLength();
+        recordBytes += records.getRecordLength();
         recordCount++;
       }
     } catch (KafkaException malformed) {
       failure =
           new PermanentFailureException(
-              "Cannot read " + prefetcher.describePartition() + ": " + malformed.getMessage(),
+              "Cannot read "
+                  + client.getTopic().describePartition(partition)
+                  + ": "
+                  + malformed.getMessage(),
               records.diagnoseBatch(),
               malformed);
     }
@@ -86,19 +214,24 @@ final class KafkaRecordReader implements RecordReader {
       nextOffset = Math.max(nextOffset, failure.getDiagnosis().fromOffset());
     } else if (records.getRemainingCount() == 0) {
       nextOffset = records.getRecords().toOffset();
-      cursor = null;
+      closeCursor();
     } else {
       nextOffset = records.getOffset() + 1;
     }
-    return new RecordBatch(
-        fromOffset,
-        nextOffset,
-        records.getRecords().lastLeaderEpoch(),
-        recordCount,
-        offsets,
-        timestamps,
-        valueArrays,
-        valueStarts,
-        valueLengths);
+    lastLeaderEpoch = records.getRecords().lastLeaderEpoch();
+    RecordBatch batch =
+        new RecordBatch(
+            fromOffset,
+            nextOffset,
+            lastLeaderEpoch,
+            recordCount,
+            offsets,
+            timestamps,
+            valueArrays,
+            valueStarts,
+            valueLengths);
+    long retainedBytes = arrayBytes > maxBytes ? ValueArrays.trimArrays(batch) : arrayBytes;
+    share.setLastBatchBytes(retainedBytes + (long) capacity * INDEX_BYTES_PER_RECORD);
+    return batch;
   }
 }

@@ -5,23 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.client.RequestClass;
 import dev.braid.connectors.kafka.topic.TopicClient;
-import dev.braid.connectors.kafka.topic.TopicReference;
 import dev.braid.core.connector.PartitionOffsets;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
+import java.util.function.Function;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
-import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.errors.ThrottlingQuotaExceededException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /** Fetches consecutive ranges of one partition, one at a time, on the client thread. */
@@ -32,12 +26,10 @@ public final class PartitionFetcher {
     SKIP
   }
 
-  /** From this version on, a fetch names the topic by id, so it cannot read a recreated topic. */
-  private static final short MIN_FETCH_VERSION = 13;
+  static final int MAX_FETCH_BYTES = 1_000_000;
 
-  private static final int MAX_FETCH_BYTES = 1_000_000;
-  private static final int LONG_POLL_MILLIS = 500;
-  private static final int TIMEOUT_MILLIS = 5000;
+  /** The wait at the broker on a connection for which other fetches may be queued. */
+  static final int SHORT_POLL_MILLIS = 100;
 
   /** Fewer unreadable responses in a row may be errors of the network. */
   private static final int MAX_UNREADABLE_COUNT = 3;
@@ -47,6 +39,7 @@ public final class PartitionFetcher {
   private final MissingOffsets missingOffsets;
   private long nextOffset;
   private int unreadableCount;
+  private boolean hasFailed;
 
   /**
    * Lets the leader notice that its log no longer holds what was read before {@code nextOffset}.
@@ -71,52 +64,54 @@ public final class PartitionFetcher {
     return client
         .metadata()
         .refreshLeaders()
-        .thenCompose(ignored -> sendRequest())
+        .thenCompose(ignored -> fetchRecords(this::sendSeparateRequest));
+  }
+
+  /**
+   * Like {@link #fetchRecords()}, with {@code sender} choosing the request that carries the fetch.
+   */
+  CompletableFuture<FetchedRecords> fetchRecords(
+      Function<FetchPosition, CompletableFuture<PartitionData>> sender) {
+    return client
+        .metadata()
+        .resolveLeader(partition, hasFailed)
+        .thenCompose(ignored -> sender.apply(getPosition()))
         .thenCompose(this::handleResponse)
         .whenComplete(
             (records, failure) -> {
-              if (failure != null) {
+              hasFailed =
+                  failure != null
+                      && !(Futures.unwrapFailure(failure)
+                          instanceof ThrottlingQuotaExceededException);
+              if (hasFailed) {
                 client.metadata().invalidateLeaders();
-              } else if (records.toOffset() > nextOffset) {
+              } else if (failure == null && records.toOffset() > nextOffset) {
                 nextOffset = records.toOffset();
                 lastLeaderEpoch = records.lastLeaderEpoch();
               }
             });
   }
 
-  private CompletableFuture<FetchResponse> sendRequest() {
-    TopicReference topic = client.getTopic();
-    FetchRequest.PartitionData range =
-        new FetchRequest.PartitionData(
-            topic.id(),
-            nextOffset,
-            FetchRequest.INVALID_LOG_START_OFFSET,
-            MAX_FETCH_BYTES,
-            Optional.of(client.metadata().getPartition(partition).leaderEpoch()),
-            Optional.of(lastLeaderEpoch));
-    FetchRequest.Builder request =
-        new FetchRequest.Builder(
-                MIN_FETCH_VERSION,
-                ApiKeys.FETCH.latestVersion(),
-                FetchRequest.CONSUMER_REPLICA_ID,
-                /* replicaEpoch= */ -1,
-                /* maxWait= */ LONG_POLL_MILLIS,
-                /* minBytes= */ 1,
-                Map.of(new TopicPartition(topic.name(), partition), range))
-            .isolationLevel(IsolationLevel.READ_COMMITTED);
-    return client
-        .thread()
-        .sendRequest(
-            client.metadata().getLeader(partition), request, FetchResponse.class, TIMEOUT_MILLIS);
+  private FetchPosition getPosition() {
+    return new FetchPosition(
+        client.metadata().getLeader(partition),
+        client.getTopic().id(),
+        partition,
+        nextOffset,
+        client.metadata().getPartition(partition).leaderEpoch(),
+        lastLeaderEpoch);
   }
 
-  private CompletableFuture<FetchedRecords> handleResponse(FetchResponse response) {
-    Futures.checkErrorCode(response.data().errorCode(), client.getTopic());
-    List<FetchableTopicResponse> topics = response.data().responses();
-    if (topics.isEmpty()) {
-      throw new OffsetNotAvailableException("Kafka throttled a fetch of " + describePartition());
-    }
-    PartitionData data = topics.get(0).partitions().get(0);
+  private CompletableFuture<PartitionData> sendSeparateRequest(FetchPosition position) {
+    BrokerFetch request = new BrokerFetch(position.leader());
+    CompletableFuture<PartitionData> response = request.addPartition(position, MAX_FETCH_BYTES);
+    Futures.ignoreOutcome(
+        request.sendRequest(
+            client.thread(), RequestClass.SCAN_FETCH, SHORT_POLL_MILLIS, MAX_FETCH_BYTES));
+    return response;
+  }
+
+  private CompletableFuture<FetchedRecords> handleResponse(PartitionData data) {
     if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
       return client.offsets().requestOffsets(partition).thenApply(this::handleOutOfRange);
     }

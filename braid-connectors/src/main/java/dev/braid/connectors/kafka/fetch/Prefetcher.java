@@ -3,46 +3,65 @@ package dev.braid.connectors.kafka.fetch;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.client.RequestClass;
 import dev.braid.connectors.kafka.client.Retry;
+import dev.braid.core.connector.InputStall;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.ThrottlingQuotaExceededException;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fetches on the client thread, a bounded amount ahead of a reader on another thread. */
+/**
+ * Fetches on the client thread, ahead of a reader on another thread as far as the budget permits.
+ */
 final class Prefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(Prefetcher.class);
   private static final int MAX_QUEUED_BYTES = 2_000_000;
   private static final int MAX_QUEUED_RESPONSES = 8;
 
-  /** Without a backlog, trades up to this much freshness for fewer and larger fetches. */
-  private static final long FETCH_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
-
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
   private static final long REFUSAL_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** Records, and the reservation that the reader releases once it has read them. */
+  record Response(FetchedRecords records, FetchBudget.Reservation reservation) {}
+
   private final ClientThread thread;
+  private final FetchScheduler scheduler;
+  private final FetchBudget.Share share;
   private final PartitionFetcher fetcher;
-  private final Executor loop;
   private final Runnable onAvailable;
   private volatile boolean isClosed;
 
+  // The following fields are for the client thread only.
+  private RequestClass fetchClass = RequestClass.CATCH_UP_FETCH;
+  private long lastServedNanos = System.nanoTime();
+
   // The following fields are guarded by this.
-  private final ArrayDeque<FetchedRecords> responses = new ArrayDeque<>();
+  private final ArrayDeque<Response> responses = new ArrayDeque<>();
   private long queuedBytes;
   private boolean isPaused;
   private boolean isReaderWaiting = true;
   private @Nullable PermanentFailureException failure;
+  private @Nullable Exception transientFailure;
+  private long stallStartNanos;
+  private long notificationNanos;
 
-  Prefetcher(ClientThread thread, PartitionFetcher fetcher, Executor loop, Runnable onAvailable) {
-    this.thread = thread;
+  /** {@code onAvailable} runs on the client thread. */
+  Prefetcher(
+      FetchScheduler scheduler,
+      FetchBudget.Share share,
+      PartitionFetcher fetcher,
+      Runnable onAvailable) {
+    this.thread = scheduler.getThread();
+    this.scheduler = scheduler;
+    this.share = share;
     this.fetcher = fetcher;
-    this.loop = loop;
     this.onAvailable = onAvailable;
   }
 
@@ -51,65 +70,144 @@ final class Prefetcher {
   }
 
   /** Returns the next response. A permanent failure is thrown after the responses before it. */
-  synchronized @Nullable FetchedRecords pollRecords() {
-    FetchedRecords records = responses.poll();
-    if (records == null) {
+  synchronized @Nullable Response pollResponse() {
+    Response response = responses.poll();
+    if (response == null) {
       if (failure != null) {
         throw failure;
       }
       isReaderWaiting = true;
       return null;
     }
-    queuedBytes -= records.sizeBytes();
+    queuedBytes -= response.records().sizeBytes();
     if (isPaused && !isFull()) {
       isPaused = false;
       startFetching();
     }
-    return records;
+    return response;
   }
 
-  void close() {
+  synchronized @Nullable InputStall findStall() {
+    if (transientFailure == null) {
+      return null;
+    }
+    return new InputStall(
+        classifyFailure(transientFailure),
+        System.nanoTime() - stallStartNanos,
+        String.valueOf(transientFailure.getMessage()));
+  }
+
+  /** Returns true if the reader has had the time to poll a response, and has not done so. */
+  synchronized boolean hasUnreadResponses() {
+    return !responses.isEmpty()
+        && System.nanoTime() - notificationNanos >= FetchBudget.MAX_IDLE_NANOS;
+  }
+
+  /** Returns true if the reader has asked for records, and there are none. */
+  synchronized boolean isReaderWaiting() {
+    return isReaderWaiting;
+  }
+
+  synchronized void close() {
     isClosed = true;
+    responses.forEach(response -> response.reservation().release());
+    responses.clear();
   }
 
-  String describePartition() {
-    return fetcher.describePartition();
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  FetchBudget.Share getShare() {
+    return share;
+  }
+
+  /** Returns when a fetch last brought records, or else when the reader was opened. */
+  long getLastServedNanos() {
+    return lastServedNanos;
   }
 
   private void fetchNextRange() {
-    long startNanos = System.nanoTime();
     Futures.handleOutcome(
         Retry.repeatAttempt(thread, WARNING_INTERVAL, this::attemptFetch),
-        records -> handleRecords(records, startNanos),
+        this::handleResponse,
         this::handleFailure);
   }
 
-  private CompletableFuture<FetchedRecords> attemptFetch() {
-    return isClosed
-        ? CompletableFuture.failedFuture(new CancellationException("The reader is closed"))
-        : fetcher.fetchRecords();
+  private CompletableFuture<Response> attemptFetch() {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(new CancellationException("The reader is closed"));
+    }
+    FetchBudget.Reservation reservation = share.createReservation(fetchClass);
+    return fetcher
+        .fetchRecords(position -> enqueueFetch(position, reservation))
+        .thenApply(records -> new Response(records, reservation))
+        .whenComplete(
+            (response, cause) -> {
+              if (cause != null) {
+                reservation.release();
+                recordStall(Futures.unwrapFailure(cause));
+              }
+            });
   }
 
-  private synchronized void handleRecords(FetchedRecords records, long startNanos) {
-    if (records.toOffset() > records.fromOffset()) {
-      responses.add(records);
+  private CompletableFuture<PartitionData> enqueueFetch(
+      FetchPosition position, FetchBudget.Reservation reservation) {
+    PendingFetch fetch =
+        new PendingFetch(this, position, System.nanoTime(), reservation, new CompletableFuture<>());
+    scheduler.enqueueFetch(fetchClass, fetch);
+    return fetch.response();
+  }
+
+  private synchronized void handleResponse(Response response) {
+    FetchedRecords records = response.records();
+    transientFailure = null;
+    if (records.toOffset() > records.fromOffset() && !isClosed) {
+      response.reservation().setSize(records.sizeBytes());
+      responses.add(response);
       queuedBytes += records.sizeBytes();
+      lastServedNanos = System.nanoTime();
       notifyReader();
+    } else {
+      response.reservation().release();
     }
+    fetchClass = selectNextClass(records);
     isPaused = isFull();
     if (!isPaused) {
-      // All readers fetch at the same multiples of the interval, so that threads wake once for all.
-      long nextNanos = (Math.floorDiv(startNanos, FETCH_INTERVAL_NANOS) + 1) * FETCH_INTERVAL_NANOS;
-      long delayNanos = records.hasBacklog() ? 0 : nextNanos - System.nanoTime();
-      thread.scheduleAction(delayNanos, this::fetchNextRange);
+      fetchNextRange();
     }
+  }
+
+  private RequestClass selectNextClass(FetchedRecords records) {
+    if (!records.hasBacklog()) {
+      return RequestClass.LIVE_FETCH;
+    }
+    return fetchClass == RequestClass.LIVE_FETCH
+        ? RequestClass.CATCH_UP_FETCH
+        : RequestClass.BACKLOG_FETCH;
+  }
+
+  private synchronized void recordStall(Exception cause) {
+    if (transientFailure == null) {
+      stallStartNanos = System.nanoTime();
+    }
+    transientFailure = cause instanceof PermanentFailureException ? null : cause;
+  }
+
+  private static InputStall.Cause classifyFailure(Exception cause) {
+    if (cause instanceof ThrottlingQuotaExceededException) {
+      return InputStall.Cause.THROTTLED;
+    }
+    return cause instanceof RetriableException
+        ? InputStall.Cause.UNREACHABLE
+        : InputStall.Cause.REFUSED;
   }
 
   private void handleFailure(Exception cause) {
     if (cause instanceof PermanentFailureException permanent) {
       recordFailure(permanent);
     } else if (!isClosed) {
-      LOG.warn("Cannot fetch {}, retrying: {}", describePartition(), cause.toString());
+      LOG.warn("Cannot fetch {}, retrying: {}", fetcher.describePartition(), cause.toString());
       thread.scheduleAction(
           cause instanceof RetriableException ? 0 : REFUSAL_DELAY_NANOS, this::fetchNextRange);
     }
@@ -127,12 +225,8 @@ final class Prefetcher {
   private void notifyReader() {
     if (isReaderWaiting && !isClosed) {
       isReaderWaiting = false;
-      loop.execute(
-          () -> {
-            if (!isClosed) {
-              onAvailable.run();
-            }
-          });
+      notificationNanos = System.nanoTime();
+      onAvailable.run();
     }
   }
 }

@@ -47,6 +47,7 @@ public final class RecordCursor implements AutoCloseable {
   private int position;
   private int batchEnd;
   private long windowBytes;
+  private int maxWindowBytes = MAX_WINDOW_BYTES;
   private int batchRemainingCount;
   private long baseOffset;
   private long batchEndOffset;
@@ -57,6 +58,7 @@ public final class RecordCursor implements AutoCloseable {
 
   private long offset;
   private long timestamp;
+  private int recordLength;
   private int keyStart;
   private int keyLength;
   private int valueStart;
@@ -105,6 +107,16 @@ public final class RecordCursor implements AutoCloseable {
     input = null;
   }
 
+  /** Lowers the size of the further windows into which batches are decompressed. */
+  void limitWindowBytes(int maxBytes) {
+    maxWindowBytes = Math.min(maxBytes, MAX_WINDOW_BYTES);
+  }
+
+  /** Returns the size of the record, with its key and headers. */
+  int getRecordLength() {
+    return recordLength;
+  }
+
   /** Returns an upper bound of the number of further records, which is exact after the first. */
   long getRemainingCount() {
     return remainingCount;
@@ -151,7 +163,7 @@ public final class RecordCursor implements AutoCloseable {
   }
 
   private void parseRecord() {
-    int recordLength = readLength();
+    recordLength = readLength();
     int recordEnd = position + recordLength;
     position++;
     timestamp = baseTimestamp + (readVarint() & timestampDeltaMask);
@@ -238,14 +250,14 @@ public final class RecordCursor implements AutoCloseable {
     try {
       fillWindow(MAX_LENGTH_FIELD_BYTES);
       int recordStart = position;
-      long recordLength = readVarint();
-      if (recordLength > MAX_DECOMPRESSED_RECORD_BYTES) {
+      long declaredLength = readVarint();
+      if (declaredLength > MAX_DECOMPRESSED_RECORD_BYTES) {
         throw new InvalidRecordException(
             "a record of the batch at offset %d exceeds %d bytes when decompressed (a sixteenth of the heap, from 20 to 256 MiB)"
                 .formatted(baseOffset, MAX_DECOMPRESSED_RECORD_BYTES));
       }
       position = recordStart;
-      fillWindow(MAX_LENGTH_FIELD_BYTES + (int) Math.max(0, recordLength));
+      fillWindow(MAX_LENGTH_FIELD_BYTES + (int) Math.max(0, declaredLength));
       parseRecord();
       hasMoreRecords = batchRemainingCount > 0;
       if (!hasMoreRecords && input != null) {
@@ -268,7 +280,7 @@ public final class RecordCursor implements AutoCloseable {
     if (keptBytes >= byteCount || input == null) {
       return;
     }
-    windowBytes = Math.min(windowBytes, MAX_WINDOW_BYTES);
+    windowBytes = Math.min(windowBytes, maxWindowBytes);
     byte[] window = new byte[(int) Math.max(byteCount, windowBytes)];
     windowBytes *= 2;
     System.arraycopy(array, position, window, 0, keptBytes);

@@ -8,25 +8,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Shares one request among its callers, and reuses a successful result for a limited time. */
 final class CachedRequest<T> {
-  private final long maxAgeNanos;
   private final Supplier<CompletableFuture<T>> request;
   private @Nullable CompletableFuture<T> result;
   private long requestNanos;
 
-  CachedRequest(Duration maxAge, Supplier<CompletableFuture<T>> request) {
-    this.maxAgeNanos = maxAge.toNanos();
+  CachedRequest(Supplier<CompletableFuture<T>> request) {
     this.request = request;
   }
 
-  CompletableFuture<T> requestResult() {
-    long nowNanos = System.nanoTime();
-    if (result == null
-        || result.isCompletedExceptionally()
-        || (result.isDone() && nowNanos - requestNanos > maxAgeNanos)) {
-      requestNanos = nowNanos;
+  CompletableFuture<T> requestResult(Duration maxAge) {
+    if (result == null || result.isCompletedExceptionally() || isOlderThan(maxAge)) {
+      requestNanos = System.nanoTime();
       result = Futures.startOperation(request);
     }
     return result;
+  }
+
+  /** Returns true if no request is in progress, and the last one began over {@code age} ago. */
+  boolean isOlderThan(Duration age) {
+    return (result == null || result.isDone()) && System.nanoTime() - requestNanos > age.toNanos();
   }
 
   void invalidateResult() {

@@ -6,7 +6,9 @@ import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.core.connector.PartitionOffsets;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
@@ -24,6 +26,7 @@ public final class OffsetResolver {
   private final ClientThread client;
   private final TopicMetadata metadata;
   private Map<Integer, CompletableFuture<PartitionOffsets>> nextBatch = new HashMap<>();
+  private final Set<Integer> failedPartitions = new HashSet<>();
   private long lastBatchNanos = System.nanoTime() - BATCH_INTERVAL_NANOS;
 
   public OffsetResolver(ClientThread client, TopicMetadata metadata) {
@@ -33,7 +36,7 @@ public final class OffsetResolver {
 
   /** Requests the offsets at once. */
   public CompletableFuture<PartitionOffsets> requestOffsets(int partition) {
-    return Retry.repeatAttempt(client, TIMEOUT, () -> joinNextBatch(partition, 0));
+    return Retry.repeatAttempt(client, TIMEOUT, () -> attemptRequest(partition, 0));
   }
 
   /** Requests the offsets with the next batch, which may be up to one batch interval away. */
@@ -41,19 +44,29 @@ public final class OffsetResolver {
     return Retry.repeatAttempt(
         client,
         TIMEOUT,
-        () -> joinNextBatch(partition, lastBatchNanos + BATCH_INTERVAL_NANOS - System.nanoTime()));
+        () -> attemptRequest(partition, lastBatchNanos + BATCH_INTERVAL_NANOS - System.nanoTime()));
+  }
+
+  private CompletableFuture<PartitionOffsets> attemptRequest(int partition, long delayNanos) {
+    // The batch needs the settings, whose request can overlap the one for the leader.
+    Futures.ignoreOutcome(metadata.requestSettings());
+    return metadata
+        .resolveLeader(partition, failedPartitions.contains(partition))
+        .thenCompose(ignored -> joinNextBatch(partition, delayNanos))
+        .whenComplete(
+            (offsets, failure) -> {
+              if (failure == null) {
+                failedPartitions.remove(partition);
+              } else {
+                failedPartitions.add(partition);
+                metadata.invalidateLeaders();
+              }
+            });
   }
 
   private CompletableFuture<PartitionOffsets> joinNextBatch(int partition, long delayNanos) {
     client.scheduleAction(Math.max(0, delayNanos), this::startBatch);
-    return nextBatch
-        .computeIfAbsent(partition, ignored -> new CompletableFuture<>())
-        .whenComplete(
-            (offsets, failure) -> {
-              if (failure != null) {
-                metadata.invalidateLeaders();
-              }
-            });
+    return nextBatch.computeIfAbsent(partition, ignored -> new CompletableFuture<>());
   }
 
   private void startBatch() {
@@ -64,7 +77,7 @@ public final class OffsetResolver {
     nextBatch = new HashMap<>();
     lastBatchNanos = System.nanoTime();
     Futures.handleOutcome(
-        metadata.refreshLeadersAndSettings(),
+        metadata.requestSettings(),
         settings -> startRounds(batch, settings),
         failure -> batch.values().forEach(result -> result.completeExceptionally(failure)));
   }

@@ -115,19 +115,24 @@ final class OffsetRound {
    */
   private CompletableFuture<Void> queryReplicas() {
     client.scheduleAction(REPLICA_WAIT_NANOS, this::stopWaiting);
-    return Futures.collectResults(
-            queries.values().stream()
-                .filter(query -> !query.result.isDone())
-                .flatMap(query -> query.state.replicaIds().stream())
-                .distinct()
-                .map(
-                    id ->
-                        metadata
-                            .requestPartitionsFrom(id)
-                            .exceptionally(failure -> Map.of())
-                            .thenAccept(states -> addReport(id, states)))
-                .toList())
-        .thenRun(this::stopWaiting);
+    Map<Integer, List<Integer>> partitionsByReplica = new HashMap<>();
+    queries.forEach(
+        (partition, query) -> {
+          if (!query.result.isDone()) {
+            for (int id : query.state.replicaIds()) {
+              partitionsByReplica.computeIfAbsent(id, unused -> new ArrayList<>()).add(partition);
+            }
+          }
+        });
+    List<CompletableFuture<Void>> reports = new ArrayList<>();
+    partitionsByReplica.forEach(
+        (id, partitions) ->
+            reports.add(
+                metadata
+                    .requestPartitionsFrom(id, partitions)
+                    .exceptionally(failure -> Map.of())
+                    .thenAccept(states -> addReport(id, states))));
+    return Futures.collectResults(reports).thenRun(this::stopWaiting);
   }
 
   private void addReport(int brokerId, Map<Integer, PartitionState> states) {

@@ -3,12 +3,12 @@ package dev.braid.connectors.kafka.topic;
 import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MILLIS;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,37 +22,41 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.Cursor;
+import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponsePartition;
+import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponseTopic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /** The newest that any broker has said about one topic. A leader epoch never decreases here. */
 public final class TopicMetadata {
-  /** More than one, so that a broker that is silent or isolated does not delay or mislead. */
-  private static final int QUERIED_BROKER_COUNT = 3;
-
   private static final Duration LEADERS_MAX_AGE = Duration.ofSeconds(2);
   private static final Duration SETTINGS_MAX_AGE = Duration.ofSeconds(5);
+
+  /** Readers learn of a new leader from a failure, so this only updates the list of brokers. */
+  private static final Duration BACKGROUND_MAX_AGE = Duration.ofMinutes(5);
 
   private final ClientThread client;
   private final TopicReference topic;
   private final TopicIdentity identity;
-  private final Map<Integer, Node> brokersById = new HashMap<>();
+  private final BrokerDirectory brokers;
   private final Map<Integer, PartitionState> partitions = new HashMap<>();
-  private final CachedRequest<Map<Integer, PartitionState>> leaders;
+  private final CachedRequest<Void> leaders;
   private final CachedRequest<TopicSettings> settings;
+  private int partitionCount;
 
   public TopicMetadata(ClientThread client, TopicReference topic) {
     this.client = client;
     this.topic = topic;
     this.identity = new TopicIdentity(topic);
-    this.leaders =
-        new CachedRequest<>(LEADERS_MAX_AGE, () -> queryBrokers(this::requestPartitions));
-    this.settings =
-        new CachedRequest<>(SETTINGS_MAX_AGE, () -> queryBrokers(this::describeSettings));
+    this.brokers = new BrokerDirectory(client, topic);
+    this.leaders = new CachedRequest<>(() -> queryBrokers(this::requestAllPartitions));
+    this.settings = new CachedRequest<>(() -> queryBrokers(this::describeSettings));
   }
 
   public TopicReference getTopic() {
@@ -61,7 +65,19 @@ public final class TopicMetadata {
 
   /** Completes when the getters have recent answers, and fails if the topic no longer exists. */
   public CompletableFuture<?> refreshLeaders() {
-    return leaders.requestResult();
+    return leaders.requestResult(LEADERS_MAX_AGE);
+  }
+
+  /**
+   * Completes at once if {@code partition} is known and the caller's last request has not failed.
+   * Otherwise it is {@link #refreshLeaders}. So a failing partition delays no healthy one.
+   */
+  public CompletableFuture<?> resolveLeader(int partition, boolean hasFailed) {
+    if (hasFailed || !partitions.containsKey(partition)) {
+      return refreshLeaders();
+    }
+    refreshLeadersInBackground(BACKGROUND_MAX_AGE);
+    return CompletableFuture.completedFuture(null);
   }
 
   /** Makes the next {@link #refreshLeaders} query the brokers. Call it after a failed request. */
@@ -76,11 +92,11 @@ public final class TopicMetadata {
   }
 
   public CompletableFuture<TopicSettings> requestSettings() {
-    return settings.requestResult();
+    return settings.requestResult(SETTINGS_MAX_AGE);
   }
 
   public int getPartitionCount() {
-    return partitions.size();
+    return partitionCount;
   }
 
   /** Throws a retriable exception if the partition is unknown. */
@@ -95,7 +111,7 @@ public final class TopicMetadata {
 
   /** Throws a retriable exception if the partition has no leader. */
   public Node getLeader(int partition) {
-    Node leader = brokersById.get(getPartition(partition).leaderId());
+    Node leader = brokers.findBroker(getPartition(partition).leaderId());
     if (leader == null) {
       throw new LeaderNotAvailableException(
           "No broker leads " + topic.describePartition(partition));
@@ -105,43 +121,96 @@ public final class TopicMetadata {
 
   /** Sends the same query to several brokers, and returns the first successful answer. */
   public <T> CompletableFuture<T> queryBrokers(Function<Node, CompletableFuture<T>> query) {
-    Map<String, Node> nodesByAddress = new HashMap<>();
-    List<Node> nodes = new ArrayList<>(topic.listBootstrapNodes());
-    nodes.addAll(brokersById.values());
-    nodes.forEach(node -> nodesByAddress.put(node.host() + ":" + node.port(), node));
-    List<Node> candidates = new ArrayList<>(nodesByAddress.values());
-    Collections.shuffle(candidates);
-    return Futures.selectFirstSuccess(
-        candidates.stream().limit(QUERIED_BROKER_COUNT).map(query).toList());
+    return brokers.queryBrokers(query);
   }
 
-  /** Returns the partitions as the broker with {@code brokerId} sees them now. */
-  CompletableFuture<Map<Integer, PartitionState>> requestPartitionsFrom(int brokerId) {
-    Node broker = brokersById.get(brokerId);
-    return broker != null
-        ? requestPartitions(broker)
-        : CompletableFuture.failedFuture(
-            new LeaderNotAvailableException("Kafka broker " + brokerId + " is offline"));
+  /**
+   * Returns {@code indexes}, and perhaps other partitions, as the broker with {@code brokerId} sees
+   * them now. It also checks the topic's id and updates the partition count.
+   */
+  CompletableFuture<Map<Integer, PartitionState>> requestPartitionsFrom(
+      int brokerId, Collection<Integer> indexes) {
+    Map<Integer, PartitionState> reported = new HashMap<>();
+    Node broker = brokers.findBroker(brokerId);
+    CompletableFuture<?> requests =
+        broker == null
+            ? CompletableFuture.failedFuture(
+                new LeaderNotAvailableException("Kafka broker " + brokerId + " is offline"))
+            : Futures.collectResults(
+                PartitionRange.coverPartitions(indexes, partitionCount).stream()
+                    .map(range -> requestRange(broker, range, reported))
+                    .toList());
+    // The broker may be back at another address.
+    Futures.handleOutcome(
+        requests, ignored -> {}, failure -> refreshLeadersInBackground(LEADERS_MAX_AGE));
+    return requests.thenApply(ignored -> reported);
   }
 
   public void invalidateSettings() {
     settings.invalidateResult();
   }
 
-  private CompletableFuture<Map<Integer, PartitionState>> requestPartitions(Node broker) {
+  private void refreshLeadersInBackground(Duration maxAge) {
+    if (leaders.isOlderThan(maxAge)) {
+      Futures.ignoreOutcome(leaders.requestResult(maxAge));
+    }
+  }
+
+  private CompletableFuture<Void> requestAllPartitions(Node broker) {
     MetadataRequest.Builder request =
         new MetadataRequest.Builder(List.of(topic.name()), /* allowAutoTopicCreation= */ false);
     return client
         .sendRequest(broker, request, MetadataResponse.class, REQUEST_TIMEOUT_MILLIS)
-        .thenApply(this::mergeResponse);
+        .thenAccept(this::mergeAllPartitions);
   }
 
-  private Map<Integer, PartitionState> mergeResponse(MetadataResponse response) {
+  private void mergeAllPartitions(MetadataResponse response) {
     MetadataResponseTopic metadata = response.data().topics().iterator().next();
     identity.checkMetadata(metadata, System.nanoTime());
-    brokersById.putAll(response.brokersById());
-    Map<Integer, PartitionState> reported = new HashMap<>();
     for (MetadataResponsePartition partition : metadata.partitions()) {
+      mergePartition(
+          partition.partitionIndex(),
+          new PartitionState(
+              partition.leaderId(),
+              partition.leaderEpoch(),
+              partition.replicaNodes(),
+              partition.isrNodes()));
+    }
+    brokers.updateBrokers(
+        response.brokersById(),
+        partitions.values().stream()
+            .flatMap(state -> state.replicaIds().stream())
+            .collect(toSet()));
+  }
+
+  /** Repeats the request from the response's cursor if the broker limits the size of a page. */
+  private CompletableFuture<Void> requestRange(
+      Node broker, PartitionRange range, Map<Integer, PartitionState> reported) {
+    return client
+        .sendRequest(
+            broker,
+            range.createRequest(topic),
+            DescribeTopicPartitionsResponse.class,
+            REQUEST_TIMEOUT_MILLIS)
+        .thenCompose(
+            response -> {
+              mergeRange(response.data().topics().iterator().next(), reported);
+              Cursor next = response.data().nextCursor();
+              return next == null || next.partitionIndex() >= range.toIndex()
+                  ? CompletableFuture.completedFuture(null)
+                  : requestRange(
+                      broker, new PartitionRange(next.partitionIndex(), range.toIndex()), reported);
+            });
+  }
+
+  private void mergeRange(
+      DescribeTopicPartitionsResponseTopic description, Map<Integer, PartitionState> reported) {
+    identity.checkMetadata(
+        new MetadataResponseTopic()
+            .setErrorCode(description.errorCode())
+            .setTopicId(description.topicId()),
+        System.nanoTime());
+    for (DescribeTopicPartitionsResponsePartition partition : description.partitions()) {
       PartitionState state =
           new PartitionState(
               partition.leaderId(),
@@ -149,12 +218,16 @@ public final class TopicMetadata {
               partition.replicaNodes(),
               partition.isrNodes());
       reported.put(partition.partitionIndex(), state);
-      partitions.merge(
-          partition.partitionIndex(),
-          state,
-          (known, received) -> received.leaderEpoch() >= known.leaderEpoch() ? received : known);
+      mergePartition(partition.partitionIndex(), state);
     }
-    return reported;
+  }
+
+  private void mergePartition(int index, PartitionState state) {
+    partitionCount = Math.max(partitionCount, index + 1);
+    partitions.merge(
+        index,
+        state,
+        (known, received) -> received.leaderEpoch() >= known.leaderEpoch() ? received : known);
   }
 
   private CompletableFuture<TopicSettings> describeSettings(Node broker) {
