@@ -6,7 +6,8 @@ spec:
   serviceName: braid-nodes
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # The cluster's DNS may serve a pod's old address for 30 s, and two coordinators must stay reachable.
+  minReadySeconds: 40
   selector:
     matchLabels: { app.kubernetes.io/name: braid, app.kubernetes.io/component: coordinator }
   template:

@@ -19,9 +19,9 @@ public enum SecretSource {
     this.variable = variable;
   }
 
-  /** Returns how the URL starts of a node that inherits this process's environment. */
-  public static String getUrlPrefix() {
-    return CLUSTER_SECRET.readSecrets(null, System.getenv()).isEmpty() ? "http://" : "https://";
+  /** Returns whether a node that inherits this process's environment is secured. */
+  public static boolean hasClusterSecret() {
+    return !CLUSTER_SECRET.readSecrets(null, System.getenv()).isEmpty();
   }
 
   /** Returns the values in {@code file} or else in the environment, or none. */

@@ -75,14 +75,14 @@ final class BraidProcess implements NodeProcess {
     // Without a majority no worker gets a lease, and nodes may be started one by one in any order.
     String probePath = isCoordinatorMajorityRunning() ? "/readyz" : "/healthz";
     Deadline deadline = new Deadline(START_TIMEOUT);
-    while (!BraidClient.probeNode(URI.create(layout.formatUrl()), probePath)) {
+    while (!BraidClient.probeNode(URI.create(cluster.formatUrl(layout)), probePath)) {
       if (findProcess().isEmpty()) {
         throw new IOException("the process has exited");
       }
       if (!deadline.waitForRetry()) {
         throw new IOException(
             "%s%s did not succeed within %d s"
-                .formatted(layout.formatUrl(), probePath, START_TIMEOUT.toSeconds()));
+                .formatted(cluster.formatUrl(layout), probePath, START_TIMEOUT.toSeconds()));
       }
     }
   }

@@ -107,7 +107,13 @@ record ClusterDirectory(Path root) {
           "%s has version %d, expected %d"
               .formatted(getLayoutFile(), layout.version(), ClusterLayout.VERSION));
     }
-    return Optional.of(layout);
+    return Optional.of(hasSecuredManifest() ? layout.markSecured() : layout);
+  }
+
+  /** The layouts of earlier releases lack {@code is_secured}, but their manifests tell. */
+  private boolean hasSecuredManifest() {
+    return Files.exists(getManifestFile())
+        && readManifest().listUrls().stream().anyMatch(url -> url.getScheme().equals("https"));
   }
 
   ClusterLayout readLayout() {

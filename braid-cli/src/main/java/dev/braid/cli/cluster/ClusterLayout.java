@@ -9,12 +9,15 @@ import java.util.stream.Collectors;
 /**
  * The content of {@code layout.json}: the settings and ports with which a cluster resumes. A job's
  * plan holds Kafka's address, so ports never change.
+ *
+ * @param isSecured whether the nodes have been started with a cluster secret
  */
-record ClusterLayout(int version, ClusterSettings settings, List<NodeLayout> nodes) {
+record ClusterLayout(
+    int version, ClusterSettings settings, List<NodeLayout> nodes, boolean isSecured) {
   static final int VERSION = 1;
 
   static ClusterLayout createLayout(ClusterSettings settings) {
-    return new ClusterLayout(VERSION, settings, List.of()).applySettings(settings);
+    return new ClusterLayout(VERSION, settings, List.of(), false).applySettings(settings);
   }
 
   /** Returns this layout with {@code newSettings}, and with ports for the nodes that they add. */
@@ -36,7 +39,15 @@ record ClusterLayout(int version, ClusterSettings settings, List<NodeLayout> nod
         port += 2;
       }
     }
-    return new ClusterLayout(VERSION, newSettings, List.copyOf(newNodes));
+    return new ClusterLayout(VERSION, newSettings, List.copyOf(newNodes), isSecured);
+  }
+
+  ClusterLayout markSecured() {
+    return new ClusterLayout(version, settings, nodes, true);
+  }
+
+  String formatUrl(NodeLayout node) {
+    return (isSecured ? "https://" : "http://") + node.formatClientAddress();
   }
 
   List<NodeLayout> listNodes(NodeRole role) {

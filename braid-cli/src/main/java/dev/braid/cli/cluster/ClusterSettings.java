@@ -165,7 +165,10 @@ public record ClusterSettings(
     checkUnchanged("--coordinators", coordinatorCount, stored.coordinatorCount);
     checkUnchanged("--racks", rackCount, stored.rackCount);
     checkUnchanged("--partitions", partitionCount, stored.partitionCount);
-    checkUnchanged("--kafka", kafka, stored.kafka);
+    if (kafka == null || stored.kafka == null) {
+      // An external Kafka may move, but it cannot replace the cluster's own broker.
+      checkUnchanged("--kafka", kafka, stored.kafka);
+    }
     checkUnchanged("--storage", storage, stored.storage);
     if (workerCount < stored.workerCount) {
       throw new CommandException(

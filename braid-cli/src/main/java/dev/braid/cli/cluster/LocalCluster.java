@@ -3,6 +3,7 @@ package dev.braid.cli.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
+import dev.braid.cli.SecretSource;
 import dev.braid.cli.client.BraidClient;
 import java.io.Closeable;
 import java.io.IOException;
@@ -84,11 +85,12 @@ public final class LocalCluster {
 
   /** Starts the node unless it runs, and returns when it is ready. */
   public void startNode(String id) {
-    NodeProcess node = openNode(id);
     runLocked(
         () -> {
-          NodeStarter.startNodes(List.of(node));
-          writeManifest(directory.readLayout(), readManifest().nodes());
+          ClusterLayout layout = applySecurity(directory.readLayout());
+          NodeStarter.startNodes(List.of(openNode(layout, layout.findNode(id))));
+          directory.writeLayout(layout);
+          writeManifest(layout, readManifest().nodes());
         });
   }
 
@@ -110,13 +112,14 @@ public final class LocalCluster {
    * none of that input. Returns false if no task has completed its checkpoint for a while.
    */
   public boolean writeFinalCheckpoints() {
+    ClusterLayout layout = directory.readLayout();
     List<URI> workers =
-        openNodes(directory.readLayout()).stream()
+        openNodes(layout).stream()
             .filter(
                 node ->
                     node.getLayout().role() == NodeRole.WORKER
                         && NodeSignals.findProcess(node).isPresent())
-            .map(node -> URI.create(node.getLayout().formatUrl()))
+            .map(node -> URI.create(layout.formatUrl(node.getLayout())))
             .toList();
     if (workers.isEmpty()) {
       return true;
@@ -160,9 +163,10 @@ public final class LocalCluster {
   private void startAllNodes(ClusterSettings settings) throws IOException {
     Optional<ClusterLayout> storedLayout = directory.findLayout();
     ClusterLayout layout =
-        storedLayout
-            .map(stored -> stored.applySettings(settings))
-            .orElseGet(() -> ClusterLayout.createLayout(settings));
+        applySecurity(
+            storedLayout
+                .map(stored -> stored.applySettings(settings))
+                .orElseGet(() -> ClusterLayout.createLayout(settings)));
     directory.prepareStorage(settings, storedLayout.isEmpty());
     directory.writeLayout(layout);
     try {
@@ -177,6 +181,21 @@ public final class LocalCluster {
       throw e;
     }
     writeManifest(layout, List.of());
+  }
+
+  /** Returns the layout of nodes that inherit this process's secrets, and refuses to drop them. */
+  private ClusterLayout applySecurity(ClusterLayout layout) {
+    if (SecretSource.hasClusterSecret()) {
+      return layout.markSecured();
+    }
+    if (layout.isSecured()) {
+      throw new CommandException(
+          "the cluster in "
+              + directory.root()
+              + " is secured, but this shell has no cluster secret; set BRAID_CLUSTER_SECRET and"
+              + " BRAID_ADMIN_TOKEN, or their _FILE variants (see docs/security.md)");
+    }
+    return layout;
   }
 
   /**
@@ -203,7 +222,7 @@ public final class LocalCluster {
               node.getLayout().role(),
               layout.formatRack(node.getLayout()),
               pid,
-              isKafka(node) ? null : node.getLayout().formatUrl(),
+              isKafka(node) ? null : layout.formatUrl(node.getLayout()),
               node.getDataDirectory().toString()));
     }
     directory.writeManifest(

@@ -1,6 +1,5 @@
 package dev.braid.cli.cluster;
 
-import dev.braid.cli.SecretSource;
 import java.util.List;
 
 /**
@@ -25,9 +24,5 @@ record NodeLayout(NodeRole role, int index, int clientPort, int peerPort) {
 
   String formatPeerAddress() {
     return LoopbackPorts.HOST + ":" + peerPort;
-  }
-
-  String formatUrl() {
-    return SecretSource.getUrlPrefix() + formatClientAddress();
   }
 }

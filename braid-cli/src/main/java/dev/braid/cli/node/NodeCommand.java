@@ -4,6 +4,7 @@ import dev.braid.cli.CommandException;
 import dev.braid.server.node.ListenAddress;
 import dev.braid.server.node.Node;
 import dev.braid.server.node.NodeOptions;
+import dev.braid.server.transport.NameCache;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -97,6 +98,7 @@ abstract class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    NameCache.shortenLifetime();
     Node node;
     try {
       node =

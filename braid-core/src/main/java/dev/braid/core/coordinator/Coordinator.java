@@ -55,6 +55,7 @@ public final class Coordinator {
   private final StoreProbe probe;
   private final StateReplica replica;
   private final StatePublisher publisher;
+  private final PredecessorCheck predecessorCheck;
   private final Membership membership;
   private final GrantLog grants = new GrantLog();
   private final RestoreBudget restoreBudget;
@@ -87,7 +88,7 @@ public final class Coordinator {
       CoordinatorSettings coordinatorSettings,
       ObjectStore store,
       NodeInfo node,
-      int coordinatorCount,
+      List<String> coordinatorAddresses,
       String identityToken,
       Consumer<String> onFatalError) {
     JobDefinition.initializeCodec();
@@ -100,8 +101,17 @@ public final class Coordinator {
     probe = new StoreProbe(store, environment, this::requestRound, this::haltProcess);
     replica = new StateReplica(store, clock, settings, new ReplicaListener());
     publisher = new StatePublisher(messenger, replica);
+    predecessorCheck =
+        new PredecessorCheck(
+            environment, node, identityToken, coordinatorAddresses, this::haltProcess);
     membership =
-        new Membership(environment, node, coordinatorCount, identityToken, this::haltProcess);
+        new Membership(
+            environment,
+            node,
+            coordinatorAddresses.size(),
+            identityToken,
+            predecessorCheck,
+            this::haltProcess);
     restoreBudget = new RestoreBudget(coordinatorSettings);
     detector = new FailureDetector(clock, settings);
     peers = new PeerTracker(clock, settings);
@@ -134,7 +144,15 @@ public final class Coordinator {
   public void handleMessage(byte[] bytes) {
     checkForPause();
     Envelope envelope = messenger.decodeMessage(bytes);
-    if (envelope == null || isHalted || !membership.isRegistered()) {
+    if (envelope == null || isHalted) {
+      return;
+    }
+    if (!membership.isRegistered()) {
+      if (getClusterState().getVersion() > 0
+          && envelope.clusterId() == getClusterState().getClusterId()) {
+        predecessorCheck.recordClusterMessage();
+        requestRound();
+      }
       return;
     }
     String sender = envelope.senderAddress();
@@ -330,6 +348,9 @@ public final class Coordinator {
     replica.maybeStartRead();
     if (isReady()) {
       publishStatus(isTick);
+    }
+    if (!replica.isStoreReachable()) {
+      predecessorCheck.recordStoreOutage();
     }
     if (!replica.canWrite()) {
       return;

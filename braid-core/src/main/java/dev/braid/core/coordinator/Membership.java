@@ -31,6 +31,7 @@ final class Membership {
   private final int coordinatorCount;
   private final String identityToken;
   private final Consumer<String> onFatalError;
+  private final PredecessorCheck predecessorCheck;
 
   /** The generation of each other slot that has shown that it knows of this process. */
   private final Map<Integer, Integer> informedGenerations = new TreeMap<>();
@@ -47,6 +48,7 @@ final class Membership {
       NodeInfo node,
       int coordinatorCount,
       String identityToken,
+      PredecessorCheck predecessorCheck,
       Consumer<String> onFatalError) {
     if (coordinatorCount != 1 && coordinatorCount != 3 && coordinatorCount != 5) {
       throw new IllegalArgumentException(
@@ -57,6 +59,7 @@ final class Membership {
     this.coordinatorCount = coordinatorCount;
     this.identityToken = identityToken;
     this.onFatalError = onFatalError;
+    this.predecessorCheck = predecessorCheck;
   }
 
   boolean isRegistered() {
@@ -114,12 +117,19 @@ final class Membership {
     }
   }
 
-  /** Adds this process's registration or admission to {@code draft}, if either is due. */
+  /**
+   * Adds this process's registration, answer to a challenge or admission to {@code draft}, if due.
+   */
   void editDraft(StateDraft draft) {
     if (!isRegistered()) {
       addRegistration(draft);
+      return;
+    }
+    List<CoordinatorRecord> records = new ArrayList<>(draft.getState().getCoordinators());
+    if (records.get(slot).isChallenged()) {
+      records.set(slot, records.get(slot).answerChallenge());
+      draft.setCoordinators(records);
     } else if (admissionNanos == Clock.NEVER && isAdmissionDue(draft.getState())) {
-      List<CoordinatorRecord> records = new ArrayList<>(draft.getState().getCoordinators());
       records.set(slot, records.get(slot).withAdmission(Admission.ADMITTED));
       draft.setCoordinators(records);
     }
@@ -163,6 +173,9 @@ final class Membership {
       onFatalError.accept(
           "coordinator id %s is not one of the stored cluster's: %s"
               .formatted(node.id(), records.stream().map(other -> other.node().id()).toList()));
+      return;
+    }
+    if (!predecessorCheck.checkSlot(index, draft)) {
       return;
     }
     if (index == records.size()) {

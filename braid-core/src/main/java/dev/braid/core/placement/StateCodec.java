@@ -38,7 +38,7 @@ public final class StateCodec {
         reader.readVarLong(),
         reader.readVarLong(),
         readHeader(reader),
-        FieldCodec.readList(reader, StateCodec::readCoordinator),
+        FieldCodec.readList(reader, item -> readCoordinator(item, formatVersion)),
         FieldCodec.readList(reader, StateCodec::readSession),
         FieldCodec.readIntegers(reader),
         FieldCodec.readList(reader, StateCodec::readJob),
@@ -101,14 +101,18 @@ public final class StateCodec {
     writer.writeString(coordinator.identityToken());
     writer.writeVarLong(coordinator.generation());
     FieldCodec.writeEnum(writer, coordinator.admission());
+    writer.writeBoolean(coordinator.isChallenged());
+    writer.writeVarLong(coordinator.answerCount());
   }
 
-  private static CoordinatorRecord readCoordinator(ByteReader reader) {
+  private static CoordinatorRecord readCoordinator(ByteReader reader, int formatVersion) {
     return new CoordinatorRecord(
         readNode(reader),
         reader.readString(),
         reader.readVarInt(),
-        FieldCodec.readEnum(reader, CoordinatorRecord.Admission.class));
+        FieldCodec.readEnum(reader, CoordinatorRecord.Admission.class),
+        formatVersion >= 3 && reader.readBoolean(),
+        formatVersion >= 3 ? reader.readVarInt() : 0);
   }
 
   private static void writeSession(ByteWriter writer, WorkerSession session) {

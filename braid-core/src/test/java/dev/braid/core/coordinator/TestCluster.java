@@ -243,7 +243,11 @@ final class TestCluster {
 
   private TestCoordinator startCoordinator(int index, String identityToken) {
     NodeInfo node = createNode("coordinator-" + index, "");
-    TestCoordinator process = new TestCoordinator(this, node, coordinatorCount, identityToken);
+    List<String> addresses =
+        IntStream.range(0, coordinatorCount)
+            .mapToObj(slot -> createNode("coordinator-" + slot, "").address())
+            .toList();
+    TestCoordinator process = new TestCoordinator(this, node, addresses, identityToken);
     return addProcess(coordinators, index, process);
   }
 

@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.placement.NodeInfo;
+import java.util.List;
 
 /** A process that runs a {@link Coordinator}. */
 final class TestCoordinator extends TestProcess {
@@ -8,7 +9,8 @@ final class TestCoordinator extends TestProcess {
   final String identityToken;
   String fatalError;
 
-  TestCoordinator(TestCluster cluster, NodeInfo node, int coordinatorCount, String identityToken) {
+  TestCoordinator(
+      TestCluster cluster, NodeInfo node, List<String> coordinatorAddresses, String identityToken) {
     super(cluster, node);
     this.identityToken = identityToken;
     coordinator =
@@ -17,7 +19,7 @@ final class TestCoordinator extends TestProcess {
             cluster.settings,
             cluster.store.createClient(this),
             node,
-            coordinatorCount,
+            coordinatorAddresses,
             identityToken,
             message -> {
               fatalError = message;

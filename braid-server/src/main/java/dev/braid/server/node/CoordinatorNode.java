@@ -30,7 +30,8 @@ public final class CoordinatorNode {
 
   private volatile boolean isReady;
 
-  private CoordinatorNode(NodeRuntime runtime, int coordinatorCount, CoordinatorSettings settings) {
+  private CoordinatorNode(
+      NodeRuntime runtime, List<String> coordinatorAddresses, CoordinatorSettings settings) {
     this.runtime = runtime;
     loop = runtime.networkLoop;
     transport = runtime.createTransport("control", loop, new ControlConnections());
@@ -40,9 +41,9 @@ public final class CoordinatorNode {
             settings,
             runtime.objectStore.bindToLoop(loop),
             runtime.info,
-            coordinatorCount,
+            coordinatorAddresses,
             CoordinatorIdentity.createToken(runtime.nodeAcceptor.getBoundAddress()),
-            message -> FatalErrors.haltProcess(new IllegalStateException(message)));
+            FatalErrors::haltWithMessage);
   }
 
   /** Returns once both ports are bound, without waiting for the store or for other nodes. */
@@ -51,7 +52,7 @@ public final class CoordinatorNode {
         resources ->
             new CoordinatorNode(
                     new NodeRuntime(options, "", resources),
-                    options.coordinatorAddresses().size(),
+                    options.coordinatorAddresses(),
                     settings)
                 .startServing());
   }

@@ -41,6 +41,12 @@ public final class FatalErrors {
     }
   }
 
+  /** Ends the process for an expected cause, which a stack trace would only hide. */
+  public static void haltWithMessage(String cause) {
+    LOG.error("The process ends: {}", cause);
+    Runtime.getRuntime().halt(EXIT_CODE);
+  }
+
   /** Logs {@code failure} and ends the process. */
   public static void haltProcess(Throwable failure) {
     try {

@@ -168,10 +168,11 @@ final class Connection extends ByteToMessageDecoder {
       throw new FormatException(
           peer.address() + " expects " + peer.scope() + ", but this end expects " + scope);
     }
-    isEstablished = true;
     if (link == null) {
       link = transport.getLink(peer.address());
     }
+    link.checkPeerAddress(peer.address());
+    isEstablished = true;
     link.addConnection(this);
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.server.transport;
 
+import dev.braid.base.bytes.FormatException;
 import dev.braid.server.runtime.ByteBudget;
 import dev.braid.server.runtime.SystemClock;
 import java.util.ArrayList;
@@ -46,6 +47,9 @@ final class PeerLink {
   private boolean isBackingOff;
   private boolean hasEverConnected;
 
+  /** Whether a peer has named {@link #address} as its own, so that it is no alias of another. */
+  private boolean isAdvertisedAddress;
+
   /** Zero unless the last attempt to connect failed. */
   private long backoffMillis;
 
@@ -76,6 +80,20 @@ final class PeerLink {
 
   boolean hasEverConnected() {
     return hasEverConnected;
+  }
+
+  /**
+   * Throws {@link FormatException} if a connection has reached another node, as it does when a
+   * stale DNS entry names an IP address that was reused. That connection would otherwise last for
+   * good.
+   */
+  void checkPeerAddress(String advertisedAddress) {
+    if (advertisedAddress.equals(address)) {
+      isAdvertisedAddress = true;
+    } else if (isAdvertisedAddress) {
+      throw new FormatException(
+          "the address " + address + " leads to the node " + advertisedAddress);
+    }
   }
 
   boolean isUnused() {

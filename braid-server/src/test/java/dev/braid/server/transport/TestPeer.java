@@ -26,11 +26,15 @@ final class TestPeer implements TransportOwner, AutoCloseable {
   private final String scope;
 
   TestPeer(String scope, int requestedPort, NodeTls tls) throws IOException {
+    this(scope, "127.0.0.1", requestedPort, tls);
+  }
+
+  TestPeer(String scope, String advertisedHost, int requestedPort, NodeTls tls) throws IOException {
     this.scope = scope;
     SocketAcceptor acceptor =
         SocketAcceptor.bind(loop, new InetSocketAddress(NetUtil.LOCALHOST4, requestedPort));
     port = acceptor.getBoundAddress().getPort();
-    address = "127.0.0.1:" + port;
+    address = advertisedHost + ":" + port;
     transport = new Transport(loop, Runnable::run, this, tls);
     transport.acceptConnections(acceptor);
   }

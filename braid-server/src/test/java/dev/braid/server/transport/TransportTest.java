@@ -94,6 +94,19 @@ class TransportTest {
   }
 
   @Test
+  void otherNodeOnAReusedAddressGetsNoPacket() throws Exception {
+    sender.sendUntilEvent(receiver, 1, receiver.received);
+    receiver.close();
+    sender.disconnects.take();
+
+    try (TestPeer other = new TestPeer("cluster", "localhost", receiver.port, tls)) {
+      assertThat(sender.sendUntilEvent(receiver, 1, sender.brokenLinks))
+          .isEqualTo(receiver.address);
+      assertThat(other.received).isEmpty();
+    }
+  }
+
+  @Test
   void silentPeerIsReportedButDoesNotWakeToADisconnect() throws InterruptedException {
     sender.sendUntilEvent(receiver, 1, receiver.received);
     receiver.pauseLoop();

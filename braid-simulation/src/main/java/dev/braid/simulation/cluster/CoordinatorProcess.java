@@ -24,7 +24,7 @@ public final class CoordinatorProcess {
             cluster.getLimits().coordinator(),
             cluster.getInfrastructure().bucket().openClient(thread, request -> {}),
             node,
-            cluster.getShape().coordinatorCount(),
+            cluster.listCoordinatorMachines(),
             identityToken,
             message -> cluster.handleCoordinatorExit(process, message));
     thread.startStepping(coordinator::step);

@@ -142,7 +142,8 @@ public final class SimulatedCluster {
   /** Two processes with one id may register in either order, and the loser exits. */
   void handleCoordinatorExit(SimulatedProcess process, String message) {
     String machine = process.getMachine();
-    if (!contestedMachines.contains(machine) || !message.contains("was replaced")) {
+    if (!contestedMachines.contains(machine)
+        || !(message.contains("was replaced") || message.contains("still runs"))) {
       throw new Violation(SimulatedCluster.class, machine + " exits: " + message);
     }
     process.crash();

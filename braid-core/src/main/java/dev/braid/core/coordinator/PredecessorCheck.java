@@ -1,0 +1,107 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlEnvironment;
+import dev.braid.core.placement.CoordinatorRecord;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.StateDraft;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a starting coordinator from replacing one that still runs, as happens when a second cluster
+ * is given the storage of the first. It stores a challenge, which a live process answers through
+ * the store too, so the two need no common network or secret. Safety does not depend on this check
+ * (R12). See journal/second-cluster.md.
+ */
+final class PredecessorCheck {
+  private final ControlEnvironment environment;
+  private final NodeInfo node;
+  private final String identityToken;
+  private final List<String> configuredAddresses;
+  private final Consumer<String> onFatalError;
+
+  /** The challenged records by slot, as they were first seen. */
+  private final Map<Integer, CoordinatorRecord> challengedRecords = new TreeMap<>();
+
+  private long deadlineNanos = Clock.NEVER;
+  private boolean isReachedByCluster;
+
+  PredecessorCheck(
+      ControlEnvironment environment,
+      NodeInfo node,
+      String identityToken,
+      List<String> configuredAddresses,
+      Consumer<String> onFatalError) {
+    this.environment = environment;
+    this.node = node;
+    this.identityToken = identityToken;
+    this.configuredAddresses = configuredAddresses;
+    this.onFatalError = onFatalError;
+  }
+
+  /** Takes note that a member of the stored cluster has sent this process a message. */
+  void recordClusterMessage() {
+    isReachedByCluster = true;
+  }
+
+  /** Restarts the timeout, since the challenged process may be unable to answer as well. */
+  void recordStoreOutage() {
+    deadlineNanos = Clock.NEVER;
+  }
+
+  /**
+   * Returns whether this process may take {@code ownSlot} now, and adds due challenges to {@code
+   * draft}.
+   */
+  boolean checkSlot(int ownSlot, StateDraft draft) {
+    List<CoordinatorRecord> stored = draft.getState().getCoordinators();
+    List<CoordinatorRecord> edited = new ArrayList<>(stored);
+    List<Integer> slots = listSlotsToChallenge(ownSlot, stored);
+    for (int slot : slots) {
+      CoordinatorRecord holder = stored.get(slot);
+      CoordinatorRecord challenged = challengedRecords.get(slot);
+      if (challenged == null || challenged.generation() != holder.generation()) {
+        challengedRecords.put(slot, holder);
+        deadlineNanos = Clock.NEVER;
+      } else if (holder.answerCount() != challenged.answerCount()) {
+        onFatalError.accept(
+            "another cluster uses this storage: its coordinator %s still runs at %s. Stop it first, or give this cluster its own --storage"
+                .formatted(holder.node().id(), holder.node().address()));
+        return false;
+      }
+      edited.set(slot, holder.addChallenge());
+    }
+    if (!edited.equals(stored)) {
+      draft.setCoordinators(edited);
+      return false;
+    }
+    long nowNanos = environment.clock().getNanos();
+    deadlineNanos = Math.min(deadlineNanos, nowNanos + environment.settings().takeoverDelayNanos());
+    return slots.isEmpty() || nowNanos >= deadlineNanos;
+  }
+
+  private List<Integer> listSlotsToChallenge(int ownSlot, List<CoordinatorRecord> records) {
+    boolean isOtherCluster =
+        configuredAddresses.contains(node.address())
+            && records.stream()
+                .noneMatch(holder -> configuredAddresses.contains(holder.node().address()));
+    if (isOtherCluster) {
+      // It must not take the slot of a dead coordinator whose peers still run.
+      return IntStream.range(0, records.size()).boxed().toList();
+    }
+    if (ownSlot == records.size()) {
+      return List.of();
+    }
+    CoordinatorRecord holder = records.get(ownSlot);
+    boolean hasTakenOverAddress =
+        isReachedByCluster && holder.node().address().equals(node.address());
+    return hasTakenOverAddress || holder.identityToken().equals(identityToken)
+        ? List.of()
+        : List.of(ownSlot);
+  }
+}
