@@ -538,6 +538,16 @@ components:
               horizon: { type: [string, "null"], format: date-time, description: Windows that end by this time have expired. }
               expired_count: { $ref: "#/components/schemas/OptionalCount" }
         rejected_records: { $ref: "#/components/schemas/RejectedRecords" }
+        view_starts:
+          type: array
+          description: Where each view's counts begin.
+          items:
+            type: object
+            properties:
+              view: { type: string }
+              start_from: { type: string, description: "`earliest`, `latest` or a time." }
+              start_offsets: { type: array, items: { type: integer, format: int64 } }
+              skipped_offsets: { type: integer, format: int64, description: How many offsets it lacks that another view counts. }
         added_views:
           type: array
           description: One entry for each update that has added views.

@@ -82,7 +82,7 @@ final class ConnectorOptions {
     }
     String text = getText(name);
     if (text.equalsIgnoreCase("earliest")) {
-      return SourcePlan.EARLIEST;
+      return SourcePlan.STATED_EARLIEST;
     }
     if (text.equalsIgnoreCase("latest")) {
       return SourcePlan.LATEST;

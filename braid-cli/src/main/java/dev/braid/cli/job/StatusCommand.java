@@ -67,6 +67,14 @@ public final class StatusCommand implements Runnable {
   private static void printJob(JsonNode status, PrintWriter output) {
     Table.ofObjects(List.of(status), JOB_FIELDS).print(output);
     printSection(
+        "View starts",
+        status.path("view_starts"),
+        output,
+        "view",
+        "start_from",
+        "skipped_offsets",
+        "start_offsets");
+    printSection(
         "Added views",
         status.path("added_views"),
         output,

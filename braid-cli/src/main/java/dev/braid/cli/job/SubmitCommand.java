@@ -40,7 +40,7 @@ public final class SubmitCommand implements Runnable {
 
   @Option(
       names = "--update",
-      description = "Add the file's new views and sinks to the running job of this name.")
+      description = "Apply the file's new views, sinks and Kafka addresses to the running job.")
   private boolean isUpdate;
 
   @Override

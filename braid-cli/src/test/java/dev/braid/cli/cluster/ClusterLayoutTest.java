@@ -60,7 +60,7 @@ class ClusterLayoutTest {
     directory.writeLayout(layout);
     assertThat(directory.readLayout()).isEqualTo(layout);
 
-    directory.writeLayout(new ClusterLayout(2, layout.settings(), layout.nodes()));
+    directory.writeLayout(new ClusterLayout(2, layout.settings(), layout.nodes(), false));
     assertThatThrownBy(directory::readLayout).hasMessageContaining("has version 2, expected 1");
 
     Files.writeString(root.resolve("layout.json"), "{");

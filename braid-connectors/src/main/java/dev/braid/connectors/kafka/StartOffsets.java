@@ -14,7 +14,7 @@ final class StartOffsets {
 
   static List<Long> resolveOffsets(AdminSession session, TopicDescription topic, long startMillis)
       throws TopicException {
-    if (startMillis == SourcePlan.EARLIEST) {
+    if (startMillis == SourcePlan.EARLIEST || startMillis == SourcePlan.STATED_EARLIEST) {
       return session.listOffsets(topic, OffsetSpec.earliest());
     }
     // The last stable offset precedes the open transactions, whose events are acknowledged later.

@@ -46,6 +46,13 @@ public final class TopicAdministrator {
     }
   }
 
+  /** Returns the id of {@code topic}, or nothing if Kafka at {@code bootstrapServers} lacks it. */
+  public Optional<String> findTopicId(String bootstrapServers, String topic) throws TopicException {
+    try (AdminSession session = new AdminSession(clientSettings, bootstrapServers, topic)) {
+      return session.findTopic().map(description -> description.topicId().toString());
+    }
+  }
+
   /** Returns the present bounds of the input topic, together with {@code newResultTopicIds}. */
   public TopicSnapshot captureTopics(SourcePlan source, Map<Integer, String> newResultTopicIds)
       throws TopicException {

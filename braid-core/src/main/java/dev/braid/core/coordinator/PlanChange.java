@@ -25,9 +25,10 @@ import org.jspecify.annotations.Nullable;
 public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<SinkPlan> addedSinks) {
   /**
    * Throws {@link OperationException} with the reason if {@code plan} differs by more than
-   * additions.
+   * additions and {@link KafkaAddresses}.
    */
-  public static PlanChange comparePlans(JobTopology job, JobPlan plan) {
+  public static PlanChange comparePlans(JobTopology storedJob, JobPlan plan) {
+    JobTopology job = KafkaAddresses.adoptAddresses(storedJob, plan);
     Map<String, ViewPlan> views = new LinkedHashMap<>();
     plan.views().forEach(view -> views.put(view.name(), view));
     List<String> viewNames = new ArrayList<>();
@@ -89,13 +90,10 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
 
   private static void checkSource(JobTopology job, SourcePlan source, boolean addsViews) {
     SourcePlan stored = job.getGroup(job.countGroups() - 1).source();
-    if (!source.name().equals(stored.name())
-        || !source.bootstrapServers().equals(stored.bootstrapServers())
-        || !source.topic().equals(stored.topic())) {
+    if (!source.name().equals(stored.name()) || !source.topic().equals(stored.topic())) {
+
       throw createRefusal(
-          job,
-          "its source must stay '%s', on topic '%s' at '%s'"
-              .formatted(stored.name(), stored.topic(), stored.bootstrapServers()));
+          job, "its source must stay '%s', on topic '%s'".formatted(stored.name(), stored.topic()));
     }
     for (int index = 0; index < stored.columns().size(); index++) {
       SourceColumn column = stored.columns().get(index);

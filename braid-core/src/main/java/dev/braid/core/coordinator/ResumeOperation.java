@@ -3,12 +3,16 @@ package dev.braid.core.coordinator;
 import dev.braid.core.coordinator.OperationException.Reason;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobDefinition.Phase;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a cancelled job again, once all its tasks are fenced, so that each gets a higher epoch. */
+/**
+ * Runs a cancelled job again, once all its tasks are fenced, so that each gets a higher epoch. It
+ * takes the Kafka addresses of {@code target}.
+ */
 final class ResumeOperation implements Operation<JobTopology> {
   private final JobTopology target;
   private boolean hasEdited;
@@ -35,9 +39,13 @@ final class ResumeOperation implements Operation<JobTopology> {
       }
       throw new OperationException(Reason.CONFLICT, "job " + target.name() + " is already running");
     }
+    JobTopology moved = KafkaAddresses.adoptAddresses(job.getTopology(), target.plan());
     if (!job.needsFinalCheckpoint() && job.isFullyStopped()) {
       hasEdited = true;
-      draft.putJob(job.getDefinition().withPhase(Phase.RUNNING));
+      draft.putJob(JobDefinition.of(moved, Phase.RUNNING));
+    } else if (!KafkaAddresses.haveSameAddresses(moved, job.getTopology())) {
+      // A restarted source needs Kafka to complete its final checkpoint.
+      draft.putJob(JobDefinition.of(moved, job.getDefinition().phase()));
     }
     return null;
   }

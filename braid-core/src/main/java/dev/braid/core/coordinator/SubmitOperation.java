@@ -48,7 +48,8 @@ final class SubmitOperation implements Operation<JobTopology> {
     if (!job.isReadingInput()) {
       PlanChange.checkResumption(job.getTopology(), submission.plan());
     }
-    resumption = new ResumeOperation(job.getTopology());
+    resumption =
+        new ResumeOperation(KafkaAddresses.adoptAddresses(job.getTopology(), submission.plan()));
     return resumption.evaluateState(state, draft);
   }
 

@@ -8,7 +8,8 @@ import dev.braid.core.placement.StateDraft;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds views and sinks to a running job. It succeeds without a write if the job has them already.
+ * Adds views and sinks to a running job, and stores new Kafka addresses. It succeeds without a
+ * write if the job has them already.
  */
 final class UpdateOperation implements Operation<JobTopology> {
   private final JobUpdate update;
@@ -34,12 +35,13 @@ final class UpdateOperation implements Operation<JobTopology> {
           "job '" + update.job().name() + "' is cancelled, and only a running job can be updated");
     }
     PlanChange change = PlanChange.comparePlans(job.getTopology(), update.plan());
-    if (change.isEmpty()) {
+    JobTopology moved = KafkaAddresses.adoptAddresses(job.getTopology(), update.plan());
+    if (change.isEmpty() && KafkaAddresses.haveSameAddresses(moved, job.getTopology())) {
       // A worker answers 404 for a view that a majority of the coordinators does not know.
       storedVersion = Math.min(storedVersion, state.getVersion());
       return peers.isKnownToMajority(storedVersion, state) ? job.getTopology() : null;
     }
-    JobTopology updated = change.applyTo(job.getTopology(), update);
+    JobTopology updated = change.applyTo(moved, update);
     try {
       JobSubmission.checkTaskCount(updated.name(), updated.countTasks());
     } catch (IllegalArgumentException excess) {

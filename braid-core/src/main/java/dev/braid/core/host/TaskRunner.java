@@ -10,6 +10,7 @@ import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.lease.Lease;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.LoopServices;
 import dev.braid.core.task.Task;
@@ -81,6 +82,9 @@ final class TaskRunner {
     if (!hasEnded() && countRebuilds(newPlacement) != countRebuilds(placement)) {
       // An idle sink task does not notice that its topic was deleted.
       restart(0, "its result topic was replaced");
+    }
+    if (!getKafkaAddress(newPlacement).equals(getKafkaAddress(placement))) {
+      restart(0, "its bootstrap_servers have changed");
     }
     if (newAssignment.isHandingOver() && !assignment.isHandingOver()) {
       handoverRequestNanos = services.clock().getNanos();
@@ -352,6 +356,16 @@ final class TaskRunner {
     return placement.getTopology().name()
         + "/"
         + placement.getTopology().getTaskName(assignment.task());
+  }
+
+  /** Returns the empty string for a task that does not use Kafka. */
+  private String getKafkaAddress(JobPlacement job) {
+    JobPlan plan = job.getTopology().plan();
+    return switch (assignment.task().kind()) {
+      case SOURCE -> plan.source().bootstrapServers();
+      case SINK -> plan.sinks().get(assignment.task().stage()).bootstrapServers();
+      case PARTIAL, AGGREGATE -> "";
+    };
   }
 
   private int countRebuilds(JobPlacement job) {

@@ -22,6 +22,10 @@ public record SinkPlan(
     this(name, view, bootstrapServers, topic, commitIntervalMillis, false);
   }
 
+  public SinkPlan withBootstrapServers(String servers) {
+    return new SinkPlan(name, view, servers, topic, commitIntervalMillis, addedLater);
+  }
+
   public SinkPlan withView(int newView, boolean isAddedLater) {
     return new SinkPlan(name, newView, bootstrapServers, topic, commitIntervalMillis, isAddedLater);
   }

@@ -24,6 +24,9 @@ public record SourcePlan(
   public static final long EARLIEST = 0;
   public static final long LATEST = Long.MAX_VALUE;
 
+  /** Like {@link #EARLIEST}, but stated in the job file and not the default. It is never stored. */
+  public static final long STATED_EARLIEST = -1;
+
   public SourcePlan {
     columns = List.copyOf(columns);
   }
@@ -47,5 +50,14 @@ public record SourcePlan(
       List<SourceColumn> columns,
       boolean strictTypes) {
     this(name, bootstrapServers, topic, columns, strictTypes, EARLIEST);
+  }
+
+  public SourcePlan withBootstrapServers(String servers) {
+    return new SourcePlan(name, servers, topic, columns, strictTypes, startMillis, timestampUnit);
+  }
+
+  public SourcePlan withStartMillis(long millis) {
+    return new SourcePlan(
+        name, bootstrapServers, topic, columns, strictTypes, millis, timestampUnit);
   }
 }

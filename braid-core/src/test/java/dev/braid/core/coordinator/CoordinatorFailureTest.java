@@ -3,9 +3,9 @@ package dev.braid.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.placement.NodeInfo;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -153,8 +153,10 @@ class CoordinatorFailureTest {
   void coordinatorThatDoesNotFitTheStoredMembershipIsRefused() {
     TestCluster cluster = TestCluster.startWithJob(3, 2);
     NodeInfo node = TestCluster.createNode("stranger", "");
-    TestCoordinator extra = new TestCoordinator(cluster, node, Collections.nCopies(3, "unused:7000"), "first");
-    TestCoordinator miscounted = new TestCoordinator(cluster, node, Collections.nCopies(5, "unused:7000"), "second");
+    TestCoordinator extra =
+        new TestCoordinator(cluster, node, Collections.nCopies(3, "unused:7000"), "first");
+    TestCoordinator miscounted =
+        new TestCoordinator(cluster, node, Collections.nCopies(5, "unused:7000"), "second");
 
     cluster.assertHoldsFor(1000, cluster::isJobRunning);
 

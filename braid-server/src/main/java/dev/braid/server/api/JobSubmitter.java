@@ -9,6 +9,7 @@ import dev.braid.core.coordinator.JobDefaults;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.coordinator.JobUpdate;
+import dev.braid.core.coordinator.KafkaAddresses;
 import dev.braid.core.coordinator.OperationException;
 import dev.braid.core.coordinator.PlanChange;
 import dev.braid.core.function.FunctionLibrary;
@@ -109,14 +110,17 @@ final class JobSubmitter {
       if (!job.name().equals(request.name()) || existing.state() == JobStatus.State.DELETING) {
         continue;
       }
-      if (existing.state() != JobStatus.State.CANCELLED) {
+      if (existing.state() != JobStatus.State.CANCELLED
+          && existing.state() != JobStatus.State.CANCELLING) {
         throw HttpException.ofConflict(
             "job '%s' already exists in state %s; 'braid submit --update' adds views and sinks to it"
                 .formatted(job.name(), Labels.formatEnum(existing.state())));
       }
       checkParallelism(request, job);
       PlanChange.checkResumption(job, request.plan());
-      return (coordinator, callback) -> coordinator.resumeJob(job, callback);
+      JobTopology moved = KafkaAddresses.adoptAddresses(job, request.plan());
+      StoredJobChecks.checkAddresses(job, moved, topics);
+      return (coordinator, callback) -> coordinator.resumeJob(moved, callback);
     }
     JobSubmission submission = prepareNewJob(request, cluster);
     return (coordinator, callback) -> coordinator.submitJob(submission, callback);
@@ -164,6 +168,7 @@ final class JobSubmitter {
       throws TopicException {
     checkParallelism(request, job);
     PlanChange change = PlanChange.comparePlans(job, request.plan());
+    StoredJobChecks.checkAddresses(job, KafkaAddresses.adoptAddresses(job, request.plan()), topics);
     List<Long> startOffsets = List.of();
     if (!change.addedViews().isEmpty()) {
       InputTopic input = topics.describeInputTopic(change.source());
@@ -173,6 +178,7 @@ final class JobSubmitter {
                 .formatted(change.source().topic(), job.name()));
       }
       startOffsets = input.startOffsets();
+      StoredJobChecks.checkAddedViewStart(job, request, startOffsets);
     }
     return new JobUpdate(
         job,

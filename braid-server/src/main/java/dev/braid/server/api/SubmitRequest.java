@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SourcePlan;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
@@ -19,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * The validated body of {@code POST /v1/jobs} or {@code PUT /v1/jobs/{job}}.
  *
  * @param aggregateCount the requested number of aggregate tasks for each view, or null
+ * @param statesStart whether the source has the option {@code start_from}
  */
-record SubmitRequest(String name, JobPlan plan, @Nullable Integer aggregateCount) {
+record SubmitRequest(
+    String name, JobPlan plan, @Nullable Integer aggregateCount, boolean statesStart) {
   private static final int MAX_AGGREGATE_COUNT = 100_000;
 
   private record JobFileError(String error, int line, int column, String cause) {}
@@ -40,7 +43,13 @@ record SubmitRequest(String name, JobPlan plan, @Nullable Integer aggregateCount
       aggregateCount = (int) Request.parseLong("parallelism", text, 1, MAX_AGGREGATE_COUNT);
     }
     JobPlan plan = compileJob(getText("sql", root.path("sql")), getParameters(root), functions);
-    return new SubmitRequest(name, plan, aggregateCount);
+    long startMillis = plan.source().startMillis();
+    if (startMillis == SourcePlan.STATED_EARLIEST) {
+      plan =
+          new JobPlan(
+              plan.source().withStartMillis(SourcePlan.EARLIEST), plan.views(), plan.sinks());
+    }
+    return new SubmitRequest(name, plan, aggregateCount, startMillis != SourcePlan.EARLIEST);
   }
 
   private static JobPlan compileJob(

@@ -30,7 +30,7 @@ class ClusterStartIT {
       assertThat(runCommand(braid, "cluster up --dir second" + options).expectFailure())
           .contains("another cluster uses this storage: its coordinator coordinator-0 still runs");
       assertThat(runCommand(braid, "status --json").expectJson().at("/workers/0/state").asText())
-          .isEqualTo("active");
+          .isEqualTo("live");
 
       runCommand(braid, "cluster down --dir first").expectSuccess();
       runCommand(braid, "cluster up --dir second" + options).expectSuccess();

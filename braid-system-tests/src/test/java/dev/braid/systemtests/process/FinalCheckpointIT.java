@@ -14,7 +14,7 @@ class FinalCheckpointIT {
 
   @Test
   void cancelledJobCoversWhatAKilledWorkerHadPublished() throws Exception {
-    PaymentJob job = startJob("cancelled");
+    PaymentJob job = PaymentJob.startJob(CLUSTER, "cancelled");
     CLUSTER.openNodes().killNode("worker-1");
 
     JsonNode reply = CLUSTER.getScript().runCommand("cancel", "cancelled", "--json").expectJson();
@@ -28,7 +28,7 @@ class FinalCheckpointIT {
 
   @Test
   void stoppedClusterCoversWhatItHadPublished() throws Exception {
-    PaymentJob job = startJob("stopped");
+    PaymentJob job = PaymentJob.startJob(CLUSTER, "stopped");
 
     BraidScript.Result stop = CLUSTER.runClusterCommand("down");
     stop.expectSuccess();
@@ -40,13 +40,5 @@ class FinalCheckpointIT {
     CLUSTER.openNodes().openClient().waitUntilRunning("stopped", Polling.TIMEOUT);
     job.assertExactTotals();
     assertThat(stop.errors()).doesNotContain("final checkpoint");
-  }
-
-  private static PaymentJob startJob(String name) throws Exception {
-    PaymentJob job = new PaymentJob(CLUSTER, name);
-    job.submitJob(PaymentJob.SQL).expectSuccess();
-    job.sendPayments();
-    job.assertExactTotals();
-    return job;
   }
 }

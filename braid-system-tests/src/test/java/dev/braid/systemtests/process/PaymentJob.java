@@ -35,6 +35,15 @@ final class PaymentJob {
     openTopics().createTopic(name, PARTITION_COUNT);
   }
 
+  /** Returns a job that has published its first 1,000 payments. */
+  static PaymentJob startJob(TestCluster cluster, String name) throws Exception {
+    PaymentJob job = new PaymentJob(cluster, name);
+    job.submitJob(SQL).expectSuccess();
+    job.sendPayments();
+    job.assertExactTotals();
+    return job;
+  }
+
   BraidScript.Result submitJob(String sql, String... options) throws IOException {
     Files.writeString(cluster.getScript().directory().resolve(name + ".sql"), sql);
     return cluster

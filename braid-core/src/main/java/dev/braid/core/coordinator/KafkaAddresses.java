@@ -1,0 +1,52 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.control.ExternalService;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ViewGroup;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SinkPlan;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A job's {@code bootstrap_servers}. They may change, because a topic is identified by its id. */
+public final class KafkaAddresses {
+  private KafkaAddresses() {}
+
+  /**
+   * Returns {@code job} with the addresses of the source and the equally named sinks of {@code
+   * plan}.
+   */
+  public static JobTopology adoptAddresses(JobTopology job, JobPlan plan) {
+    String inputServers = plan.source().bootstrapServers();
+    Map<String, String> serversBySink =
+        plan.sinks().stream().collect(Collectors.toMap(SinkPlan::name, SinkPlan::bootstrapServers));
+    List<SinkPlan> sinks =
+        job.plan().sinks().stream()
+            .map(
+                sink ->
+                    sink.withBootstrapServers(
+                        serversBySink.getOrDefault(sink.name(), sink.bootstrapServers())))
+            .toList();
+    List<ViewGroup> groups =
+        job.addedGroups().stream()
+            .map(
+                group ->
+                    new ViewGroup(
+                        group.firstView(),
+                        group.source().withBootstrapServers(inputServers),
+                        group.startOffsets()))
+            .toList();
+    return job.withStages(
+        new JobPlan(
+            job.plan().source().withBootstrapServers(inputServers), job.plan().views(), sinks),
+        job.input().startOffsets(),
+        job.results(),
+        groups);
+  }
+
+  static boolean haveSameAddresses(JobTopology first, JobTopology second) {
+    return ExternalService.listKafkaClusters(first.plan())
+        .equals(ExternalService.listKafkaClusters(second.plan()));
+  }
+}

@@ -1,0 +1,104 @@
+package dev.braid.server.api;
+
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.connectors.kafka.TopicAdministrator;
+import dev.braid.connectors.kafka.TopicException;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.SourcePlan;
+import dev.braid.server.http.HttpException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Refuses an update or a resumption that does not fit what Kafka holds now. */
+final class StoredJobChecks {
+  private record AddressChange(String oldServers, String newServers) {}
+
+  private record Topic(String name, String id) {}
+
+  private StoredJobChecks() {}
+
+  /**
+   * Checks that each new address of {@code moved} leads to the Kafka cluster that {@code stored}
+   * has used. One topic's id proves that. If another was recreated, its task fails and can be
+   * repaired.
+   */
+  static void checkAddresses(JobTopology stored, JobTopology moved, TopicAdministrator kafka)
+      throws TopicException {
+    Map<AddressChange, List<Topic>> topicsByChange = new LinkedHashMap<>();
+    SourcePlan source = stored.plan().source();
+    topicsByChange.put(
+        new AddressChange(source.bootstrapServers(), moved.plan().source().bootstrapServers()),
+        new ArrayList<>(List.of(new Topic(source.topic(), stored.input().topicId()))));
+    for (int index = 0; index < stored.results().size(); index++) {
+      SinkPlan sink = stored.plan().sinks().get(index);
+      topicsByChange
+          .computeIfAbsent(
+              new AddressChange(
+                  sink.bootstrapServers(), moved.plan().sinks().get(index).bootstrapServers()),
+              change -> new ArrayList<>())
+          .add(new Topic(sink.topic(), stored.results().get(index).topicId()));
+    }
+    for (Map.Entry<AddressChange, List<Topic>> entry : topicsByChange.entrySet()) {
+      AddressChange change = entry.getKey();
+      if (!change.newServers().equals(change.oldServers())
+          && !hasAnyTopic(change.newServers(), entry.getValue(), kafka)) {
+        Topic topic = entry.getValue().get(0);
+        throw HttpException.ofConflict(
+            "job '%s' cannot move from Kafka at '%s' to '%s', which has no topic '%s' with the id %s. Its stored offsets are valid only in that topic"
+                .formatted(
+                    stored.name(),
+                    change.oldServers(),
+                    change.newServers(),
+                    topic.name(),
+                    topic.id()));
+      }
+    }
+  }
+
+  /**
+   * Checks that views that start at {@code startOffsets} count all that the job's first views do,
+   * unless {@code request} states where they start. Repeating those views' start time does not.
+   */
+  static void checkAddedViewStart(JobTopology job, SubmitRequest request, List<Long> startOffsets) {
+    long startMillis = request.plan().source().startMillis();
+    boolean isTime = startMillis != SourcePlan.EARLIEST && startMillis != SourcePlan.LATEST;
+    if (request.statesStart() && !(isTime && startMillis == job.plan().source().startMillis())) {
+      return;
+    }
+    if (job.repairs().gaps().stream()
+        .anyMatch(gap -> gap.cause() == Diagnosis.Kind.TOPIC_CHANGED)) {
+      throw createPartialTotalsRefusal(job, "its records when it was recreated");
+    }
+    List<Long> jobOffsets = job.withPartitionCount(startOffsets.size()).input().startOffsets();
+    for (int partition = 0; partition < startOffsets.size(); partition++) {
+      long jobOffset = jobOffsets.get(partition);
+      if (startOffsets.get(partition) > jobOffset) {
+        throw createPartialTotalsRefusal(
+            job,
+            "offsets %d to %d of partition %d"
+                .formatted(jobOffset, startOffsets.get(partition) - 1, partition));
+      }
+    }
+  }
+
+  private static HttpException createPartialTotalsRefusal(JobTopology job, String loss) {
+    return HttpException.ofConflict(
+        ("an added view would count less than the other views of job '%s', because topic '%s' has lost %s."
+                + " To accept that, give the source start_from = 'earliest', 'latest' or a later time")
+            .formatted(job.name(), job.plan().source().topic(), loss));
+  }
+
+  private static boolean hasAnyTopic(String servers, List<Topic> topics, TopicAdministrator kafka)
+      throws TopicException {
+    for (Topic topic : topics) {
+      if (kafka.findTopicId(servers, topic.name()).equals(Optional.of(topic.id()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
