@@ -3,15 +3,21 @@ package dev.braid.cli.run;
 import dev.braid.base.bytes.ByteWords;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.DeltaConsumer;
+import dev.braid.core.record.PaneTable;
 import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.record.RegistryPrefix;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's part of a run. It combines deltas locally before it adds them to the totals. */
-final class ChunkEvaluator {
+final class ChunkEvaluator implements DeltaConsumer {
   /** Keeps the rows of all views near the size of a core's cache. */
   private static final long MAX_LOCAL_BYTES = 2 << 20;
 
@@ -21,24 +27,49 @@ final class ChunkEvaluator {
   private final RecordEvaluator evaluator;
   private final List<ViewTotals> totals;
   private final ViewRows[] localRows;
-  private final DeltaConsumer deltas;
+  private final long maxViewBytes;
+
+  /** Null for the views that have no hopping windows. */
+  private final @Nullable PaneTable[] panes;
+
+  private final List<ViewPlan> views;
 
   ChunkEvaluator(JobPlan plan, List<ViewTotals> totals) {
     this.totals = totals;
     evaluator = new RecordEvaluator(plan, InputRules.V2);
     localRows = plan.views().stream().map(ViewRows::new).toArray(ViewRows[]::new);
-    deltas =
-        (view, key, offset, length, delta, blobs) ->
-            localRows[view].mergeDelta(key, offset, length, delta, blobs);
+    maxViewBytes = MAX_LOCAL_BYTES / localRows.length;
+    views = plan.views();
+    panes = new PaneTable[localRows.length];
+    Arrays.setAll(panes, this::createPanes);
+  }
+
+  @Override
+  public boolean usesPanes(int view) {
+    return panes[view] != null;
+  }
+
+  @Override
+  public void acceptDelta(
+      int view, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
+    PaneTable table = panes[view];
+    if (table == null) {
+      mergeDelta(view, key, offset, length, delta, blobs);
+      return;
+    }
+    table.addDelta(key, offset, length, delta, blobs);
+    if (table.getMemoryBytes() > maxViewBytes) {
+      drainPanes(view);
+    }
   }
 
   /** Evaluates the lines in the first {@code length} bytes, which end in a line feed. */
-  InputSummary evaluateChunk(byte[] bytes, int length) throws IOException {
+  InputSummary evaluateChunk(byte[] bytes, int length) {
     InputSummary summary = new InputSummary(localRows.length);
     for (int start = 0, end; start < length; start = end + 1) {
       // The schema id in a registry prefix may contain a line feed.
       end = findLineFeed(bytes, start + RegistryPrefix.measurePrefix(bytes, start, length));
-      String reason = evaluator.evaluateRecord(bytes, start, end - start, deltas);
+      String reason = evaluator.evaluateRecord(bytes, start, end - start, this);
       if (reason == null) {
         summary.addAcceptedLine();
       } else if (isBlank(new String(bytes, start, end - start, StandardCharsets.UTF_8))) {
@@ -50,16 +81,46 @@ final class ChunkEvaluator {
         summary.markLastLineUnmatched();
       }
     }
-    flushRows(MAX_LOCAL_BYTES / localRows.length);
+
     return summary;
   }
 
-  /** Moves to the totals the rows of each view that take more than {@code maxBytes}. */
-  void flushRows(long maxBytes) throws IOException {
+  /** Moves all panes and local rows to the totals. */
+  void flushRows() {
     for (int view = 0; view < localRows.length; view++) {
-      if (localRows[view].getSizeBytes() > maxBytes) {
-        totals.get(view).drainFrom(localRows[view]);
-      }
+      drainPanes(view);
+      drainRows(view);
+    }
+  }
+
+  private @Nullable PaneTable createPanes(int view) {
+    WindowPlan window = views.get(view).window();
+    return window == null || window.countWindowsPerEvent() == 1
+        ? null
+        : new PaneTable(views.get(view).layout(), window);
+  }
+
+  private void drainPanes(int view) {
+    PaneTable table = panes[view];
+    if (table != null) {
+      table.drainWindows(view, this::mergeDelta);
+      panes[view] = createPanes(view);
+    }
+  }
+
+  private void mergeDelta(
+      int view, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
+    localRows[view].mergeDelta(key, offset, length, delta, blobs);
+    if (localRows[view].getSizeBytes() > maxViewBytes) {
+      drainRows(view);
+    }
+  }
+
+  private void drainRows(int view) {
+    try {
+      totals.get(view).drainFrom(localRows[view]);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.braid.core.plan.JobPlan;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,10 +80,14 @@ final class LocalRun implements Closeable {
   private void evaluateChunks(ChunkReader chunks) throws IOException {
     ChunkEvaluator evaluator = new ChunkEvaluator(plan, totals);
     ChunkReader.Chunk chunk = new ChunkReader.Chunk();
-    while (!Thread.interrupted() && chunks.readChunk(chunk)) {
-      addSummary(chunk.index, evaluator.evaluateChunk(chunk.bytes, chunk.length));
+    try {
+      while (!Thread.interrupted() && chunks.readChunk(chunk)) {
+        addSummary(chunk.index, evaluator.evaluateChunk(chunk.bytes, chunk.length));
+      }
+      evaluator.flushRows();
+    } catch (UncheckedIOException spillFailure) {
+      throw spillFailure.getCause();
     }
-    evaluator.flushRows(0);
   }
 
   private synchronized void addSummary(long chunkIndex, InputSummary chunkSummary) {

@@ -12,4 +12,12 @@ public interface DeltaConsumer {
    * @param blobs the delta's blobs, each of which the consumer may keep
    */
   void acceptDelta(int view, byte[] key, int offset, int length, long[] delta, byte[][] blobs);
+
+  /**
+   * Returns whether the consumer puts the deltas of a hopping {@code view} into a {@link
+   * PaneTable}. It then gets only the delta of each record's latest window.
+   */
+  default boolean usesPanes(int view) {
+    return false;
+  }
 }

@@ -57,6 +57,9 @@ final class WindowAssigner {
 
   /** Emits the delta for each window before the latest, whose encoded {@code key} it overwrites. */
   void emitEarlierWindows(int view, ByteWriter key, DeltaConsumer deltas) {
+    if (windowCount == 1 || deltas.usesPanes(view)) {
+      return;
+    }
     for (int index = 1; index < windowCount; index++) {
       WindowKey.replaceStart(key, latestStart.number - index * plan.slideMillis());
       deltas.acceptDelta(

@@ -20,7 +20,7 @@ public final class WindowKey {
     return (key, offset, length) -> parseStart(key, offset, length) + sizeMillis;
   }
 
-  private static long parseStart(byte[] key, int offset, int length) {
+  static long parseStart(byte[] key, int offset, int length) {
     int position = offset + length - (key[offset + length - 1] == ']' ? 2 : 1);
     long magnitude = 0;
     for (long weight = 1; position >= offset && JsonText.isDigit(key[position]); weight *= 10) {
@@ -29,14 +29,21 @@ public final class WindowKey {
     return position >= offset && key[position] == '-' ? -magnitude : magnitude;
   }
 
+  /**
+   * Returns the length of what precedes the start, which all windows of one group have in common.
+   */
+  static int findPrefixLength(byte[] key, int offset, int length) {
+    int prefixLength = key[offset + length - 1] == ']' ? length : 0;
+    while (prefixLength > 0 && key[offset + prefixLength - 1] != ',') {
+      prefixLength--;
+    }
+    return prefixLength;
+  }
+
   /** Turns the key of one window into that of the window at {@code startMillis}. */
   static void replaceStart(ByteWriter key, long startMillis) {
     boolean isArray = key.getArray()[key.size() - 1] == ']';
-    int prefixLength = isArray ? key.size() : 0;
-    while (prefixLength > 0 && key.getArray()[prefixLength - 1] != ',') {
-      prefixLength--;
-    }
-    key.truncate(prefixLength);
+    key.truncate(findPrefixLength(key.getArray(), 0, key.size()));
     JsonText.writeInteger(startMillis, key);
     if (isArray) {
       key.writeByte(']');

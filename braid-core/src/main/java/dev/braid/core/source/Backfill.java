@@ -1,11 +1,13 @@
 package dev.braid.core.source;
 
+import dev.braid.base.memory.MemoryArea;
+import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.RecordBatch;
-import dev.braid.core.job.PartitionRules;
+import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.routing.HotSetHistory;
 import dev.braid.core.task.TaskContext;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
@@ -28,12 +30,13 @@ final class Backfill {
 
   private static final class Piece {
     final long fromOffset;
-    final long toOffset;
+    long toOffset;
 
     /** Whether the gap in the buffer continues at {@code toOffset}. */
     boolean hasSuccessor;
 
     @Nullable List<DeltaBatch> batches;
+    long memoryBytes;
 
     Piece(long fromOffset, long toOffset, boolean hasSuccessor) {
       this.fromOffset = fromOffset;
@@ -50,6 +53,9 @@ final class Backfill {
   private final BackfillReader reader;
   private final LeaderEpochHistory leaderEpochs;
   private final ChunkBudget budget;
+  private final PoolAccount memory;
+  private final DecodingLimits limits;
+  private final PartitionGaps gaps;
 
   /** Where this epoch began to read. */
   private final long liveStartOffset;
@@ -57,7 +63,14 @@ final class Backfill {
   /** Consecutive pieces that are not in the buffer yet. Each but the first has a permit. */
   private final ArrayDeque<Piece> pieces = new ArrayDeque<>(0);
 
-  private final ArrayDeque<BatchBuilder> idleBuilders = new ArrayDeque<>(0);
+  /**
+   * The length of a piece that reached the output limit. It doubles with each one that does not.
+   */
+  private long maxPieceOffsets = Integer.MAX_VALUE;
+
+  /** The size of the last piece, while the buffer may not evict it. */
+  private long pinnedBytes;
+
   private int permitCount;
   private long refillNanos;
   private long pieceFromOffset;
@@ -75,13 +88,18 @@ final class Backfill {
       LeaderEpochHistory leaderEpochs,
       ChunkBudget budget) {
     this.budget = budget;
+    this.gaps = new PartitionGaps(context.getTopology(), context.getId().index());
+    this.memory = context.openMemoryAccount(MemoryArea.BACKFILL);
+    this.limits = DecodingLimits.of(context, MemoryArea.BACKFILL);
     this.leaderEpochs = leaderEpochs;
     this.context = context;
     this.receivers = receivers;
     this.sender = sender;
     this.buffer = buffer;
     this.hotSets = new BackfillHotSets(context.getTopology(), context.getId().index(), history);
-    this.reader = new BackfillReader(input, context.getSettings(), context::requestStep);
+    this.reader =
+        new BackfillReader(
+            input, context.getSettings(), limits.maxInputBytes(), context::requestStep);
     this.liveStartOffset = sender.getEndOffset();
     this.refillNanos = context.getNanos() + context.getSettings().refillDelayNanos();
   }
@@ -99,7 +117,22 @@ final class Backfill {
   long step(long nowNanos) {
     long deadlineNanos = pieces.isEmpty() ? maybeStartPiece(nowNanos) : Clock.NEVER;
     readAhead();
+    reportMemory();
     return deadlineNanos;
+  }
+
+  /** Replaces a reservation by what the pieces hold. */
+  private void reportMemory() {
+    long memoryBytes = pinnedBytes;
+    for (Piece piece : pieces) {
+      memoryBytes += piece.memoryBytes;
+    }
+    memory.setUsedBytes(memoryBytes);
+  }
+
+  private boolean tryReservePiece() {
+    reportMemory();
+    return memory.tryReserve(limits.maxInputBytes() + limits.getWorkingBytes());
   }
 
   private long maybeStartPiece(long nowNanos) {
@@ -107,9 +140,13 @@ final class Backfill {
       return pieceExpiryNanos;
     }
     buffer.pinRange(0, 0);
+    pinnedBytes = 0;
     long waitedOffset = findWaitedOffset();
     long offset = waitedOffset != NONE ? waitedOffset : findRefillOffset(nowNanos);
     if (offset != NONE) {
+      if (!tryReservePiece()) {
+        return nowNanos + context.getSettings().retryIntervalNanos();
+      }
       readPiece(offset, waitedOffset != NONE, failure -> refuseReceivers(offset, failure));
       return Clock.NEVER;
     }
@@ -121,7 +158,7 @@ final class Backfill {
 
   void close() {
     reader.close();
-    idleBuilders.clear();
+
     releasePermits(0);
   }
 
@@ -178,7 +215,7 @@ final class Backfill {
 
   /** Starts the pieces after the last one, while the lowest waiting receiver needs the first. */
   private void readAhead() {
-    while (canReadAhead() && acquirePermits(pieces.size())) {
+    while (canReadAhead() && acquirePermits(pieces.size()) && tryReservePiece()) {
       Piece last = pieces.getLast();
       // A read that fails here fails again once a receiver waits for its offset.
       if (!readPiece(last.toOffset, true, failure -> last.hasSuccessor = false)) {
@@ -219,9 +256,10 @@ final class Backfill {
         Math.min(
             hotSets.findPieceLimit(fromOffset),
             buffer.findNextBatchStart(fromOffset, sender.getEndOffset()));
+    long endOffset = Math.min(gapEnd, gaps.skipOmitted(fromOffset) + maxPieceOffsets);
     List<RecordBatch> records;
     try {
-      records = reader.pollPiece(readOffset, gapEnd);
+      records = reader.pollPiece(readOffset, endOffset);
     } catch (PermanentFailureException failure) {
       onReadFailure.accept(failure);
       return false;
@@ -230,7 +268,7 @@ final class Backfill {
     if (records.isEmpty()) {
       return false;
     }
-    long toOffset = Math.min(records.get(records.size() - 1).toOffset(), gapEnd);
+    long toOffset = Math.min(records.get(records.size() - 1).toOffset(), endOffset);
     derivePiece(
         records,
         new Piece(fromOffset, toOffset, fromOffset < toOffset && toOffset < gapEnd),
@@ -261,27 +299,38 @@ final class Backfill {
   private void derivePiece(List<RecordBatch> records, Piece piece, boolean isWaitedFor) {
     long fromOffset = piece.fromOffset;
     long toOffset = piece.toOffset;
-    BatchBuilder pieceBuilder =
-        idleBuilders.isEmpty()
-            ? new BatchBuilder(context.getTopology(), context.getId().index())
-            : idleBuilders.removeLast();
-    pieceBuilder.setRules(PartitionRules.of(context.getTopology(), context.getId().index()));
+    BatchBuilder pieceBuilder = new BatchBuilder(context.getTopology(), context.getId().index());
     hotSets.preparePiece(pieceBuilder, fromOffset, toOffset);
-    long previousRecordCount = pieceBuilder.getRecordCount();
+
     LongSortedSet cuts = listCursorsBetween(fromOffset, toOffset);
-    cuts.add(Math.min(fromOffset, toOffset));
+
     cuts.add(toOffset);
-    int maxBatchDeltas = context.getSettings().maxBatchDeltas();
+    piece.memoryBytes = reader.getPieceBytes() + limits.getWorkingBytes();
     pieces.add(piece);
     context.computeInBackground(
-        () -> BatchCutter.buildBatches(pieceBuilder, records, cuts, maxBatchDeltas),
+        () -> {
+          BatchCutter.observeRecords(pieceBuilder, records, Math.min(fromOffset, toOffset), limits);
+          return BatchCutter.buildBatches(pieceBuilder, records, cuts, limits);
+        },
         batches -> {
           piece.batches = batches;
-          backfilledRecordCount +=
-              isWaitedFor ? pieceBuilder.getRecordCount() - previousRecordCount : 0;
-          idleBuilders.add(pieceBuilder);
+          piece.memoryBytes = DeltaBatch.sumMemoryBytes(batches);
+          backfilledRecordCount += isWaitedFor ? pieceBuilder.getRecordCount() : 0;
+          recordPieceEnd(piece, pieceBuilder.getPosition());
           bufferDerivedPieces();
         });
+  }
+
+  /** A piece that has stopped early leaves a gap in the buffer, which a later piece fills. */
+  private void recordPieceEnd(Piece piece, long endOffset) {
+    if (endOffset < piece.toOffset) {
+      piece.toOffset = endOffset;
+      piece.hasSuccessor = false;
+      maxPieceOffsets = endOffset - piece.fromOffset;
+      hotSets.truncatePiece(endOffset);
+    } else {
+      maxPieceOffsets = Math.min(Integer.MAX_VALUE, 2 * maxPieceOffsets);
+    }
   }
 
   private void bufferDerivedPieces() {
@@ -293,9 +342,8 @@ final class Backfill {
       pieceToOffset = piece.toOffset;
       pieceExpiryNanos = context.getNanos() + context.getSettings().activityTimeoutNanos();
       buffer.pinRange(pieceFromOffset, pieceToOffset);
-      piece.batches.stream()
-          .filter(batch -> batch.fromOffset() >= pieceFromOffset)
-          .forEach(buffer::addBatch);
+      pinnedBytes = piece.memoryBytes;
+      piece.batches.forEach(buffer::addBatch);
     }
   }
 

@@ -92,6 +92,13 @@ final class BackfillHotSets {
   }
 
   /**
+   * Records that a piece has stopped at {@code toOffset}, before the end that it was prepared for.
+   */
+  void truncatePiece(long toOffset) {
+    detectorToOffset = toOffset;
+  }
+
+  /**
    * Returns the first offset that can be routed with only the records from {@code readOffset} on.
    */
   long findFirstRoutableOffset(long readOffset) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads ranges of a partition that mostly ascend, and keeps one Kafka reader open across them. */
 final class BackfillReader {
   /** One fetch of compressed records can expand to gigabytes. */
-  private final int maxPieceBytes;
+  private final long maxPieceBytes;
 
   private final InputPartition input;
   private final int maxPieceOffsets;
@@ -20,11 +20,13 @@ final class BackfillReader {
   private @Nullable RecordReader reader;
   private @Nullable RecordBatch lastBatch;
   private long nextOffset;
+  private long pieceBytes;
 
-  BackfillReader(InputPartition input, TaskSettings settings, Runnable onAvailable) {
+  BackfillReader(
+      InputPartition input, TaskSettings settings, long maxPieceBytes, Runnable onAvailable) {
     this.input = input;
     this.maxPieceOffsets = settings.backfillRecords();
-    this.maxPieceBytes = settings.getMaxDecodingJobBytes();
+    this.maxPieceBytes = maxPieceBytes;
     this.onAvailable = onAvailable;
   }
 
@@ -37,16 +39,17 @@ final class BackfillReader {
   List<RecordBatch> pollPiece(long fromOffset, long endOffset) {
     List<RecordBatch> batches = new ArrayList<>();
     long stopOffset = Math.min(endOffset, fromOffset + maxPieceOffsets);
-    long sizeBytes = 0;
+    pieceBytes = 0;
     try {
-      for (long offset = fromOffset; offset < stopOffset && sizeBytes < maxPieceBytes; ) {
+      for (long offset = fromOffset; offset < stopOffset && pieceBytes < maxPieceBytes; ) {
         RecordBatch batch = pollBatch(offset);
         if (batch == null) {
           break;
         }
+        pieceBytes +=
+            batch.computeMemoryBytes(batches.isEmpty() ? null : batches.get(batches.size() - 1));
         batches.add(batch);
         offset = batch.toOffset();
-        sizeBytes += batch.computeValueBytes();
       }
     } catch (PermanentFailureException failure) {
       if (batches.isEmpty()) {
@@ -88,6 +91,11 @@ final class BackfillReader {
       }
       throw failure;
     }
+  }
+
+  /** Returns the heap that the batches of the last {@link #pollPiece} take. */
+  long getPieceBytes() {
+    return pieceBytes;
   }
 
   void close() {

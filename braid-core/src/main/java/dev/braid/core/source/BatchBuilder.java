@@ -24,7 +24,7 @@ import java.util.Arrays;
  */
 final class BatchBuilder implements DeltaConsumer {
   /** G1 rounds an array of 512 KiB or more up to whole regions, which no budget would count. */
-  private static final int MAX_BATCH_BYTES = 400 << 10;
+  static final int DEFAULT_MAX_BATCH_BYTES = 400 << 10;
 
   private final int partition;
   private final int blockSize;
@@ -50,6 +50,8 @@ final class BatchBuilder implements DeltaConsumer {
   private long position;
   private long recordCount;
   private int sizeBytes;
+  private int maxBatchBytes = DEFAULT_MAX_BATCH_BYTES;
+  private int maxRecordBytes;
   private HotSet hotSet;
   private int candidate;
   private int sampleBit;
@@ -95,6 +97,23 @@ final class BatchBuilder implements DeltaConsumer {
     rules = newRules;
   }
 
+  void setMaxBatchBytes(int byteCount) {
+    maxBatchBytes = byteCount;
+  }
+
+  /** Returns the size of the tables and buffers, which keep their capacity from batch to batch. */
+  long getMemoryBytes() {
+    // The evaluator's buffers double until they fit the texts of the longest record.
+    long memoryBytes =
+        sectionBytes.getArray().length
+            + 2L * maxRecordBytes
+            + (long) Long.BYTES * sampledTimestamps.length;
+    for (int view = 0; view < combiners.length; view++) {
+      memoryBytes += combiners[view].getMemoryBytes() + groups[view].getMemoryBytes();
+    }
+    return memoryBytes;
+  }
+
   /** Returns the first offset that has not been added. */
   long getPosition() {
     return position;
@@ -115,7 +134,7 @@ final class BatchBuilder implements DeltaConsumer {
     for (Combiner combiner : combiners) {
       deltaCount += combiner.getDeltaCount();
     }
-    return deltaCount >= maxDeltaCount || sizeBytes >= MAX_BATCH_BYTES;
+    return deltaCount >= maxDeltaCount || sizeBytes >= maxBatchBytes;
   }
 
   /**
@@ -160,7 +179,8 @@ final class BatchBuilder implements DeltaConsumer {
     int sampleCount = 0;
     int index = fromIndex;
     try {
-      for (; index < toIndex && sizeBytes < MAX_BATCH_BYTES; index++) {
+      for (; index < toIndex && sizeBytes < maxBatchBytes; index++) {
+        maxRecordBytes = Math.max(maxRecordBytes, records.valueLengths()[index]);
         sampleBit = observer.computeSampleBit(offsets[index]);
         sampledTimestamps[sampleCount] = timestamps[index];
         sampleCount += sampleBit;
@@ -188,9 +208,16 @@ final class BatchBuilder implements DeltaConsumer {
   @Override
   public void acceptDelta(
       int view, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
-    if (groups[view].addDelta(key, offset, length, delta, blobs, sampleBit)) {
+    if (usesPanes(view)) {
+      sizeBytes += isInGap ? 0 : combiners[view].addPaneDelta(key, offset, length, delta, blobs);
+    } else if (groups[view].addDelta(key, offset, length, delta, blobs, sampleBit)) {
       combineGroup(view);
     }
+  }
+
+  @Override
+  public boolean usesPanes(int view) {
+    return combiners[view].hasPanes();
   }
 
   private void combineGroup(int view) {

@@ -3,7 +3,6 @@ package dev.braid.core.source;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.JobTopology;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,25 +18,39 @@ public final class ChunkDecoder {
    *
    * @param observer has the hot sets and the rejected records of those offsets
    */
-  public record Chunk(List<DeltaBatch> batches, PartitionObserver observer, long recordCount) {}
+  public record Chunk(List<DeltaBatch> batches, PartitionObserver observer, long recordCount) {
+    long getEndOffset() {
+      return batches.get(batches.size() - 1).toOffset();
+    }
+  }
 
   private final JobTopology topology;
   private final int partition;
-  private final int maxBatchDeltas;
+  private final DecodingLimits limits;
   private final BatchBuilder builder;
   private PartitionObserver observer;
   private long fromOffset;
 
+  /** Creates a decoder without a limit on a chunk's output. */
   public ChunkDecoder(JobTopology topology, int partition, int maxBatchDeltas) {
+    this(
+        topology,
+        partition,
+        new DecodingLimits(
+            maxBatchDeltas, BatchBuilder.DEFAULT_MAX_BATCH_BYTES, Long.MAX_VALUE, Long.MAX_VALUE));
+  }
+
+  ChunkDecoder(JobTopology topology, int partition, DecodingLimits limits) {
     this.topology = topology;
     this.partition = partition;
-    this.maxBatchDeltas = maxBatchDeltas;
+    this.limits = limits;
     this.observer = new PartitionObserver(topology, partition, 0);
     this.builder = new BatchBuilder(topology, partition, observer, 0);
   }
 
   /**
    * Decodes from {@code chunkOffset} to the last of {@code cuts}, at each of which a batch ends.
+   * The chunk ends earlier if it exceeds the output limit.
    *
    * @param records cover the chunk and the block before it, which lies wholly within the job's
    *     input
@@ -52,12 +65,15 @@ public final class ChunkDecoder {
             .filter(batch -> batch.fromOffset() < chunkOffset)
             .map(batch -> selectSample(batch, sampleOffset))
             .toList();
-    BatchCutter.buildBatches(
-        builder, sample, LongSortedSets.singleton(chunkOffset), maxBatchDeltas);
+    BatchCutter.observeRecords(builder, sample, chunkOffset, limits);
     observer.clearRejections();
     long previousRecordCount = builder.getRecordCount();
-    List<DeltaBatch> batches = BatchCutter.buildBatches(builder, records, cuts, maxBatchDeltas);
+    List<DeltaBatch> batches = BatchCutter.buildBatches(builder, records, cuts, limits);
     return new Chunk(batches, observer, builder.getRecordCount() - previousRecordCount);
+  }
+
+  long getMemoryBytes() {
+    return builder.getMemoryBytes();
   }
 
   private RecordBatch selectSample(RecordBatch batch, long sampleOffset) {

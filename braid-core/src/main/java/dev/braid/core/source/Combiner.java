@@ -6,6 +6,8 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.plan.WindowPlan;
+import dev.braid.core.record.PaneTable;
 import dev.braid.core.routing.HotSet;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.state.table.BlobTable;
@@ -14,6 +16,8 @@ import dev.braid.state.table.RowTable;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Merges one view's deltas by key and receiver, and writes them grouped by receiver. */
 final class Combiner {
@@ -35,6 +39,11 @@ final class Combiner {
   private final int[] order = new int[DeltaGroup.CAPACITY];
   private final ByteWriter entries = new ByteWriter(0);
 
+  private final IntArrayList entryStarts = new IntArrayList();
+
+  /** Takes the deltas in place of {@link #table} if the view {@link #usesPanes}. */
+  private final @Nullable PaneTable panes;
+
   /** The rows of one receiver form a linked list. */
   private final Int2IntOpenHashMap firstRows = new Int2IntOpenHashMap();
 
@@ -50,7 +59,35 @@ final class Combiner {
     this.table = new RowTable(width);
     this.blobTable = new BlobTable(layout.getBlobCount());
     this.blobBuffer = Blobs.createBlobs(layout.getBlobCount());
+    WindowPlan window = topology.plan().views().get(view).window();
+    this.panes = window != null && usesPanes(topology, view) ? new PaneTable(layout, window) : null;
     firstRows.defaultReturnValue(END_OF_LIST);
+  }
+
+  /**
+   * Returns whether each event is in so many windows that none can exceed the share of a hot key
+   * (R8). All deltas then go to their owners, so combining by pane does not change the routing
+   * (R1).
+   */
+  static boolean usesPanes(JobTopology topology, int view) {
+    WindowPlan window = topology.plan().views().get(view).window();
+    return window != null
+        && window.countWindowsPerEvent() * topology.hotKeyPolicy().thresholdPercent() >= 100;
+  }
+
+  boolean hasPanes() {
+    return panes != null;
+  }
+
+  long getMemoryBytes() {
+    long intCount =
+        order.length + (long) nextRows.elements().length + entryStarts.elements().length;
+    return table.getMemoryBytes()
+        + blobTable.getMemoryBytes()
+        + entries.getArray().length
+        + Integer.BYTES * intCount
+        + (long) Long.BYTES * rowHashes.length
+        + (panes == null ? 0 : panes.getMemoryBytes());
   }
 
   int getDeltaCount() {
@@ -62,6 +99,7 @@ final class Combiner {
    * the others for their owners. Returns about the bytes that this adds to the batch.
    */
   int addDeltas(DeltaGroup group, HotSet hotSet, int candidate) {
+
     // The table compares the upper half of hashes, so this gives a key one row for each receiver.
     hotSet.offsetHotHashes(view, group.hashes, group.deltaCount, (candidate + 1L) << 32, rowHashes);
     table.prefetchKeys(rowHashes, group.deltaCount, order);
@@ -81,14 +119,33 @@ final class Combiner {
     if (row == nextRows.size()) {
       int owner = router.getOwnerIndex(key, offset, length);
       boolean isHot = rowHashes[index] != group.hashes[index];
-      nextRows.add(
-          firstRows.put(isHot ? findCandidate(owner, candidate) : firstOwner + owner, row));
+      linkNextRow(isHot ? findCandidate(owner, candidate) : firstOwner + owner);
       sizeBytes = length + ENCODED_WORD_BYTES * width;
     }
     layout.merge(table.getWords(), table.getValueOffset(row), group.words, index * width);
     return blobBuffer.length == 0
         ? sizeBytes
         : sizeBytes + blobTable.mergeRow(row, group.blobs[index], layout);
+  }
+
+  /**
+   * Adds the delta of a record's latest window. Returns about the bytes that this adds to the
+   * batch.
+   */
+  int addPaneDelta(byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
+    PaneTable target = Objects.requireNonNull(panes);
+    long previousBytes = estimateWindowBytes(target);
+    target.addDelta(key, offset, length, delta, blobs);
+    return (int) (estimateWindowBytes(target) - previousBytes);
+  }
+
+  private long estimateWindowBytes(PaneTable source) {
+    return source.estimateKeyAndBlobBytes()
+        + source.getMaxWindowCount() * ENCODED_WORD_BYTES * width;
+  }
+
+  private void linkNextRow(int receiver) {
+    nextRows.add(firstRows.put(receiver, nextRows.size()));
   }
 
   private int findCandidate(int owner, int candidate) {
@@ -99,26 +156,37 @@ final class Combiner {
   /** Appends one section for each receiver, in ascending order, and empties the combiner. */
   void drainSections(IntArrayList receivers, IntArrayList sectionStarts, ByteWriter bytes) {
     // Encoding in memory order first leaves the random accesses a fifth of the bytes.
-    int[] entryStarts = new int[table.getRowCount() + 1];
     entries.clear();
+    entryStarts.clear();
     for (int row = 0; row < table.getRowCount(); row++) {
+      entryStarts.add(entries.size());
       writeEntry(row);
-      entryStarts[row + 1] = entries.size();
     }
+    if (panes != null) {
+      panes.drainWindows(view, this::writeWindow);
+    }
+    entryStarts.add(entries.size());
+    int[] starts = entryStarts.elements();
     int[] sortedReceivers = firstRows.keySet().toIntArray();
     Arrays.sort(sortedReceivers);
     for (int receiver : sortedReceivers) {
       receivers.add(receiver);
       sectionStarts.add(bytes.size());
       for (int row = firstRows.get(receiver); row != END_OF_LIST; row = nextRows.getInt(row)) {
-        bytes.writeBytes(
-            entries.getArray(), entryStarts[row], entryStarts[row + 1] - entryStarts[row]);
+        bytes.writeBytes(entries.getArray(), starts[row], starts[row + 1] - starts[row]);
       }
     }
     table.clear();
     blobTable.clear();
     firstRows.clear();
     nextRows.clear();
+  }
+
+  private void writeWindow(
+      int unusedView, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
+    linkNextRow(firstOwner + router.getOwnerIndex(key, offset, length));
+    entryStarts.add(entries.size());
+    EntryCodec.writeEntry(entries, key, offset, length, delta, 0, width, blobs);
   }
 
   private void writeEntry(int row) {

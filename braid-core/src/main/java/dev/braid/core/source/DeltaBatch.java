@@ -3,6 +3,7 @@ package dev.braid.core.source;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -54,6 +55,10 @@ public record DeltaBatch(
 
   public long getMemoryBytes() {
     return OVERHEAD_BYTES + bytes.length + 2L * Integer.BYTES * receivers.length;
+  }
+
+  static long sumMemoryBytes(List<DeltaBatch> batches) {
+    return batches.stream().mapToLong(DeltaBatch::getMemoryBytes).sum();
   }
 
   private int getSectionBytes(int section) {

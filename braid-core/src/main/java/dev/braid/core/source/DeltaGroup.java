@@ -56,6 +56,12 @@ final class DeltaGroup {
     return deltaCount == CAPACITY || sizeBytes >= MAX_BYTES;
   }
 
+  long getMemoryBytes() {
+    return keys.getArray().length
+        + (long) Long.BYTES * (hashes.length + words.length + blobs.length)
+        + (long) Integer.BYTES * (sampledIndexes.length + keyOffsets.length);
+  }
+
   void hashKeys() {
     for (int index = 0; index < deltaCount; index++) {
       hashes[index] = KeyHash.hashKey(keys.getArray(), getKeyOffset(index), getKeyLength(index));

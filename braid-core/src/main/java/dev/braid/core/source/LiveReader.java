@@ -1,25 +1,37 @@
 package dev.braid.core.source;
 
+import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.PartitionRules;
 import dev.braid.core.task.TaskContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a partition's next records into batches and passes them to the sender. It decodes them on
  * the event loop, except for those that its {@link ChunkPipeline} has taken.
  */
 final class LiveReader {
+  /** Builders may keep their tables up to this fraction of the area. The rest is for chunks. */
+  private static final double BUILDER_MEMORY_FRACTION = 0.5;
+
   private final TaskContext context;
   private final RecordWindow window;
   private final PartitionObserver observer;
   private final PartitionClocks clocks;
   private final DeltaSender sender;
-  private final BatchBuilder builder;
+  private final DecodingLimits limits;
   private final ChunkBudget chunkBudget;
   private final PartitionGaps gaps;
   private ChunkPipeline chunks;
+  private PartitionRules rules;
+
+  /** Null while the source has released it, which it does between batches when memory is short. */
+  private @Nullable BatchBuilder builder;
+
+  private long builderBytes;
+  private long recordCount;
   private long chunkRecordCount;
   private long nextFlushNanos;
 
@@ -36,9 +48,8 @@ final class LiveReader {
     this.observer = observer;
     this.clocks = clocks;
     this.sender = sender;
-    this.builder =
-        new BatchBuilder(
-            context.getTopology(), context.getId().index(), observer, sender.getEndOffset());
+    this.limits = DecodingLimits.of(context, MemoryArea.DECODING);
+    this.rules = PartitionRules.of(context.getTopology(), context.getId().index());
     this.gaps = new PartitionGaps(context.getTopology(), context.getId().index());
     this.chunkBudget = chunkBudget;
     this.chunks = new ChunkPipeline(context, window, sender, chunkBudget);
@@ -46,11 +57,11 @@ final class LiveReader {
 
   /** Returns the first offset that has not been read. */
   long getPosition() {
-    return builder.getPosition();
+    return builder == null ? sender.getEndOffset() : builder.getPosition();
   }
 
   long getRecordCount() {
-    return builder.getRecordCount() + chunkRecordCount;
+    return recordCount + chunkRecordCount;
   }
 
   long getChunkRecordCount() {
@@ -62,7 +73,7 @@ final class LiveReader {
    * more.
    */
   boolean readRecords(long limit, long nowNanos) {
-    long position = builder.getPosition();
+    long position = getPosition();
     RecordBatch records = position < limit ? window.advanceTo(position) : null;
     if (records == null) {
       return false;
@@ -72,18 +83,24 @@ final class LiveReader {
       return takeChunk(nowNanos);
     }
     long cutOffset = sender.findNextCut(position);
-    builder.addRecords(records, Math.min(cutOffset, limit));
-    clocks.observeRecords(window, position, builder.getPosition(), nowNanos);
-    if (builder.getPosition() == cutOffset
-        || builder.isFull(context.getSettings().maxBatchDeltas())) {
+    BatchBuilder batch = openBuilder();
+    long previousRecordCount = batch.getRecordCount();
+    batch.addRecords(records, Math.min(cutOffset, limit));
+    recordCount += batch.getRecordCount() - previousRecordCount;
+    clocks.observeRecords(window, position, batch.getPosition(), nowNanos);
+    if (batch.getPosition() == cutOffset || batch.isFull(limits.maxBatchDeltas())) {
       flushBatch(nowNanos);
     }
+    setBuilderBytes(batch.getMemoryBytes());
     return true;
   }
 
   /** Takes the stored switch, which lies at or after the position. */
-  void setRules(PartitionRules rules) {
-    builder.setRules(rules);
+  void setRules(PartitionRules newRules) {
+    rules = newRules;
+    if (builder != null) {
+      builder.setRules(rules);
+    }
     // The pipeline's decoders, and the chunks that they have started, would apply the old rules to
     // all offsets.
     chunks.close();
@@ -98,10 +115,14 @@ final class LiveReader {
   /** Sends the open batch if it is due, and returns the time of the next call. */
   long step(long nowNanos) {
     chunks.maybeReleaseDecoders(nowNanos);
-    if (!builder.isEmpty() && nowNanos >= nextFlushNanos) {
+    if (builder != null && window.getMemory().exceedsFraction(BUILDER_MEMORY_FRACTION)) {
+      flushBatch(nowNanos);
+      builder = null;
+      setBuilderBytes(0);
+    } else if (nowNanos >= nextFlushNanos) {
       flushBatch(nowNanos);
     }
-    return builder.isEmpty() ? Clock.NEVER : nextFlushNanos;
+    return builder == null || builder.isEmpty() ? Clock.NEVER : nextFlushNanos;
   }
 
   void close() {
@@ -114,21 +135,42 @@ final class LiveReader {
     if (chunk == null) {
       return false;
     }
-    if (!builder.isEmpty()) {
-      flushBatch(nowNanos);
-    }
+    flushBatch(nowNanos);
+    long position = getPosition();
     int blockSize = context.getTopology().hotKeyPolicy().blockSize();
     chunk.batches().forEach(sender::sendBatch);
-    clocks.observeRecords(window, builder.getPosition(), sender.getEndOffset(), nowNanos);
+    clocks.observeRecords(window, position, sender.getEndOffset(), nowNanos);
     observer.appendBlocks(
-        chunk.observer(), builder.getPosition() / blockSize, sender.getEndOffset() / blockSize);
-    builder.seek(observer, observer.getHistory(), sender.getEndOffset());
+        chunk.observer(), position / blockSize, sender.getEndOffset() / blockSize);
+    if (builder != null) {
+      builder.seek(observer, observer.getHistory(), sender.getEndOffset());
+    }
     chunkRecordCount += chunk.recordCount();
     return true;
   }
 
+  private BatchBuilder openBuilder() {
+    if (builder == null) {
+      builder =
+          new BatchBuilder(
+              context.getTopology(), context.getId().index(), observer, sender.getEndOffset());
+      builder.setRules(rules);
+      builder.setMaxBatchBytes(limits.maxBatchBytes());
+    }
+    return builder;
+  }
+
+  private void setBuilderBytes(long byteCount) {
+    window.getMemory().addBytes(byteCount - builderBytes);
+    builderBytes = byteCount;
+  }
+
+  /** Sends the open batch, if there is one. */
   private void flushBatch(long nowNanos) {
-    nextFlushNanos = context.getCadence().getNextFlushNanos(nowNanos);
-    sender.sendBatch(builder.finishBatch());
+    if (builder != null && !builder.isEmpty()) {
+      nextFlushNanos = context.getCadence().getNextFlushNanos(nowNanos);
+      sender.sendBatch(builder.finishBatch());
+      setBuilderBytes(builder.getMemoryBytes());
+    }
   }
 }

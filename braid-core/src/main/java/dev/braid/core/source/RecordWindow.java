@@ -1,20 +1,30 @@
 package dev.braid.core.source;
 
+import dev.braid.base.memory.PoolAccount;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The batches that a source has polled from its reader and has not passed yet. */
+/**
+ * The batches that a source has polled from its reader and has not passed yet. All but the last,
+ * which the reader accounts for, count toward the source's memory.
+ */
 final class RecordWindow {
+  private record Entry(RecordBatch batch, long memoryBytes) {}
+
   private final RecordReader reader;
   private final LeaderEpochHistory leaderEpochs;
-  private final ArrayDeque<RecordBatch> batches = new ArrayDeque<>(1);
+  private final PoolAccount memory;
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>(1);
   private long endOffset;
 
   /** {@code reader} starts at {@code offset}. */
-  RecordWindow(RecordReader reader, LeaderEpochHistory leaderEpochs, long offset) {
+  RecordWindow(
+      RecordReader reader, LeaderEpochHistory leaderEpochs, long offset, PoolAccount memory) {
+    this.memory = memory;
     this.reader = reader;
     this.leaderEpochs = leaderEpochs;
     this.endOffset = offset;
@@ -29,10 +39,11 @@ final class RecordWindow {
    * available.
    */
   @Nullable RecordBatch advanceTo(long position) {
-    while (!batches.isEmpty() && batches.getFirst().toOffset() <= position) {
-      batches.removeFirst();
+    while (!entries.isEmpty() && entries.getFirst().batch().toOffset() <= position) {
+      long memoryBytes = entries.removeFirst().memoryBytes();
+      memory.addBytes(entries.isEmpty() ? 0 : -memoryBytes);
     }
-    return batches.isEmpty() ? pollBatch() : batches.getFirst();
+    return entries.isEmpty() ? pollBatch() : entries.getFirst().batch();
   }
 
   /** Appends the reader's next batch and returns it, or returns null if none is available. */
@@ -40,7 +51,10 @@ final class RecordWindow {
     RecordBatch batch = reader.pollBatch();
     if (batch != null) {
       leaderEpochs.appendBatch(batch);
-      batches.add(batch);
+      Entry previous = entries.peekLast();
+      memory.addBytes(previous == null ? 0 : previous.memoryBytes());
+      entries.add(
+          new Entry(batch, batch.computeMemoryBytes(previous == null ? null : previous.batch())));
       endOffset = batch.toOffset();
     }
     return batch;
@@ -48,12 +62,27 @@ final class RecordWindow {
 
   /** Returns the batches that overlap {@code [fromOffset, toOffset)}. */
   List<RecordBatch> listBatches(long fromOffset, long toOffset) {
-    return batches.stream()
-        .filter(batch -> batch.toOffset() > fromOffset && batch.fromOffset() < toOffset)
-        .toList();
+    return streamEntries(fromOffset, toOffset).map(Entry::batch).toList();
+  }
+
+  /** Returns the heap that those batches take. */
+  long sumMemoryBytes(long fromOffset, long toOffset) {
+    return streamEntries(fromOffset, toOffset).mapToLong(Entry::memoryBytes).sum();
+  }
+
+  /** Returns the account of the source's decoding. */
+  PoolAccount getMemory() {
+    return memory;
   }
 
   void close() {
     reader.close();
+  }
+
+  private Stream<Entry> streamEntries(long fromOffset, long toOffset) {
+    return entries.stream()
+        .filter(
+            entry ->
+                entry.batch().toOffset() > fromOffset && entry.batch().fromOffset() < toOffset);
   }
 }

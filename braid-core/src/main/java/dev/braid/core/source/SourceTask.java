@@ -139,7 +139,8 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     this.reader =
         new LiveReader(
             context,
-            new RecordWindow(records, leaderEpochs, position),
+            new RecordWindow(
+                records, leaderEpochs, position, context.openMemoryAccount(MemoryArea.DECODING)),
             observer,
             clocks,
             sender,

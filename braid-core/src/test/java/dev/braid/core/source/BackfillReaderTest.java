@@ -26,7 +26,10 @@ class BackfillReaderTest {
 
   private static List<RecordBatch> pollPiece(int valueBytes) {
     return new BackfillReader(
-            new EndlessPartition(new byte[valueBytes]), TaskSettings.DEFAULT, () -> {})
+            new EndlessPartition(new byte[valueBytes]),
+            TaskSettings.DEFAULT,
+            TaskSettings.DEFAULT.getMaxDecodingJobBytes(),
+            () -> {})
         .pollPiece(0, Long.MAX_VALUE);
   }
 

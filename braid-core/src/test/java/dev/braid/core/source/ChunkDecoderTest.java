@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,7 +24,9 @@ class ChunkDecoderTest {
       SampleTopologies.createTopology(Parallelism.ofAggregateCount(8), 4, 4);
   private static final int BLOCK_SIZE = TOPOLOGY.hotKeyPolicy().blockSize();
   private static final int END_OFFSET = 20 * BLOCK_SIZE;
-  private static final int MAX_BATCH_DELTAS = 1 << 20;
+  private static final DecodingLimits LIMITS =
+      new DecodingLimits(
+          1 << 20, BatchBuilder.DEFAULT_MAX_BATCH_BYTES, Long.MAX_VALUE, Long.MAX_VALUE);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -34,17 +37,16 @@ class ChunkDecoderTest {
     PartitionObserver observer = new PartitionObserver(TOPOLOGY, 0, 0);
     BatchBuilder sequential = new BatchBuilder(TOPOLOGY, 0, expectedObserver, 0);
     LongSortedSet firstBlockEnd = LongSortedSets.singleton(BLOCK_SIZE);
-    BatchCutter.buildBatches(sequential, records, firstBlockEnd, MAX_BATCH_DELTAS);
+    BatchCutter.buildBatches(sequential, records, firstBlockEnd, LIMITS);
     BatchCutter.buildBatches(
-        new BatchBuilder(TOPOLOGY, 0, observer, 0), records, firstBlockEnd, MAX_BATCH_DELTAS);
-    ChunkDecoder decoder = new ChunkDecoder(TOPOLOGY, 0, MAX_BATCH_DELTAS);
+        new BatchBuilder(TOPOLOGY, 0, observer, 0), records, firstBlockEnd, LIMITS);
+    ChunkDecoder decoder = new ChunkDecoder(TOPOLOGY, 0, LIMITS);
 
     for (long from = BLOCK_SIZE; from < END_OFFSET; from = sequential.getPosition()) {
       long to = Math.min(END_OFFSET, from + BLOCK_SIZE * random.nextLong(1, 5));
       LongSortedSet cuts = new LongRBTreeSet(new long[] {random.nextLong(from + 1, to), to});
       long previousRecordCount = sequential.getRecordCount();
-      List<DeltaBatch> expected =
-          BatchCutter.buildBatches(sequential, records, cuts, MAX_BATCH_DELTAS);
+      List<DeltaBatch> expected = BatchCutter.buildBatches(sequential, records, cuts, LIMITS);
 
       ChunkDecoder.Chunk chunk = decoder.decodeChunk(records, from, cuts);
       observer.appendBlocks(chunk.observer(), from / BLOCK_SIZE, to / BLOCK_SIZE);
@@ -53,6 +55,20 @@ class ChunkDecoderTest {
       assertThat(chunk.recordCount()).isEqualTo(sequential.getRecordCount() - previousRecordCount);
       assertThat(captureMetadata(observer)).isEqualTo(captureMetadata(expectedObserver));
     }
+  }
+
+  @Test
+  void chunkEndsWithTheBatchThatExceedsTheOutputLimit() {
+    DecodingLimits limits = new DecodingLimits(1 << 20, 500, Long.MAX_VALUE, 5000);
+    ChunkDecoder.Chunk chunk =
+        new ChunkDecoder(TOPOLOGY, 0, limits)
+            .decodeChunk(
+                createRecords(new Random(1)), BLOCK_SIZE, LongSortedSets.singleton(END_OFFSET));
+    List<DeltaBatch> batches = chunk.batches();
+    assertThat(chunk.getEndOffset()).isLessThan(END_OFFSET);
+    assertThat(DeltaBatch.sumMemoryBytes(batches)).isGreaterThan(5000);
+    assertThat(DeltaBatch.sumMemoryBytes(batches.subList(0, batches.size() - 1)))
+        .isLessThanOrEqualTo(5000);
   }
 
   private static byte[] captureMetadata(PartitionObserver observer) {

@@ -113,6 +113,11 @@ public final class RowTable {
     return (int) words[row * rowWords + LOCATION_WORD];
   }
 
+  /** Returns the size of the allocated arrays. */
+  public long getMemoryBytes() {
+    return Long.BYTES * ((long) buckets.length + words.length) + keys.getArray().length;
+  }
+
   /** Removes all rows and keeps the capacity. */
   public void clear() {
     if (rowCount > 0) {

@@ -1,0 +1,60 @@
+package dev.braid.core.source;
+
+import dev.braid.base.memory.MemoryArea;
+import dev.braid.base.memory.MemoryBudget;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.task.TaskContext;
+import dev.braid.core.task.TaskSettings;
+import java.util.stream.IntStream;
+
+/**
+ * The bounds of a batch and of one background job, which is a chunk or a piece of a backfill. They
+ * decide only where batches end, so workers may differ in them.
+ *
+ * @param maxInputBytes a job takes no further records once those that it has occupy this much
+ * @param maxOutputBytes a job starts no further batch once those that it has occupy this much
+ */
+record DecodingLimits(
+    int maxBatchDeltas, int maxBatchBytes, long maxInputBytes, long maxOutputBytes) {
+  /** A job's records take at most this fraction of its area, so that a few jobs fit. */
+  private static final int INPUT_DIVISOR = 6;
+
+  private static final int OUTPUT_FRAME_COUNT = 4;
+
+  /** A larger batch combines the panes of more groups, each of which can expand to 40 KB. */
+  private static final int PANE_BATCH_DIVISOR = 8;
+
+  private static final int MAX_PANE_BATCH_BYTES = 8 << 20;
+
+  /** The hash tables for a batch with the default number of deltas. */
+  private static final int COMBINER_TABLE_BYTES = 2 << 20;
+
+  /** A builder has two buffers for a batch's bytes, and each may have doubled. */
+  private static final int BUFFER_BYTES_PER_BATCH_BYTE = 4;
+
+  static DecodingLimits of(TaskContext context, MemoryArea area) {
+    TaskSettings settings = context.getSettings();
+    MemoryBudget memory = context.getServices().memory();
+    JobTopology topology = context.getTopology();
+    boolean usesPanes =
+        IntStream.range(0, topology.plan().views().size())
+            .anyMatch(view -> Combiner.usesPanes(topology, view));
+    long paneBatchBytes =
+        Math.min(
+            MAX_PANE_BATCH_BYTES, memory.getLimitBytes(MemoryArea.DECODING) / PANE_BATCH_DIVISOR);
+    long inputBytes =
+        Math.min(settings.getMaxDecodingJobBytes(), memory.getLimitBytes(area) / INPUT_DIVISOR);
+    return new DecodingLimits(
+        settings.maxBatchDeltas(),
+        (int) Math.max(BatchBuilder.DEFAULT_MAX_BATCH_BYTES, usesPanes ? paneBatchBytes : 0),
+        inputBytes,
+        Math.min(inputBytes / 2, (long) OUTPUT_FRAME_COUNT * settings.maxFrameBytes()));
+  }
+
+  /** Returns what a running job needs beside its records: its builder and its output. */
+  long getWorkingBytes() {
+    return maxOutputBytes
+        + COMBINER_TABLE_BYTES
+        + (long) BUFFER_BYTES_PER_BATCH_BYTE * maxBatchBytes;
+  }
+}
