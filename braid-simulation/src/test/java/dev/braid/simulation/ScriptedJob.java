@@ -59,6 +59,8 @@ final class ScriptedJob {
     long bufferBudgetBytes = 64 << 20;
     int maxFetchOffsetCount = 30;
     int sinkTaskCount = 2;
+    int resultPartitionCount = 2;
+    int maxFrameBytes = TaskSettings.DEFAULT.maxFrameBytes();
     int spillRowCount = TaskSettings.DEFAULT.spillRowCount();
     int maxHotSetCount = TaskSettings.DEFAULT.maxHotSetCount();
     double maxClockDrift;
@@ -349,7 +351,7 @@ final class ScriptedJob {
             new TaskSettings(
                 task.flushIntervalNanos(),
                 task.maxBatchDeltas(),
-                task.maxFrameBytes(),
+                options.maxFrameBytes,
                 options.creditBytes,
                 task.progressIntervalNanos(),
                 task.statusIntervalNanos(),
@@ -377,7 +379,7 @@ final class ScriptedJob {
             0,
             new Parallelism(2, 2, 2),
             new HotKeyPolicy(BLOCK_SIZE, 1, 30, 3),
-            2,
+            options.resultPartitionCount,
             options.sinkTaskCount);
     return new Scenario(
         new ClusterShape(8, 1, 2, 3, options.maxClockDrift),

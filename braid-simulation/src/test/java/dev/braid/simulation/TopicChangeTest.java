@@ -135,9 +135,12 @@ class TopicChangeTest {
   @Test
   void sinkStopsWhenItsTopicIsRecreatedAndReadsGoOn() {
     ScriptedJob job = new ScriptedJob();
+    TaskId idleSink = new TaskId(job.sink.kind(), 0, 1 - job.sink.index());
+    job.simulation.getCheckers().getTaskFailure().permitFailures(idleSink::equals);
     job.simulation.getKafka().recreateResultTopics();
     job.produceKeyEvents(1);
     assertFails(job, job.sink, "the topic was recreated");
+    assertFails(job, idleSink, "the topic was recreated");
     job.produceKeyEvents(1);
     job.readUntilKeyIsCurrent();
   }

@@ -1,5 +1,7 @@
 package dev.braid.state;
 
+import dev.braid.state.store.DiskCache;
+
 /** Opens the stores of the tasks on one event loop. */
 public interface TaskStoreOpener {
   /**
@@ -10,4 +12,7 @@ public interface TaskStoreOpener {
 
   /** Returns an idle preloader. It ignores the epoch of {@code specification}. */
   StatePreloader openPreloader(StoreSpecification specification, Runnable requestStep);
+
+  /** Returns the worker's disk cache, which also holds the temporary files of tasks. */
+  DiskCache getDiskCache();
 }

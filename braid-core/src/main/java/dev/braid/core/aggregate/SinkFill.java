@@ -78,12 +78,6 @@ final class SinkFill {
     return position == RowPage.END;
   }
 
-  /** Ends the fill, because all rows are about to be sent for another reason. */
-  void skipRemainingRows() {
-    position = RowPage.END;
-    read = null;
-  }
-
   boolean hasReached(byte[] key, int offset, int length) {
     return isFinished() || KeyHash.hashKey(key, offset, length) < position;
   }

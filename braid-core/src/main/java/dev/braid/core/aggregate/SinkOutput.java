@@ -2,15 +2,20 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.memory.MemoryArea;
+import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.KeyTime;
@@ -21,13 +26,21 @@ import java.util.BitSet;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An owner's edges to the tasks of one sink, and their part of its checkpoint (R10). */
 final class SinkOutput implements UnconfirmedRows.Table {
   /** The mean key length covers about this many rows. */
   private static final int KEY_SAMPLE_COUNT = 64;
+
+  /**
+   * A queue of this many times {@code spillRowCount} spills even if its sink takes rows and memory
+   * is free. That bounds the keys that each checkpoint lists.
+   */
+  private static final int MAX_QUEUE_FACTOR = 4;
+
+  /** The frames that a sink task holds of all its owners take at most this many size limits. */
+  private static final int MAX_FRAME_COUNT_PER_SINK = 8;
 
   private final TaskContext context;
   private final TaskStore store;
@@ -39,6 +52,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private final UnconfirmedRows rows;
   private final SpilledRows spilledRows;
   private final @Nullable SinkFill fill;
+  private final PoolAccount memory;
   private final long stallTimeoutNanos;
 
   /** The edges whose changed rows are spilled, and the ones that can take spilled rows back. */
@@ -73,9 +87,11 @@ final class SinkOutput implements UnconfirmedRows.Table {
     this.sender =
         new RowSender(context, context.getRouter().listSinkTasks(sink, context.getId()), this);
     this.rows = sender.getRows();
+    this.memory = context.openMemoryAccount(MemoryArea.SINKS);
+    sender.setMaxFrameBytes(computeMaxFrameBytes());
     this.spilledRows =
         new SpilledRows(
-            table, ownedRows, mark, sender, this::findEdgeIfReached, context.getNanos());
+            table, ownedRows, mark, sender, this::findEdgeIfReached, context.getServices().clock());
     int commitIntervalMillis =
         context.getTopology().plan().sinks().get(sink).commitIntervalMillis();
     this.stallTimeoutNanos =
@@ -88,8 +104,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
         restoreEdge(edge, metadata.get());
       } else {
         int[] partitions = topic.listPartitions(sender.getReceiver(edge).index());
-        rows.raiseConfirmedOffsets(
-            edge, Arrays.stream(partitions).mapToLong(topic.startOffsets()::get).toArray());
+        rows.restoreEdge(
+            edge,
+            Arrays.stream(partitions).mapToLong(topic.startOffsets()::get).toArray(),
+            ResultPosition.NONE);
       }
     }
     this.fill = isAddedLater ? new SinkFill(store, ownedRows, this::addChangedRow, metadata) : null;
@@ -131,12 +149,12 @@ final class SinkOutput implements UnconfirmedRows.Table {
     // A round of wide rows can exceed a frame, so an edge that is still too full takes no more.
     int maxRoundRows =
         spillingEdges.intersects(readyEdges) ? 0 : 1 + context.getSettings().spillRowCount() / 4;
-    boolean isScanning =
-        isPublishing && spilledRows.refillQueues(nowNanos, readyEdges, maxRoundRows);
+    boolean isScanning = isPublishing && spilledRows.refillQueues(readyEdges, maxRoundRows);
     long deadline = isPublishing ? sender.sendRows(nowNanos, 0) : Clock.NEVER;
     if (isPublishing && fill != null) {
       deadline = Math.min(deadline, advanceFill(fill, nowNanos, 1 + spillRowCount / 4));
     }
+    memory.setUsedBytes(computeQueueBytes(countRows()));
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
       boolean isStalled = nowNanos - sender.getReadyNanos(edge) > stallTimeoutNanos;
       boolean isReady = isPublishing && !isStalled;
@@ -145,9 +163,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
       // Each checkpoint copies all unconfirmed keys, so long ones spill before the sink stalls.
       spillingEdges.set(
           edge,
-          store.isOverBudget()
-              ? hasManyRows || !isReady
-              : hasManyRows && (isStalled || keyWeight > 1));
+          isQueueFull(edge, spillRowCount)
+              || (store.isOverBudget()
+                  ? hasManyRows || !isReady
+                  : hasManyRows && (isStalled || keyWeight > 1)));
       readyEdges.set(edge, isReady);
     }
     return isScanning
@@ -186,22 +205,20 @@ final class SinkOutput implements UnconfirmedRows.Table {
     statistics
         .values()
         .merge(TaskMetric.FILLING_SINKS, fill == null || fill.isFinished() ? 0L : 1L, Long::sum);
-    long rowCount = IntStream.range(0, sender.getEdgeCount()).mapToLong(rows::countRows).sum();
-    statistics.values().merge(TaskMetric.UNCONFIRMED_ROWS, rowCount, Long::sum);
+    statistics.values().merge(TaskMetric.UNCONFIRMED_ROWS, countRows(), Long::sum);
     statistics
         .values()
         .merge(TaskMetric.SPILLED_EDGES, (long) rows.getSpilledEdges().cardinality(), Long::sum);
   }
 
   /**
-   * Writes, for each edge, its scan offsets, whether it has spilled rows, and its other unconfirmed
-   * keys.
+   * Writes, for each edge, its {@link StoredSinkEdge} and the unconfirmed keys that are not
+   * spilled.
    */
   void captureMetadata(ByteWriter metadata) {
     ByteWriter key = new ByteWriter();
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
-      metadata.writeSizedWords(rows.computeScanOffsets(edge));
-      metadata.writeBoolean(rows.getSpilledEdges().get(edge));
+      spilledRows.captureEdge(edge).writeTo(metadata);
       metadata.writeVarLong(rows.countRows(edge));
       rows.visitRows(
           edge,
@@ -211,7 +228,6 @@ final class SinkOutput implements UnconfirmedRows.Table {
             metadata.writeSizedBytes(key.getArray(), 0, key.size());
           });
     }
-    spilledRows.handleCapture();
     if (fill != null) {
       fill.captureMetadata(metadata);
     }
@@ -229,15 +245,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
     return ownedRows.takeRow(row, mark, spilledRows.getClearedMark(edge), entries);
   }
 
-  /** Sends all rows of the edge again if they were confirmed in a topic that has been replaced. */
   @Override
-  public void handleResultOffsets(int edge, long[] offsets) {
-    if (spilledRows.raiseTopicGeneration(edge, offsets)) {
-      if (fill != null) {
-        fill.skipRemainingRows();
-      }
-      spilledRows.spillAllRows(edge);
-    }
+  public void handleLostRows(int edge, long[] endOffsets) {
+    spilledRows.spillAllRows(edge, JobOffsets.getGeneration(endOffsets[0]));
   }
 
   @Override
@@ -253,6 +263,33 @@ final class SinkOutput implements UnconfirmedRows.Table {
   @Override
   public void prefetchRows(int[] rowNumbers, int from, int to) {
     table.prefetchRows(rowNumbers, from, to);
+  }
+
+  private long countRows() {
+    long rowCount = 0;
+    for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
+      rowCount += rows.countRows(edge);
+    }
+    return rowCount;
+  }
+
+  private boolean isQueueFull(int edge, int spillRowCount) {
+    long rowCount = rows.countRows(edge);
+    return rowCount >= (long) MAX_QUEUE_FACTOR * spillRowCount
+        || (memory.isExceeded()
+            && computeQueueBytes(rowCount) > memory.getShareBytes() / sender.getEdgeCount());
+  }
+
+  /** The store counts the rows themselves. A checkpoint holds two copies of each one's key. */
+  private long computeQueueBytes(long rowCount) {
+    return rowCount * (Integer.BYTES + 2L * recentKeyBytes / KEY_SAMPLE_COUNT);
+  }
+
+  private int computeMaxFrameBytes() {
+    int maxFrameBytes = context.getSettings().maxFrameBytes();
+    int ownerCount =
+        context.getRouter().listSinkSenders(context.getId().stage(), sender.getReceiver(0)).size();
+    return Math.min(maxFrameBytes, 1 + MAX_FRAME_COUNT_PER_SINK * maxFrameBytes / ownerCount);
   }
 
   /** Returns the time of the next call. */
@@ -288,11 +325,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   private void restoreEdge(int edge, ByteReader metadata) {
-    rows.raiseConfirmedOffsets(edge, metadata.readSizedWords());
-    spilledRows.raiseTopicGeneration(edge, rows.computeScanOffsets(edge));
-    if (metadata.readBoolean()) {
-      spilledRows.restoreSpill(edge);
-    }
+    spilledRows.restoreEdge(
+        edge, StoredSinkEdge.readFrom(metadata, Checkpointer.getMetadataVersion(store)));
     for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
       int keyLength = metadata.readVarInt();
       rows.addRow(

@@ -1,26 +1,29 @@
 package dev.braid.core.aggregate;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
-import dev.braid.core.job.JobOffsets;
 import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unconfirmed rows of one sink that are not in memory, so that an outage of the sink fills none
- * (P3).
+ * The unconfirmed rows of one sink that are not in memory, so that a sink that is down or slow
+ * fills none (P3).
  *
  * <p>While an edge spills, a changed row gets a mark in the table in place of a queue entry, and
  * can be evicted like any other. Sending a row clears its mark. Once a checkpoint holds marks and
  * the sink takes rows, a scan of the store finds the marked rows and queues a bounded number for
  * each frame.
  *
- * <p>The value of a cleared mark depends on the generation of the result topic. So replacing the
- * topic marks all rows at once.
+ * <p>The value of a cleared mark depends on the edge's mark generation. So raising the generation
+ * marks all rows at once, without changing any.
  */
 final class SpilledRows {
   /** A mark counts fewer changes than this. */
@@ -37,30 +40,48 @@ final class SpilledRows {
   private final RowSender sender;
   private final UnconfirmedRows rows;
   private final ToIntFunction<byte[]> edgeFinder;
-
-  // An edge's marks move through these four sets in order. Its spill ends when it is in none.
-  private final BitSet markedEdges = new BitSet();
-  private final BitSet capturedEdges = new BitSet();
-  private final BitSet storedEdges = new BitSet();
-  private final BitSet scannedEdges = new BitSet();
+  private final Clock clock;
+  private final EdgeSpill[] spills;
 
   /** Pinned rows that the scan has found, and whose current mark is not known yet. */
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>(0);
-
-  private final long[] topicGenerations;
-
-  /** The edges whose spill includes rows that have never had a mark. */
-  private final BitSet fullySpilledEdges = new BitSet();
 
   private @Nullable KeyScan scan;
   private long roundNanos;
   private int roundRowCount;
   private boolean isHeld;
 
-  /** No checkpoint before this time has a mark that is still set. */
-  private long firstMarkNanos;
-
   private record Candidate(int edge, int row, int weight) {}
+
+  /**
+   * A checkpoint that holds marks of an edge.
+   *
+   * @param laterScanOffsets the scan offsets of the rows that are marked after the capture
+   */
+  private record MarkCheckpoint(long capturedNanos, long[] laterScanOffsets) {}
+
+  /**
+   * An edge's marks are first new, then captured, then stored and then scanned. The spill ends when
+   * no mark is in any of these stages.
+   */
+  private static final class EdgeSpill {
+    boolean hasNewMarks;
+    @Nullable MarkCheckpoint captured;
+    @Nullable MarkCheckpoint stored;
+    @Nullable MarkCheckpoint scanned;
+
+    /** No checkpoint before this time has a mark that is still set. */
+    long firstMarkNanos;
+
+    long markGeneration;
+
+    /** Whether no scan has passed all rows since the mark generation rose. */
+    boolean includesAllRows;
+
+    boolean hasMarks() {
+      return hasNewMarks || captured != null || stored != null || scanned != null;
+    }
+  }
 
   SpilledRows(
       LazyTable table,
@@ -68,36 +89,61 @@ final class SpilledRows {
       int mark,
       RowSender sender,
       ToIntFunction<byte[]> edgeFinder,
-      long nowNanos) {
+      Clock clock) {
     this.table = table;
     this.ownedRows = ownedRows;
     this.mark = mark;
     this.sender = sender;
     this.rows = sender.getRows();
     this.edgeFinder = edgeFinder;
-    this.topicGenerations = new long[sender.getEdgeCount()];
-    this.firstMarkNanos = nowNanos;
+    this.clock = clock;
+    this.spills = new EdgeSpill[sender.getEdgeCount()];
+    Arrays.setAll(spills, edge -> new EdgeSpill());
   }
 
-  /** Returns as how many rows one with a key of {@code keyLength} bytes counts. */
+  /**
+   * Returns how much of a limit on rows one key of {@code keyLength} bytes uses. A short key has
+   * the weight 1.
+   */
   static int computeKeyWeight(int keyLength) {
     return 1 + Math.max(0, keyLength - SHORT_KEY_BYTES) / KEY_BYTES_PER_ROW;
   }
 
-  /** Declares that the restored checkpoint has marks of the edge, of any age. */
-  void restoreSpill(int edge) {
-    rows.beginSpill(edge);
-    storedEdges.set(edge);
-    firstMarkNanos = 0;
+  StoredSinkEdge captureEdge(int edge) {
+    EdgeSpill spill = spills[edge];
+    long[] scanOffsets = rows.computeScanOffsets(edge);
+    if (spill.hasNewMarks) {
+      spill.hasNewMarks = false;
+      spill.captured =
+          new MarkCheckpoint(
+              clock.getNanos(), isHeld ? scanOffsets : rows.getConfirmedOffsets(edge));
+    }
+    return new StoredSinkEdge(
+        scanOffsets,
+        rows.getSpilledEdges().get(edge),
+        spill.includesAllRows,
+        spill.markGeneration,
+        rows.getConfirmedPosition(edge));
+  }
+
+  void restoreEdge(int edge, StoredSinkEdge stored) {
+    EdgeSpill spill = spills[edge];
+    rows.restoreEdge(edge, stored.scanOffsets(), stored.confirmedPosition());
+    spill.markGeneration = stored.markGeneration();
+    spill.includesAllRows = stored.spillIncludesAllRows();
+    if (stored.hasSpilledRows()) {
+      rows.beginSpill(edge);
+      spill.stored = new MarkCheckpoint(0, stored.scanOffsets());
+    }
   }
 
   /**
-   * Treats all edges as spilled until {@link #releaseSpills}, since further unconfirmed rows will
-   * be queued.
+   * Treats all edges as spilled until {@link #releaseSpills}, since further rows will be queued
+   * that an earlier epoch may have sent.
    */
   void holdSpills() {
     isHeld = true;
-    for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
+    for (int edge = 0; edge < spills.length; edge++) {
       rows.beginSpill(edge);
     }
   }
@@ -109,94 +155,128 @@ final class SpilledRows {
     }
   }
 
-  /** Returns whether {@code resultOffsets} are the edge's first ones in a new topic. */
-  boolean raiseTopicGeneration(int edge, long[] resultOffsets) {
-    long previous = topicGenerations[edge];
-    topicGenerations[edge] = Math.max(previous, JobOffsets.getGeneration(resultOffsets[0]));
-    return topicGenerations[edge] > previous;
-  }
-
   long getClearedMark(int edge) {
-    return -topicGenerations[edge] * MARK_RANGE;
+    return -spills[edge].markGeneration * MARK_RANGE;
   }
 
-  void spillAllRows(int edge) {
+  /**
+   * Marks every row of the edge. Checkpoints before version 3 used the result topic's generation as
+   * the mark generation, so the new one exceeds {@code topicGeneration} too.
+   */
+  void spillAllRows(int edge, long topicGeneration) {
+    EdgeSpill spill = spills[edge];
     rows.beginSpill(edge);
-    markedEdges.set(edge);
-    fullySpilledEdges.set(edge);
+    spills[edge] = new EdgeSpill();
+    spills[edge].markGeneration = Math.max(spill.markGeneration, topicGeneration) + 1;
+    spills[edge].hasNewMarks = true;
+    spills[edge].includesAllRows = true;
   }
 
   void spillRow(int edge, byte[] key, int offset, int length) {
     ownedRows.addToMark(mark, 1, key, offset, length);
-    rows.beginSpill(edge);
-    markedEdges.set(edge);
+    if (!rows.getSpilledEdges().get(edge)) {
+      rows.beginSpill(edge);
+      spills[edge].firstMarkNanos = clock.getNanos();
+    }
+    spills[edge].hasNewMarks = true;
   }
 
   /** Returns whether rows for {@code readyEdges} can be found only after another checkpoint. */
   boolean needsCheckpoint(BitSet readyEdges) {
-    return markedEdges.intersects(readyEdges);
-  }
-
-  void handleCapture() {
-    capturedEdges.or(markedEdges);
-    markedEdges.clear();
+    for (int edge = 0; edge < spills.length; edge++) {
+      EdgeSpill spill = spills[edge];
+      if (readyEdges.get(edge) && spill.hasNewMarks && spill.stored == null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void handleConfirmation() {
-    storedEdges.or(capturedEdges);
-    capturedEdges.clear();
+    for (EdgeSpill spill : spills) {
+      if (spill.captured != null) {
+        spill.stored = spill.captured;
+        spill.captured = null;
+      }
+    }
   }
 
   /**
    * Queues spilled rows of {@code readyEdges}, at most {@code maxRoundRows} until each of them can
    * take another frame. Returns whether it needs another call soon.
    */
-  boolean refillQueues(long nowNanos, BitSet readyEdges, int maxRoundRows) {
+  boolean refillQueues(BitSet readyEdges, int maxRoundRows) {
     if (rows.getSpilledEdges().isEmpty()) {
-      firstMarkNanos = nowNanos;
       return false;
     }
     if (scan == null) {
-      if (!storedEdges.intersects(readyEdges)) {
+      if (readyEdges.stream().noneMatch(edge -> spills[edge].stored != null)) {
         return false;
       }
-      scannedEdges.or(storedEdges);
-      storedEdges.clear();
-      fullySpilledEdges.and(rows.getSpilledEdges());
-      scan =
-          fullySpilledEdges.isEmpty()
-              ? ownedRows.scanMarkedKeys(mark, firstMarkNanos)
-              : table.scanAllKeys();
+      scan = startScan();
     }
-    for (int edge : scannedEdges.stream().filter(scanned -> !readyEdges.get(scanned)).toArray()) {
-      scannedEdges.clear(edge);
-      storedEdges.set(edge);
+    for (int edge = 0; edge < spills.length; edge++) {
+      EdgeSpill spill = spills[edge];
+      if (spill.scanned != null && !readyEdges.get(edge)) {
+        spill.stored = Objects.requireNonNullElse(spill.stored, spill.scanned);
+        spill.scanned = null;
+      }
     }
     addCandidates(scan, maxRoundRows);
     resolveCandidates();
-    if (candidates.isEmpty() && (scannedEdges.isEmpty() || scan.isFinished())) {
+    if (candidates.isEmpty() && (streamScannedEdges().findAny().isEmpty() || scan.isFinished())) {
       scan.close();
       scan = null;
-      scannedEdges.clear();
-      endSpills();
+      finishScan();
     }
     return true;
   }
 
+  private KeyScan startScan() {
+    for (EdgeSpill spill : spills) {
+      spill.scanned = spill.stored;
+      spill.stored = null;
+    }
+    if (streamScannedEdges().anyMatch(edge -> spills[edge].includesAllRows)) {
+      return table.scanAllKeys();
+    }
+    return ownedRows.scanMarkedKeys(
+        mark, streamScannedEdges().mapToLong(edge -> spills[edge].firstMarkNanos).min().orElse(0));
+  }
+
+  /**
+   * Every row that was marked before the scanned checkpoint is queued now. An edge that keeps
+   * spilling therefore needs neither older checkpoints nor older result offsets, so a long overload
+   * does not lengthen the scans of the store and of the topic.
+   */
+  private void finishScan() {
+    for (int edge = 0; edge < spills.length; edge++) {
+      EdgeSpill spill = spills[edge];
+      if (spill.scanned != null) {
+        rows.advanceSpill(edge, spill.scanned.laterScanOffsets());
+        spill.firstMarkNanos = spill.scanned.capturedNanos();
+        spill.includesAllRows = false;
+        spill.scanned = null;
+      }
+    }
+    endSpills();
+  }
+
   private void endSpills() {
-    for (int edge = 0; edge < sender.getEdgeCount() && !isHeld; edge++) {
-      if (!markedEdges.get(edge)
-          && !capturedEdges.get(edge)
-          && !storedEdges.get(edge)
-          && !scannedEdges.get(edge)) {
+    for (int edge = 0; edge < spills.length && !isHeld; edge++) {
+      if (!spills[edge].hasMarks()) {
         rows.endSpill(edge);
       }
     }
   }
 
+  private IntStream streamScannedEdges() {
+    return IntStream.range(0, spills.length).filter(edge -> spills[edge].scanned != null);
+  }
+
   private void addCandidates(KeyScan running, int maxRoundRows) {
     long readyNanos =
-        scannedEdges.stream().mapToLong(sender::getReadyNanos).min().orElse(roundNanos);
+        streamScannedEdges().mapToLong(sender::getReadyNanos).min().orElse(roundNanos);
     if (readyNanos > roundNanos) {
       roundNanos = readyNanos;
       roundRowCount = candidates.stream().mapToInt(Candidate::weight).sum();
@@ -205,7 +285,7 @@ final class SpilledRows {
         roundRowCount < maxRoundRows && (key = running.pollKey()) != null;
         roundRowCount += computeKeyWeight(key.length)) {
       int edge = edgeFinder.applyAsInt(key);
-      if (edge >= 0 && scannedEdges.get(edge)) {
+      if (edge >= 0 && spills[edge].scanned != null) {
         int row = table.acquireRow(key, 0, key.length);
         table.pinRow(row);
         candidates.add(new Candidate(edge, row, computeKeyWeight(key.length)));

@@ -2,6 +2,7 @@ package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.connector.ResultPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +16,14 @@ import org.jspecify.annotations.Nullable;
  *     delay the confirmation
  * @param isCurrent the sender is current, its snapshot was confirmed, and no row waits for this
  *     edge except those that are being loaded
- * @param mayDecrease the job has an accepted gap, so a row may cover less than an earlier one
+ * @param mayDecrease the sender's input has an accepted gap, so a row may cover less than an
+ *     earlier one
  * @param completeThroughMillis the rows sent so far include every event before this time; zero if
  *     unknown
  * @param scanOffsets in the first frame for a sink, and in a notice that announces it: the result
  *     offsets before which no row of the snapshot can have been written (R10)
+ * @param confirmedPosition in the first frame for a sink: the prefix of the result partitions that
+ *     holds every row that the sender counts as written (R10)
  * @param expiry null unless the sender is a partial task of a view with a retention
  * @param coveredStamp from a partial task: the rows sent so far include every change up to this
  *     stamp (R9); zero if unknown
@@ -35,6 +39,7 @@ public record RowFrame(
     boolean mayDecrease,
     long completeThroughMillis,
     long[] scanOffsets,
+    ResultPosition confirmedPosition,
     @Nullable ExpiryReport expiry,
     long coveredStamp,
     ByteReader rows)
@@ -50,6 +55,7 @@ public record RowFrame(
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readSizedWords(),
+        ResultPosition.readFrom(reader),
         reader.readBoolean() ? ExpiryReport.readFrom(reader) : null,
         reader.readVarLong(),
         reader);
@@ -71,6 +77,7 @@ public record RowFrame(
     writer.writeBoolean(mayDecrease);
     writer.writeVarLong(completeThroughMillis);
     writer.writeSizedWords(scanOffsets);
+    confirmedPosition.writeTo(writer);
     writer.writeBoolean(expiry != null);
     if (expiry != null) {
       expiry.writeTo(writer);

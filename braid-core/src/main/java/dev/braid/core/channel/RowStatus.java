@@ -2,6 +2,7 @@ package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.state.Horizon;
 
 /**
@@ -11,8 +12,10 @@ import dev.braid.state.Horizon;
  *     include
  * @param confirmedSequence the last frame that the receiver has applied or committed
  * @param isLagging the receiver waits for a {@link RowFrame#isCurrent} frame or notice
- * @param resultOffsets from a sink: every row that it writes from now on lies at or after these
- *     offsets
+ * @param resultPosition from a sink: every row that it has confirmed lies before this position, and
+ *     every row that it writes from now on lies after it
+ * @param hasLostRows from a sink: the result partitions lack the {@link RowFrame#confirmedPosition}
+ *     of an earlier subscription, so this subscription needs every row
  * @param horizonMillis from an owner: its horizon (R13), or {@link Horizon#NO_TIME}
  */
 public record RowStatus(
@@ -20,7 +23,8 @@ public record RowStatus(
     long coveredStamp,
     long confirmedSequence,
     boolean isLagging,
-    long[] resultOffsets,
+    ResultPosition resultPosition,
+    boolean hasLostRows,
     long horizonMillis)
     implements Payload {
   public static RowStatus readFrom(ByteReader reader) {
@@ -29,7 +33,8 @@ public record RowStatus(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readBoolean(),
-        reader.readSizedWords(),
+        ResultPosition.readFrom(reader),
+        reader.readBoolean(),
         reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME);
   }
 
@@ -39,7 +44,8 @@ public record RowStatus(
     writer.writeVarLong(coveredStamp);
     writer.writeVarLong(confirmedSequence);
     writer.writeBoolean(isLagging);
-    writer.writeSizedWords(resultOffsets);
+    resultPosition.writeTo(writer);
+    writer.writeBoolean(hasLostRows);
     if (horizonMillis != Horizon.NO_TIME) {
       writer.writeSignedVarLong(horizonMillis);
     }

@@ -1,76 +1,88 @@
 package dev.braid.core.edge;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Iterator;
 
 /**
- * Row numbers in the order in which they changed. Each has the result offsets that were confirmed
- * when it changed. A run of rows shares one such array, which is never modified.
+ * Row numbers in the order in which they changed. They are stored in chunks, so that taking rows
+ * from the front costs the same for any length of the queue.
  */
-final class RowQueue {
-  private final IntArrayList rows = new IntArrayList();
-  private final IntArrayList runEnds = new IntArrayList();
-  private final List<long[]> runOffsets = new ArrayList<>();
-  private long @Nullable [] lastOffsets;
+final class RowQueue implements Iterable<RowQueue.Chunk> {
+  private static final int MAX_CHUNK_ROW_COUNT = 1024;
+
+  /**
+   * Consecutive rows of a queue.
+   *
+   * @param scanOffsets the result offsets that were confirmed when the rows changed. Chunks share
+   *     these arrays, so they are never modified.
+   */
+  record Chunk(long[] scanOffsets, IntArrayList rows) {}
+
+  private final ArrayDeque<Chunk> chunks = new ArrayDeque<>(1);
+  private int size;
 
   int size() {
-    return rows.size();
+    return size;
   }
 
-  /** Returns an array whose first {@link #size} elements are the rows. */
-  int[] getRows() {
-    return rows.elements();
+  @Override
+  public Iterator<Chunk> iterator() {
+    return chunks.iterator();
   }
 
-  void add(int row, long[] offsets) {
-    rows.add(row);
-    extendRun(offsets);
-  }
-
-  /** Appends the elements of {@code other} from index {@code from} to {@code to - 1}. */
-  void addRange(RowQueue other, int from, int to) {
-    int found = Arrays.binarySearch(other.runEnds.elements(), 0, other.runEnds.size(), from + 1);
-    for (int run = found < 0 ? ~found : found, start = from; start < to; run++) {
-      int end = Math.min(to, other.runEnds.getInt(run));
-      rows.addElements(rows.size(), other.getRows(), start, end - start);
-      extendRun(other.runOffsets.get(run));
-      start = end;
+  void add(int row, long[] scanOffsets) {
+    Chunk last = chunks.peekLast();
+    if (last == null
+        || last.scanOffsets() != scanOffsets
+        || last.rows().size() == MAX_CHUNK_ROW_COUNT) {
+      last = new Chunk(scanOffsets, new IntArrayList());
+      chunks.addLast(last);
     }
+    last.rows().add(row);
+    size++;
+  }
+
+  Chunk removeFirstChunk() {
+    Chunk first = chunks.removeFirst();
+    size -= first.rows().size();
+    return first;
+  }
+
+  /** Moves all rows of {@code front} before those of this queue. */
+  void prependRows(RowQueue front) {
+    while (!front.chunks.isEmpty()) {
+      chunks.addFirst(front.chunks.removeLast());
+    }
+    size += front.size;
+    front.size = 0;
   }
 
   /** Returns a copy with {@code newNumbers[row]} for each row, unless that is negative. */
   RowQueue renumberRows(int[] newNumbers) {
     RowQueue copy = new RowQueue();
-    for (int run = 0, index = 0; run < runEnds.size(); run++) {
-      for (; index < runEnds.getInt(run); index++) {
-        int row = newNumbers[rows.getInt(index)];
-        if (row >= 0) {
-          copy.add(row, runOffsets.get(run));
-        }
-      }
+    for (Chunk chunk : chunks) {
+      chunk
+          .rows()
+          .intStream()
+          .filter(row -> newNumbers[row] >= 0)
+          .forEach(row -> copy.add(newNumbers[row], chunk.scanOffsets()));
     }
     return copy;
   }
 
-  /** Lowers each element of {@code minimum} to the lowest scan offset of any row. */
-  void lowerToScanOffsets(long[] minimum) {
-    for (long[] offsets : runOffsets) {
-      for (int index = 0; index < minimum.length; index++) {
-        minimum[index] = Math.min(minimum[index], offsets[index]);
-      }
+  void replaceScanOffsets(long[] scanOffsets) {
+    for (int remaining = chunks.size(); remaining > 0; remaining--) {
+      chunks.addLast(new Chunk(scanOffsets, chunks.removeFirst().rows()));
     }
   }
 
-  private void extendRun(long[] offsets) {
-    if (offsets == lastOffsets) {
-      runEnds.set(runEnds.size() - 1, rows.size());
-    } else {
-      lastOffsets = offsets;
-      runOffsets.add(offsets);
-      runEnds.add(rows.size());
+  /** Lowers each element of {@code minimum} to the lowest scan offset of any row. */
+  void lowerToScanOffsets(long[] minimum) {
+    for (Chunk chunk : chunks) {
+      for (int index = 0; index < minimum.length; index++) {
+        minimum[index] = Math.min(minimum[index], chunk.scanOffsets()[index]);
+      }
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.braid.core.channel.Payload;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.RowStatus;
 import dev.braid.core.channel.Subscription;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
@@ -23,9 +24,9 @@ public final class RowReceiver implements Subscriptions.Receiver {
     /** Takes the next frame, or a notice that follows the last one. A frame must be confirmed. */
     void handleFrame(int edge, RowFrame frame);
 
-    /** Returns {@link RowStatus#resultOffsets}. */
-    default long[] getResultOffsets() {
-      return new long[0];
+    /** Returns {@link RowStatus#resultPosition}. */
+    default ResultPosition getResultPosition() {
+      return ResultPosition.NONE;
     }
 
     /** Returns {@link RowStatus#horizonMillis}. */
@@ -48,6 +49,9 @@ public final class RowReceiver implements Subscriptions.Receiver {
   /** The edges on which this task has not been current since its restart. */
   private final BitSet laggingEdges = new BitSet();
 
+  /** The edges whose current subscription asks for every row. */
+  private final BitSet edgesWithLostRows = new BitSet();
+
   private boolean isOpen;
 
   public RowReceiver(TaskContext context, List<TaskId> senders, Listener listener) {
@@ -63,6 +67,12 @@ public final class RowReceiver implements Subscriptions.Receiver {
   public void subscribeAll() {
     isOpen = true;
     subscriptions.subscribeAll(senders.size());
+  }
+
+  /** Opens a subscription that asks for every row, because confirmed rows were lost. */
+  public void subscribeToAllRows(int edge) {
+    subscriptions.subscribe(edge);
+    edgesWithLostRows.set(edge);
   }
 
   /** Sends and accepts nothing until the next {@link #subscribeAll}. */
@@ -137,6 +147,7 @@ public final class RowReceiver implements Subscriptions.Receiver {
   public void resetEdge(int edge) {
     receivedSequences[edge] = 0;
     confirmedSequences[edge] = 0;
+    edgesWithLostRows.clear(edge);
   }
 
   @Override
@@ -146,7 +157,8 @@ public final class RowReceiver implements Subscriptions.Receiver {
         listener.getCoveredStamp(edge),
         confirmedSequences[edge],
         laggingEdges.get(edge),
-        listener.getResultOffsets(),
+        listener.getResultPosition(),
+        edgesWithLostRows.get(edge),
         listener.getHorizonMillis());
   }
 }

@@ -7,12 +7,17 @@ import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.RowStatus;
+import dev.braid.core.connector.ResultPosition;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.task.TaskContext;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sending end of a task's row edges. Each edge has at most one unconfirmed frame, so a slow
@@ -21,11 +26,14 @@ import java.util.stream.IntStream;
 public final class RowSender {
   private static final long[] NO_OFFSETS = new long[0];
 
-  /** A poll visits every queued row, so a long queue is polled less often. */
+  /** A full poll visits every queued row, so a long queue gets one less often. */
   private static final long LOAD_POLL_NANOS_PER_ROW = 500;
 
   /** The store keeps a loaded row for a caller who polls within 500 ms. */
   private static final long MAX_LOAD_POLL_NANOS = 250_000_000;
+
+  /** Between two polls of a whole queue, a frame looks past at most this many unloaded rows. */
+  private static final int MAX_UNLOADED_ROW_COUNT = 8192;
 
   private final TaskContext context;
   private final TaskIndex receivers;
@@ -42,6 +50,12 @@ public final class RowSender {
   private final BitSet edgesWithSpilledSnapshot = new BitSet();
 
   /**
+   * For each edge, the result offsets before which the rows of all earlier subscriptions lie, or
+   * null until the first frame is confirmed.
+   */
+  private final long[] @Nullable [] subscriptionOffsets;
+
+  /**
    * For each edge, how many rows at the front of its queue belong to the current round. A round's
    * frames follow each other at once, and rows that change meanwhile wait for the next round.
    */
@@ -51,10 +65,12 @@ public final class RowSender {
   private final BitSet edgesAwaitingConfirmation = new BitSet();
   private final BitSet edgesWithLaggingReceiver = new BitSet();
   private final BitSet unannouncedEdges = new BitSet();
+  private int maxFrameBytes;
   private boolean isCurrent;
   private boolean isFilling;
   private long nextNoticeNanos;
   private long nextLoadPollNanos;
+  private long nextFullPollNanos;
 
   public RowSender(TaskContext context, List<TaskId> receivers, UnconfirmedRows.Table table) {
     this.context = context;
@@ -65,9 +81,15 @@ public final class RowSender {
     this.header = context.createHeader(MessageType.ROW_FRAME);
     this.sentSequences = new long[receivers.size()];
     this.snapshotRowCounts = new int[receivers.size()];
+    this.subscriptionOffsets = new long[receivers.size()][];
     this.roundRowCounts = new int[receivers.size()];
     this.readyNanos = new long[receivers.size()];
+    this.maxFrameBytes = context.getSettings().maxFrameBytes();
     Arrays.fill(readyNanos, context.getNanos());
+  }
+
+  public void setMaxFrameBytes(int maxFrameBytes) {
+    this.maxFrameBytes = maxFrameBytes;
   }
 
   public UnconfirmedRows getRows() {
@@ -92,9 +114,11 @@ public final class RowSender {
   }
 
   /**
-   * Takes a receiver's status, and returns whether it opens a new subscription. Confirmations count
-   * only after the barrier and under the lease: otherwise this task could record an offset that
-   * lies after rows of another epoch (R10).
+   * Takes a receiver's status, and returns whether it opens a new subscription.
+   *
+   * <p>A sink's position counts only under the lease, and once it has confirmed the first frame.
+   * That frame left after the barrier, so no later row of another epoch lies before the position.
+   * And the sink has checked that its partitions still hold what was confirmed before (R10).
    */
   public boolean handleStatus(Message message, boolean isPublishing) {
     int edge = findEdge(message.header().sender());
@@ -103,6 +127,11 @@ public final class RowSender {
         subscribers.matchStatus(edge, status.subscription(), message.origin());
     if (match == Subscribers.Match.NEW) {
       rows.requeueInFlightRows(edge);
+      if (status.hasLostRows()) {
+        rows.forgetConfirmations(edge);
+        table.handleLostRows(edge, status.resultPosition().offsets());
+      }
+      subscriptionOffsets[edge] = null;
       sentSequences[edge] = 0;
       edgesAwaitingConfirmation.clear(edge);
       unannouncedEdges.set(edge, !isPublishing);
@@ -111,10 +140,13 @@ public final class RowSender {
     if (match != Subscribers.Match.STALE) {
       edgesWithLaggingReceiver.set(edge, status.isLagging());
       table.handleHorizon(edge, status.horizonMillis());
-      table.handleResultOffsets(edge, status.resultOffsets());
     }
-    if (match != Subscribers.Match.STALE && isPublishing && context.getLease().isValid()) {
-      rows.raiseConfirmedOffsets(edge, status.resultOffsets());
+    boolean isPositionChecked = status.confirmedSequence() > 0;
+    if (match != Subscribers.Match.STALE && isPositionChecked && context.getLease().isValid()) {
+      rows.raiseConfirmedPosition(edge, status.resultPosition());
+      if (subscriptionOffsets[edge] == null) {
+        subscriptionOffsets[edge] = status.resultPosition().offsets();
+      }
       if (edgesAwaitingConfirmation.get(edge)
           && status.confirmedSequence() == sentSequences[edge]) {
         edgesAwaitingConfirmation.clear(edge);
@@ -173,6 +205,9 @@ public final class RowSender {
       nextNoticeNanos = context.getCadence().getNextNoticeNanos(nowNanos);
     }
     boolean isLoadPollDue = nowNanos >= nextLoadPollNanos;
+    boolean isFullPollDue = isLoadPollDue && nowNanos >= nextFullPollNanos;
+    int maxUnloadedCount = isFullPollDue ? Integer.MAX_VALUE : MAX_UNLOADED_ROW_COUNT;
+    boolean hasPolled = false;
     boolean isWaitingForLoad = false;
     for (int edge = 0; edge < receivers.size(); edge++) {
       if (!subscribers.isSubscribed(edge)) {
@@ -180,27 +215,35 @@ public final class RowSender {
       }
       boolean isAwaiting = edgesAwaitingConfirmation.get(edge);
       readyNanos[edge] = isAwaiting ? readyNanos[edge] : nowNanos;
-      if (edgesWithSpilledSnapshot.get(edge)
-          && !rows.getSpilledEdges().get(edge)
-          && !table.hasUnqueuedSnapshotRows(edge)) {
+      if (edgesWithSpilledSnapshot.get(edge) && !mayHaveWrittenSpilledRows(edge) && !table.hasUnqueuedSnapshotRows(edge)) {
         edgesWithSpilledSnapshot.clear(edge);
         snapshotRowCounts[edge] = rows.countQueuedRows(edge);
       }
       if (!isAwaiting && (sentSequences[edge] == 0 || rows.countQueuedRows(edge) > 0)) {
-        isWaitingForLoad |= !isLoadPollDue || !sendFrame(edge, completeThroughMillis);
+        isWaitingForLoad |=
+            !isLoadPollDue || !sendFrame(edge, completeThroughMillis, maxUnloadedCount);
+        hasPolled = true;
       } else if (isNoticeDue
           && (isAwaiting || completeThroughMillis > 0 || edgesWithLaggingReceiver.get(edge))) {
         sendNotice(edge, completeThroughMillis);
       }
     }
     if (isWaitingForLoad && isLoadPollDue) {
-      nextLoadPollNanos =
-          nowNanos
-              + Math.max(
-                  context.getSettings().retryIntervalNanos(),
-                  Math.min(MAX_LOAD_POLL_NANOS, countQueuedRows() * LOAD_POLL_NANOS_PER_ROW));
+      nextLoadPollNanos = nowNanos + context.getSettings().retryIntervalNanos();
+    }
+    if (isFullPollDue && hasPolled) {
+      nextFullPollNanos =
+          nowNanos + Math.min(MAX_LOAD_POLL_NANOS, countQueuedRows() * LOAD_POLL_NANOS_PER_ROW);
     }
     return isWaitingForLoad ? Math.min(nextNoticeNanos, nextLoadPollNanos) : nextNoticeNanos;
+  }
+
+  /** Returns whether an earlier subscription may have written a row that is still spilled. An owner reports no offsets, so on an edge to it any spilled row counts. */
+  private boolean mayHaveWrittenSpilledRows(int edge) {
+    long[] offsets = subscriptionOffsets[edge];
+    return offsets == null || offsets.length == 0
+        ? rows.getSpilledEdges().get(edge)
+        : rows.hasSpilledRowsBefore(edge, offsets);
   }
 
   private long countQueuedRows() {
@@ -208,7 +251,7 @@ public final class RowSender {
   }
 
   /** Returns false if there was nothing to send because no queued row is loaded. */
-  private boolean sendFrame(int edge, long completeThroughMillis) {
+  private boolean sendFrame(int edge, long completeThroughMillis, int maxUnloadedCount) {
     boolean isFirstFrame = sentSequences[edge] == 0;
     long[] scanOffsets = NO_OFFSETS;
     if (isFirstFrame) {
@@ -223,8 +266,7 @@ public final class RowSender {
     }
     ByteWriter entries = new ByteWriter();
     UnconfirmedRows.Taken taken =
-        rows.takeRows(
-            edge, snapshotRowCounts[edge], context.getSettings().maxFrameBytes(), entries);
+        rows.takeRows(edge, snapshotRowCounts[edge], maxFrameBytes, maxUnloadedCount, entries);
     if (rows.countQueuedRows(edge) == queuedRowCount && !isFirstFrame) {
       return false;
     }
@@ -249,8 +291,26 @@ public final class RowSender {
   }
 
   private void sendNotice(int edge, long completeThroughMillis) {
-    boolean isDrained = !edgesAwaitingConfirmation.get(edge) && isSnapshotSent(edge);
+    boolean isDrained =
+        !edgesAwaitingConfirmation.get(edge)
+            && isSnapshotSent(edge)
+            && !rows.getSpilledEdges().get(edge);
     send(edge, true, false, isDrained, completeThroughMillis, NO_OFFSETS, new ByteWriter(0));
+  }
+
+  /** An owner's rows include those of its partial tasks, so their gaps count too. */
+  private boolean mayRowsDecrease() {
+    JobTopology job = context.getTopology();
+    if (job.repairs().gaps().isEmpty()) {
+      return false;
+    }
+    TaskId task = context.getId();
+    List<TaskId> contributors = new ArrayList<>(List.of(task));
+    if (task.kind() == TaskKind.AGGREGATE) {
+      contributors.addAll(context.getRouter().listCandidates(task));
+    }
+    return job.repairs().gaps().stream()
+        .anyMatch(gap -> gap.affectsAnyTask(job.findGroup(task.stage()), contributors));
   }
 
   private boolean isSnapshotSent(int edge) {
@@ -274,11 +334,12 @@ public final class RowSender {
             isSnapshotSent(edge),
             hasMoreRows,
             isCurrent && isDrained,
-            !context.getTopology().repairs().gaps().isEmpty(),
+            mayRowsDecrease(),
             hasSentAllRows ? completeThroughMillis : 0,
             scanOffsets,
+            scanOffsets.length > 0 ? rows.getConfirmedPosition(edge) : ResultPosition.NONE,
             table.createExpiryReport(edge, hasSentAllRows),
-            hasSentAllRows ? table.getLastStamp() : 0,
+ hasSentAllRows ? table.getLastStamp() : 0,
             new ByteReader(entries.getArray(), 0, entries.size()));
     subscribers.sendMessage(edge, header, receivers.getTask(edge), frame);
   }

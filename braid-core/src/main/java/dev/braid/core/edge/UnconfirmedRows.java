@@ -4,6 +4,8 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.RowStatus;
+import dev.braid.core.connector.ResultPosition;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -52,8 +54,11 @@ public final class UnconfirmedRows {
       return null;
     }
 
-    /** Learns a receiver's result offsets before they take effect. */
-    default void handleResultOffsets(int edge, long[] offsets) {}
+    /**
+     * Makes every row of the edge unconfirmed, because its result partitions have lost confirmed
+     * rows and now end at {@code endOffsets}.
+     */
+    default void handleLostRows(int edge, long[] endOffsets) {}
 
     /** Announces that the rows {@code rows[from]} to {@code rows[to - 1]} are used next. */
     default void prefetchRows(int[] rows, int from, int to) {}
@@ -63,7 +68,7 @@ public final class UnconfirmedRows {
    * The outcome of {@link #takeRows}.
    *
    * @param leadingTakenCount how many of the queue's first {@code leadingCount} rows were taken
-   * @param isTruncated whether the size limit left rows in the queue
+   * @param isTruncated whether a limit left rows in the queue
    */
   record Taken(int leadingTakenCount, boolean isTruncated) {}
 
@@ -74,7 +79,12 @@ public final class UnconfirmedRows {
   private final BitSet queuedRows = new BitSet();
   private final RowQueue[] queued;
   private final RowQueue[] inFlight;
+
+  /** For each edge, the offsets before which no row that changes from now on was written. */
   private final long[][] confirmedOffsets;
+
+  /** For each edge, the prefix of the result partitions that holds every confirmed row. */
+  private final ResultPosition[] confirmedPositions;
 
   /**
    * The edges that also have unconfirmed rows outside this buffer, and those rows' scan offsets.
@@ -88,10 +98,12 @@ public final class UnconfirmedRows {
     this.queued = new RowQueue[edgeCount];
     this.inFlight = new RowQueue[edgeCount];
     this.confirmedOffsets = new long[edgeCount][];
+    this.confirmedPositions = new ResultPosition[edgeCount];
     this.spillOffsets = new long[edgeCount][];
     Arrays.fill(queued, EMPTY);
     Arrays.fill(inFlight, EMPTY);
     Arrays.fill(confirmedOffsets, new long[0]);
+    Arrays.fill(confirmedPositions, ResultPosition.NONE);
   }
 
   public boolean isQueued(int row) {
@@ -119,6 +131,11 @@ public final class UnconfirmedRows {
     spilledEdges.set(edge);
   }
 
+  /** Declares that no row that is still spilled was written before {@code scanOffsets}. */
+  public void advanceSpill(int edge, long[] scanOffsets) {
+    spillOffsets[edge] = scanOffsets;
+  }
+
   /** Declares that all spilled rows of the edge have been queued. */
   public void endSpill(int edge) {
     spilledEdges.clear(edge);
@@ -132,13 +149,45 @@ public final class UnconfirmedRows {
     return spilledEdges;
   }
 
-  /** Raises the result offsets that rows carry if they change from now on. */
-  public void raiseConfirmedOffsets(int edge, long[] offsets) {
-    long[] raised = offsets.clone();
-    for (int index = 0; index < confirmedOffsets[edge].length; index++) {
-      raised[index] = Math.max(raised[index], confirmedOffsets[edge][index]);
+  /** Sets the state in which an edge to a sink task starts. */
+  public void restoreEdge(int edge, long[] scanOffsets, ResultPosition confirmedPosition) {
+    confirmedOffsets[edge] = scanOffsets;
+    confirmedPositions[edge] = confirmedPosition;
+  }
+
+  public long[] getConfirmedOffsets(int edge) {
+    return confirmedOffsets[edge];
+  }
+
+  public ResultPosition getConfirmedPosition(int edge) {
+    return confirmedPositions[edge];
+  }
+
+  /**
+   * Adopts the position of a sink that has found the previous one in its partitions. A lower {@code
+   * position} comes from a reordered status, and is ignored.
+   */
+  void raiseConfirmedPosition(int edge, ResultPosition position) {
+    if (ResultPosition.isAtMost(confirmedPositions[edge].offsets(), position.offsets())) {
+      confirmedOffsets[edge] = position.offsets();
+      confirmedPositions[edge] = position;
     }
-    confirmedOffsets[edge] = raised;
+  }
+
+  /**
+   * Declares that no row of the edge counts as written, and that each may be anywhere in the result
+   * partitions. No row may be in flight.
+   */
+  void forgetConfirmations(int edge) {
+    long[] startOffsets = new long[confirmedOffsets[edge].length];
+    restoreEdge(edge, startOffsets, ResultPosition.NONE);
+    spillOffsets[edge] = startOffsets;
+    queued[edge].replaceScanOffsets(startOffsets);
+  }
+
+  /** Returns whether a spilled row of the edge may have been written before {@code offsets}. */
+  boolean hasSpilledRowsBefore(int edge, long[] offsets) {
+    return spilledEdges.get(edge) && !ResultPosition.isAtMost(offsets, spillOffsets[edge]);
   }
 
   /**
@@ -160,8 +209,10 @@ public final class UnconfirmedRows {
    */
   public void visitRows(int edge, IntConsumer visitor) {
     for (RowQueue queue : List.of(inFlight[edge], queued[edge])) {
-      for (int index = 0; index < queue.size(); index++) {
-        visitor.accept(fetchRow(queue, index));
+      for (RowQueue.Chunk chunk : queue) {
+        for (int index = 0; index < chunk.rows().size(); index++) {
+          visitor.accept(fetchRow(chunk.rows(), index));
+        }
       }
     }
   }
@@ -172,31 +223,37 @@ public final class UnconfirmedRows {
 
   /**
    * Writes queued rows to {@code entries}, up to about {@code maxBytes}, and puts them in flight.
-   * Rows that are not loaded keep their order at the front of the queue.
+   * Rows that are not loaded keep their order at the front of the queue. It stops after {@code
+   * maxUnloadedCount} of them.
    */
-  Taken takeRows(int edge, int leadingCount, int maxBytes, ByteWriter entries) {
+  Taken takeRows(
+      int edge, int leadingCount, int maxBytes, int maxUnloadedCount, ByteWriter entries) {
     RowQueue queue = queued[edge];
     RowQueue taken = new RowQueue();
-    RowQueue remaining = new RowQueue();
+    RowQueue kept = new RowQueue();
     int leadingTakenCount = 0;
-    int firstUncopiedIndex = 0;
-    int index = 0;
-    for (; index < queue.size() && entries.size() < maxBytes; index++) {
-      int row = fetchRow(queue, index);
-      if (table.writeRow(edge, row, entries)) {
-        queuedRows.clear(row);
-        leadingTakenCount += index < leadingCount ? 1 : 0;
-      } else {
-        taken.addRange(queue, firstUncopiedIndex, index);
-        remaining.addRange(queue, index, index + 1);
-        firstUncopiedIndex = index + 1;
+    boolean isTruncated = false;
+    while (queue.size() > 0 && !isTruncated) {
+      RowQueue.Chunk chunk = queue.removeFirstChunk();
+      for (int index = 0; index < chunk.rows().size(); index++) {
+        int row = fetchRow(chunk.rows(), index);
+        isTruncated = entries.size() >= maxBytes || kept.size() >= maxUnloadedCount;
+        if (!isTruncated && table.writeRow(edge, row, entries)) {
+          queuedRows.clear(row);
+          leadingTakenCount += taken.size() + kept.size() < leadingCount ? 1 : 0;
+          taken.add(row, chunk.scanOffsets());
+        } else {
+          kept.add(row, chunk.scanOffsets());
+        }
       }
     }
-    taken.addRange(queue, firstUncopiedIndex, index);
-    remaining.addRange(queue, index, queue.size());
-    queued[edge] = remaining.size() == 0 ? EMPTY : remaining;
+    if (kept.size() > 0) {
+      queue.prependRows(kept);
+    } else {
+      queued[edge] = EMPTY;
+    }
     inFlight[edge] = taken;
-    return new Taken(leadingTakenCount, index < queue.size());
+    return new Taken(leadingTakenCount, isTruncated);
   }
 
   /** Replaces each row by {@code newNumbers[row]}, or forgets it if that is negative. */
@@ -205,14 +262,12 @@ public final class UnconfirmedRows {
     for (int edge = 0; edge < queued.length; edge++) {
       queued[edge] = queued[edge].renumberRows(newNumbers);
       inFlight[edge] = inFlight[edge].renumberRows(newNumbers);
-      Arrays.stream(queued[edge].getRows(), 0, queued[edge].size()).forEach(queuedRows::set);
+      queued[edge].forEach(chunk -> chunk.rows().forEach(queuedRows::set));
     }
   }
 
   void confirmInFlightRows(int edge) {
-    for (int index = 0; index < inFlight[edge].size(); index++) {
-      table.releaseRow(inFlight[edge].getRows()[index]);
-    }
+    inFlight[edge].forEach(chunk -> chunk.rows().forEach(table::releaseRow));
     inFlight[edge] = EMPTY;
   }
 
@@ -220,31 +275,33 @@ public final class UnconfirmedRows {
    * Queues the rows in flight again. One that has changed since has a version that was never sent.
    */
   void requeueInFlightRows(int edge) {
-    RowQueue merged = new RowQueue();
-    for (int index = 0; index < inFlight[edge].size(); index++) {
-      int row = inFlight[edge].getRows()[index];
-      if (isQueued(row)) {
-        table.releaseRow(row);
-      } else {
-        queuedRows.set(row);
-        merged.addRange(inFlight[edge], index, index + 1);
+    RowQueue unchanged = new RowQueue();
+    for (RowQueue.Chunk chunk : inFlight[edge]) {
+      for (int index = 0; index < chunk.rows().size(); index++) {
+        int row = chunk.rows().getInt(index);
+        if (isQueued(row)) {
+          table.releaseRow(row);
+        } else {
+          queuedRows.set(row);
+          unchanged.add(row, chunk.scanOffsets());
+        }
       }
     }
-    merged.addRange(queued[edge], 0, queued[edge].size());
-    queued[edge] = merged;
+    if (queued[edge].size() == 0) {
+      queued[edge] = unchanged;
+    } else {
+      queued[edge].prependRows(unchanged);
+    }
     inFlight[edge] = EMPTY;
   }
 
-  /**
-   * Returns the row at {@code index} in a pass over {@code queue}, and prefetches those that
-   * follow.
-   */
-  private int fetchRow(RowQueue queue, int index) {
+  /** Returns the row at {@code index} in a pass over {@code rows}, and prefetches the next ones. */
+  private int fetchRow(IntArrayList rows, int index) {
     if (index % PREFETCHED_ROW_COUNT == 0) {
       table.prefetchRows(
-          queue.getRows(), index, Math.min(queue.size(), index + PREFETCHED_ROW_COUNT));
+          rows.elements(), index, Math.min(rows.size(), index + PREFETCHED_ROW_COUNT));
     }
-    return queue.getRows()[index];
+    return rows.getInt(index);
   }
 
   private long[] getOffsetsOfNewRows(int edge) {

@@ -71,7 +71,10 @@ final class LoadedTask {
   long stepStore(long nowNanos) {
     long deadline = store == null ? Clock.NEVER : store.step(nowNanos);
     if (task == null && (store == null || store.isRestored())) {
-      task = store == null ? new SinkTask(context) : createStatefulTask(store);
+      task =
+          store == null
+              ? new SinkTask(context, environment.stores().getDiskCache())
+              : createStatefulTask(store);
       earlyMessages.values().forEach(task::handleMessage);
       earlyMessages.clear();
     }

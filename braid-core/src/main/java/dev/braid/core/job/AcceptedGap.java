@@ -19,6 +19,13 @@ public record AcceptedGap(
     long toOffset,
     Diagnosis.Kind cause,
     long acceptedWallMillis) {
+  /**
+   * Returns whether one of {@code receivers}, which read the sources of {@code group}, may skip it.
+   */
+  public boolean affectsAnyTask(int group, List<TaskId> receivers) {
+    return tasks.isEmpty() ? source.stage() == group : receivers.stream().anyMatch(tasks::contains);
+  }
+
   /** Returns what is lost, for the operator. */
   public String describeLoss() {
     long to = JobOffsets.toKafkaOffset(toOffset);

@@ -29,6 +29,9 @@ public enum TaskMetric {
   EXPIRY_HORIZON_MILLIS(false, "Windows that end at or before this time have expired."),
   ROWS_WRITTEN(true, "Rows committed to the result topic."),
   TRANSACTIONS(true, "Transactions committed to the result topic."),
+  RESULT_LOSSES(
+      true,
+      "Times that an owner had to send all its rows again, because the result topic lost some."),
   CHECKPOINTS(true, "Confirmed checkpoints."),
   CHECKPOINT_AGE_MILLIS(
       false, "Time since the last confirmed checkpoint, or since the epoch's start."),

@@ -9,6 +9,7 @@ import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
+import dev.braid.state.table.KeyHash;
 import java.util.List;
 
 /**
@@ -47,20 +48,23 @@ final class ResultEncoder {
     int frameCount = 0;
     while (frameCount < frames.size() && batch.getSizeBytes() < maxBytes) {
       SinkFrame sinkFrame = frames.get(frameCount++);
-      WrittenVersions written = sinkFrame.writtenVersions();
+      TopicScan scan = sinkFrame.scan();
       boolean mayDecrease = sinkFrame.frame().mayDecrease();
       EntryCodec.readEntries(
           sinkFrame.frame().rows(),
           layout,
           (key, offset, length, row, blobs) -> {
-            if (written == null
-                || mayDecrease
-                || !written.isWritten(key, offset, length, row[RowLayout.VERSION])) {
+            VersionEntry written =
+                scan == null ? null : scan.getVersions().findEntry(key, offset, length);
+            if (written == null || mayDecrease || written.version() < row[RowLayout.VERSION]) {
               json.clear();
               json.writeByte('{');
               formatter.writeFields(key, offset, length, row, blobs, json);
               json.writeByte('}');
-              if (written != null && written.isLastValue(key, offset, length, json)) {
+              // Where versions may decrease, only the key's last value counts as written.
+              if (written != null
+                  && mayDecrease
+                  && written.valueHash() == KeyHash.hashKey(json.getArray(), 0, json.size())) {
                 return;
               }
               int partition =

@@ -6,6 +6,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * A frame on its way into a transaction.
  *
- * @param writtenVersions for a frame of a snapshot, the versions to leave out; otherwise null
+ * @param scan for a frame of a snapshot, the scan with the versions to leave out; otherwise null
  */
-record SinkFrame(int edge, RowFrame frame, @Nullable WrittenVersions writtenVersions) {}
+record SinkFrame(int edge, RowFrame frame, @Nullable TopicScan scan) {}

@@ -1,13 +1,17 @@
 package dev.braid.core.sink;
 
 import dev.braid.base.bytes.FormatException;
+import dev.braid.base.memory.MemoryArea;
+import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.JobTopology;
@@ -16,8 +20,12 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
+import dev.braid.state.store.DiskCache;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes the rows of its result partitions in transactions (R10). It has no checkpoint: owners keep
- * what it has not confirmed.
+ * what it has not confirmed, and the position in the topic of what it has. {@link SinkState} lists
+ * its states.
  *
  * <p>It confirms committed frames once in each commit interval. Owners answer a confirmation with
  * their next frame, so their frames arrive together and share a transaction.
@@ -42,43 +51,55 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private final ResultEncoder encoder;
   private final RowReceiver owners;
   private final SnapshotFilter filter;
+  private final PoolAccount memory;
+  private final long[] unconfirmedFrameBytes;
   private final long commitIntervalNanos;
   private final List<SinkFrame> readyFrames = new ArrayList<>();
   private final List<SinkFrame> committedFrames = new ArrayList<>();
+
+  /** The frames of the transaction that is being encoded or committed. */
   private List<SinkFrame> openFrames = List.of();
+
   private @Nullable ResultBatch encodedBatch;
-  private long[] endOffsets = new long[0];
-  private boolean isStarted;
-  private boolean isInitialized;
+  private SinkState state = SinkState.CREATED;
 
-  /** Whether an initialization, an encoding or a commit is running. */
-  private boolean isBusy;
+  /** Each initialization replaces it. */
+  private CheckedResultWriter checkedWriter;
 
+  /** The number of first frames whose position is being looked up. */
+  private int positionCheckCount;
+
+  private long leaderCheckNanos;
   private long initializeNanos;
   private long lingerEndNanos;
   private long nextConfirmationNanos;
   private long writtenRowCount;
   private long transactionCount;
+  private long lossCount;
 
-  public SinkTask(TaskContext context) {
+  public SinkTask(TaskContext context, DiskCache disk) {
     JobTopology topology = context.getTopology();
     SinkPlan plan = topology.plan().sinks().get(context.getId().stage());
     this.context = context;
     this.commitIntervalNanos = TimeUnit.MILLISECONDS.toNanos(plan.commitIntervalMillis());
+    this.memory = context.openMemoryAccount(MemoryArea.SINKS);
     this.encoder = new ResultEncoder(topology, context.getId());
     this.owners =
         new RowReceiver(
             context, context.getRouter().listSinkSenders(plan.view(), context.getId()), this);
+    this.unconfirmedFrameBytes = new long[owners.getEdgeCount()];
     this.writer =
         RepairedResultWriter.openWriter(
             context.getServices().connectors(), topology, context.getId());
+    this.checkedWriter = new CheckedResultWriter(writer);
     this.filter =
-        new SnapshotFilter(context, writer, owners, this::addReadyFrame, this::handleWriterFailure);
+        new SnapshotFilter(
+            context, writer, disk, owners, this::addReadyFrame, this::handleReadFailure);
   }
 
   @Override
   public void start() {
-    isStarted = true;
+    transitionTo(SinkState.UNINITIALIZED);
   }
 
   @Override
@@ -91,16 +112,23 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   @Override
   public void handleFrame(int edge, RowFrame frame) {
-    if (!frame.isNotice()) {
+    if (frame.isNotice()) {
+      if (frame.scanOffsets().length > 0) {
+        filter.announceSnapshot(edge, frame.scanOffsets());
+      }
+      return;
+    }
+    unconfirmedFrameBytes[edge] = frame.rows().getRemaining();
+    if (frame.sequence() == 1) {
+      checkConfirmedPosition(edge, frame);
+    } else {
       filter.addFrame(edge, frame);
-    } else if (frame.scanOffsets().length > 0) {
-      filter.announceSnapshot(edge, frame.scanOffsets());
     }
   }
 
   @Override
-  public long[] getResultOffsets() {
-    return endOffsets;
+  public ResultPosition getResultPosition() {
+    return checkedWriter.getPosition();
   }
 
   @Override
@@ -110,26 +138,30 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   @Override
   public long step(long nowNanos) {
-    if (!isInitialized) {
-      return isStarted && !isBusy ? maybeInitialize(nowNanos) : Clock.NEVER;
+    if (!state.isSubscribed()) {
+      return state == SinkState.UNINITIALIZED ? maybeInitialize(nowNanos) : Clock.NEVER;
     }
     long deadline =
         filter.maybeStartScan(
-            nowNanos, edge -> openFrames.stream().anyMatch(open -> open.edge() == edge));
-    deadline = Math.min(deadline, owners.step(nowNanos));
-    if (encodedBatch != null) {
-      commitBatch(encodedBatch);
+            nowNanos,
+            edge -> openFrames.stream().anyMatch(open -> open.edge() == edge),
+            positionCheckCount > 0 || owners.hasUnansweredEdges());
+    deadline = Math.min(deadline, Math.min(owners.step(nowNanos), maybeCheckLeaders(nowNanos)));
+    if (state == SinkState.ENCODED) {
+      commitBatch(Objects.requireNonNull(encodedBatch));
     }
-    if (!isBusy) {
+    if (state == SinkState.IDLE) {
       deadline =
           Math.min(deadline, Math.min(maybeConfirmFrames(nowNanos), maybeEncodeFrames(nowNanos)));
     }
+    filter.closeUnusedScans(readyFrames);
+    memory.setUsedBytes(computeUsedBytes());
     return deadline;
   }
 
   @Override
   public boolean isPublishing() {
-    return isInitialized;
+    return state.isSubscribed();
   }
 
   @Override
@@ -140,17 +172,21 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   /** An open transaction would have to be aborted before the successor could write. */
   @Override
   public boolean prepareHandover(long requestNanos) {
-    return !isBusy && encodedBatch == null;
+    return state == SinkState.CREATED
+        || state == SinkState.UNINITIALIZED
+        || state == SinkState.IDLE;
   }
 
   @Override
   public void collectStatistics(TaskStatistics statistics) {
     statistics.values().put(TaskMetric.ROWS_WRITTEN, writtenRowCount);
     statistics.values().put(TaskMetric.TRANSACTIONS, transactionCount);
+    statistics.values().put(TaskMetric.RESULT_LOSSES, lossCount);
   }
 
   @Override
   public void close() {
+    filter.close();
     writer.close();
   }
 
@@ -162,17 +198,61 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     if (nowNanos < initializeNanos) {
       return initializeNanos;
     }
-    openFrames = List.of();
-    encodedBatch = null;
-    isBusy = true;
-    writer.initialize(
-        createWriterCallback(
-            offsets -> {
-              isInitialized = true;
-              filter.recordInitialization(offsets);
+    transitionTo(SinkState.INITIALIZING);
+    positionCheckCount = 0;
+    checkedWriter = new CheckedResultWriter(writer);
+    checkedWriter.initialize(
+        createWriteCallback(
+            position -> {
+              transitionTo(SinkState.IDLE);
+              scheduleLeaderCheck();
+              filter.resetEdges(position.offsets());
               owners.subscribeAll();
             }));
     return Clock.NEVER;
+  }
+
+  /** Takes a first frame only if the topic still has the rows that its owner counts as written. */
+  private void checkConfirmedPosition(int edge, RowFrame frame) {
+    positionCheckCount++;
+    checkedWriter.checkContains(
+        frame.confirmedPosition(),
+        createReadCallback(
+            isContained -> {
+              positionCheckCount--;
+              if (!owners.isCurrent(edge, frame)) {
+                return;
+              }
+              if (isContained) {
+                filter.addFrame(edge, frame);
+              } else {
+                requestAllRows(edge, frame.confirmedPosition());
+              }
+            }));
+  }
+
+  private void requestAllRows(int edge, ResultPosition lostPosition) {
+    LOGGER.warn(
+        "Task {} found that Kafka has lost committed rows before offsets {} of its partitions. It"
+            + " will compare all rows of {} with the topic, and write the missing ones again",
+        context.getName(),
+        lostPosition.offsets(),
+        context.getTopology().getTaskName(owners.getSender(edge)));
+    lossCount++;
+    owners.subscribeToAllRows(edge);
+  }
+
+  /** Each commit checks the leaders too, so this matters only while no rows arrive. */
+  private long maybeCheckLeaders(long nowNanos) {
+    if (nowNanos >= leaderCheckNanos && state == SinkState.IDLE) {
+      leaderCheckNanos = Clock.NEVER;
+      checkedWriter.checkLeaders(createReadCallback(position -> scheduleLeaderCheck()));
+    }
+    return state == SinkState.IDLE ? leaderCheckNanos : Clock.NEVER;
+  }
+
+  private void scheduleLeaderCheck() {
+    leaderCheckNanos = context.getNanos() + 2 * context.getSettings().statusIntervalNanos();
   }
 
   private void addReadyFrame(SinkFrame frame) {
@@ -192,44 +272,50 @@ public final class SinkTask implements Task, RowReceiver.Listener {
       return lingerEndNanos;
     }
     List<SinkFrame> frames = List.copyOf(readyFrames);
-    long maxBytes = (long) TRANSACTION_SIZE_FACTOR * context.getSettings().maxFrameBytes();
+    long maxBytes =
+        (memory.isExceeded() ? 1L : TRANSACTION_SIZE_FACTOR)
+            * context.getSettings().maxFrameBytes();
     openFrames = frames;
-    isBusy = true;
-    context.computeInBackground(
-        () -> encoder.encodeFrames(frames, maxBytes),
-        transaction -> {
-          isBusy = false;
-          encodedBatch = transaction.batch();
-          openFrames = frames.subList(0, transaction.frameCount());
-          readyFrames.subList(0, transaction.frameCount()).clear();
-        });
+    transitionTo(SinkState.ENCODING);
+    context
+        .getServices()
+        .background()
+        .submit(
+            () -> encoder.encodeFrames(frames, maxBytes),
+            createWriteCallback(
+                transaction -> {
+                  transitionTo(SinkState.ENCODED);
+                  encodedBatch = transaction.batch();
+                  openFrames = frames.subList(0, transaction.frameCount());
+                  readyFrames.subList(0, transaction.frameCount()).clear();
+                }));
     return Clock.NEVER;
   }
 
   private void commitBatch(ResultBatch batch) {
-    encodedBatch = null;
     if (batch.getRecordCount() == 0) {
-      openFrames.forEach(open -> owners.confirmFrame(open.edge(), open.frame()));
-      openFrames = List.of();
+      openFrames.forEach(this::confirmFrame);
+      transitionTo(SinkState.IDLE);
       context.requestStep();
       return;
     }
-    isBusy = true;
-    writer.commitBatch(
+    transitionTo(SinkState.COMMITTING);
+    checkedWriter.commitBatch(
         batch,
-        createWriterCallback(
-            offsets -> {
+        createWriteCallback(
+            position -> {
+              scheduleLeaderCheck();
               writtenRowCount += batch.getRecordCount();
               transactionCount++;
               for (SinkFrame open : openFrames) {
-                filter.recordCommit(open.edge(), offsets);
+                filter.recordCommit(open.edge(), position.offsets());
                 if (open.frame().needsImmediateConfirmation()) {
-                  owners.confirmFrame(open.edge(), open.frame());
+                  confirmFrame(open);
                 } else {
                   committedFrames.add(open);
                 }
               }
-              openFrames = List.of();
+              transitionTo(SinkState.IDLE);
             }));
   }
 
@@ -241,36 +327,102 @@ public final class SinkTask implements Task, RowReceiver.Listener {
       return nextConfirmationNanos;
     }
     nextConfirmationNanos = nowNanos + commitIntervalNanos;
-    committedFrames.forEach(committed -> owners.confirmFrame(committed.edge(), committed.frame()));
+    committedFrames.forEach(this::confirmFrame);
     committedFrames.clear();
     return Clock.NEVER;
   }
 
-  private Callback<long[]> createWriterCallback(Consumer<long[]> onEndOffsets) {
+  /** Returns the callback of the initialization, encoding or commit that the state waits for. */
+  private <T> Callback<T> createWriteCallback(Consumer<T> onSuccess) {
     return context.createCallback(
-        offsets -> {
-          isBusy = false;
-          endOffsets = offsets;
-          onEndOffsets.accept(offsets);
+        result -> {
+          if (state == SinkState.DRAINING) {
+            transitionTo(SinkState.UNINITIALIZED);
+          } else {
+            onSuccess.accept(result);
+          }
+        },
+        this::handleWriteFailure);
+  }
+
+  /**
+   * An encoding that fails for another cause than the disk would fail again, so it ends the epoch.
+   */
+  private void handleWriteFailure(Exception failure) {
+    if (state == SinkState.ENCODING
+        && !(failure instanceof UncheckedIOException
+            || failure instanceof PermanentFailureException)) {
+      throw new IllegalStateException("encoding the result records failed: " + failure, failure);
+    }
+    handleFailure(failure, SinkState.UNINITIALIZED);
+  }
+
+  /** Returns the callback of a lookup, which counts only until the current subscriptions end. */
+  private <T> Callback<T> createReadCallback(Consumer<T> onSuccess) {
+    CheckedResultWriter requester = checkedWriter;
+    return context.createCallback(
+        result -> {
+          if (requester.equals(checkedWriter) && state.isSubscribed()) {
+            onSuccess.accept(result);
+          }
         },
         failure -> {
-          isBusy = false;
-          handleWriterFailure(failure);
+          if (requester.equals(checkedWriter) && state.isSubscribed()) {
+            handleReadFailure(failure);
+          }
         });
+  }
+
+  private void handleReadFailure(Exception failure) {
+    boolean isWriting = state == SinkState.ENCODING || state == SinkState.COMMITTING;
+    handleFailure(failure, isWriting ? SinkState.DRAINING : SinkState.UNINITIALIZED);
   }
 
   /**
    * Every pending frame belongs to a subscription that ends here, so none of them will be written.
    */
-  private void handleWriterFailure(Exception failure) {
-    if (failure instanceof PermanentFailureException permanentFailure) {
-      throw permanentFailure;
+  private void handleFailure(Exception failure, SinkState nextState) {
+    if (failure instanceof PermanentFailureException permanent && !isTruncation(permanent)) {
+      throw permanent;
+    }
+    if (failure instanceof UncheckedIOException) {
+      filter.recordDiskFailure();
     }
     LOGGER.warn(
         "Task {} will initialize its producer again: {}", context.getName(), failure.toString());
     initializeNanos =
-        context.getNanos() + (isInitialized ? 0 : context.getSettings().getMaxRetryIntervalNanos());
-    isInitialized = false;
+        context.getNanos()
+            + (state.isSubscribed() ? 0 : context.getSettings().getMaxRetryIntervalNanos());
+    transitionTo(nextState);
     owners.suspend();
+    filter.resetEdges(new long[0]);
+    filter.closeUnusedScans(readyFrames);
+  }
+
+  /** A scan can meet a truncation. That stops a source, but a sink can write its rows again. */
+  private static boolean isTruncation(PermanentFailureException failure) {
+    Diagnosis.Kind kind = failure.getDiagnosis().kind();
+    return kind == Diagnosis.Kind.TRUNCATED || kind == Diagnosis.Kind.DIVERGED;
+  }
+
+  /** A batch counts twice, because the writer copies it into Kafka's format. */
+  private long computeUsedBytes() {
+    long byteCount = encodedBatch == null ? 0 : 2L * encodedBatch.getSizeBytes();
+    return byteCount + Arrays.stream(unconfirmedFrameBytes).sum();
+  }
+
+  private void confirmFrame(SinkFrame written) {
+    if (owners.isCurrent(written.edge(), written.frame())) {
+      unconfirmedFrameBytes[written.edge()] = 0;
+      owners.confirmFrame(written.edge(), written.frame());
+    }
+  }
+
+  private void transitionTo(SinkState nextState) {
+    state = state.transitionTo(nextState);
+    if (state == SinkState.IDLE || state == SinkState.UNINITIALIZED) {
+      openFrames = List.of();
+      encodedBatch = null;
+    }
   }
 }

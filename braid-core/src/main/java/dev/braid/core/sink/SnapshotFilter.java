@@ -1,22 +1,23 @@
 package dev.braid.core.sink;
 
+import dev.braid.base.memory.MemoryArea;
+import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.edge.RowReceiver;
+import dev.braid.core.sink.TopicScan.Range;
 import dev.braid.core.task.TaskContext;
+import dev.braid.state.store.DiskCache;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,64 +25,93 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Within one subscription an owner sends each version once. So only the snapshot that opens a
  * subscription can repeat a row, and the sink needs no memory of rows otherwise. It holds a
- * snapshot's first frame back until it has read the part of the topic that may contain those rows:
- * from the frame's scan offsets to the end of the last transaction with rows of that owner.
+ * snapshot's frames back until it has read the part of the topic that may contain those rows: from
+ * the first frame's scan offsets to the end of the last earlier transaction with rows of that
+ * owner.
  */
 final class SnapshotFilter {
+  private static final class Edge {
+    /** Every row of the owner that was written so far lies before these offsets. */
+    long[] lastWriteOffsets;
+
+    /** The scan offsets of an announced snapshot for which no scan has started. */
+    long @Nullable [] announcedOffsets;
+
+    @Nullable RowFrame heldFrame;
+
+    /** Where the remaining rows of the snapshot may be, or null if none can repeat a record. */
+    @Nullable Range snapshotRange;
+
+    @Nullable TopicScan scan;
+
+    Edge(long[] lastWriteOffsets) {
+      this.lastWriteOffsets = lastWriteOffsets;
+    }
+  }
+
   private final TaskContext context;
   private final ResultWriter writer;
+  private final DiskCache disk;
+  private final PoolAccount memory;
   private final RowReceiver owners;
   private final Consumer<SinkFrame> onReady;
   private final Consumer<Exception> onFailure;
-  private final long[][] lastWriteOffsets;
-  private final @Nullable WrittenVersions[] writtenVersions;
-  private final List<SinkFrame> heldFrames = new ArrayList<>();
+  private final Edge[] edges;
 
-  /** The scan offsets of announced snapshots for which no scan has started. */
-  private final Map<Integer, long[]> announcedOffsets = new TreeMap<>();
+  /** The edges that have a held frame or announced offsets. */
+  private final BitSet waitingEdges = new BitSet();
 
-  /** The completed scans that no first frame has taken yet. */
-  private final Map<Integer, Scan> scans = new TreeMap<>();
-
-  /** The edges that still need the running scan. */
-  private final Set<Integer> scanningEdges = new TreeSet<>();
-
-  private boolean isScanning;
+  private final List<TopicScan> openScans = new ArrayList<>();
   private long lingerEndNanos = Clock.NEVER;
-
-  private record Scan(long[] fromOffsets, long[] toOffsets, WrittenVersions versions) {}
+  private long diskRetryNanos = Long.MIN_VALUE;
 
   SnapshotFilter(
       TaskContext context,
       ResultWriter writer,
+      DiskCache disk,
       RowReceiver owners,
       Consumer<SinkFrame> onReady,
       Consumer<Exception> onFailure) {
     this.context = context;
     this.writer = writer;
+    this.disk = disk;
+    this.memory = context.openMemoryAccount(MemoryArea.SINKS);
     this.owners = owners;
     this.onReady = onReady;
     this.onFailure = onFailure;
-    this.lastWriteOffsets = new long[owners.getEdgeCount()][];
-    this.writtenVersions = new WrittenVersions[owners.getEdgeCount()];
+    this.edges = new Edge[owners.getEdgeCount()];
+    resetEdges(new long[0]);
   }
 
-  /** Records that every row written so far, by any epoch, lies before {@code endOffsets}. */
-  void recordInitialization(long[] endOffsets) {
-    Arrays.fill(lastWriteOffsets, endOffsets);
+  /**
+   * Forgets all snapshots and scans, since the partitions may have lost what a scan has found.
+   * Every row written so far, by any epoch, lies before {@code endOffsets}.
+   */
+  void resetEdges(long[] endOffsets) {
+    Arrays.setAll(edges, edge -> new Edge(endOffsets));
+    waitingEdges.clear();
   }
 
   void recordCommit(int edge, long[] endOffsets) {
-    lastWriteOffsets[edge] = endOffsets;
+    edges[edge].lastWriteOffsets = endOffsets;
+  }
+
+  /**
+   * Makes scans do without the disk for a while. Each then covers only the frames that are held,
+   * which takes as little memory but reads the topic once for each frame of a snapshot.
+   */
+  void recordDiskFailure() {
+    diskRetryNanos = context.getNanos() + context.getSettings().checkpointIntervalNanos();
   }
 
   /** Passes the frame on, at once or after a scan. */
   void addFrame(int edge, RowFrame frame) {
-    if (frame.sequence() == 1) {
-      announcedOffsets.remove(edge);
-      heldFrames.add(new SinkFrame(edge, frame, null));
+    if (frame.sequence() == 1 || edges[edge].snapshotRange != null) {
+      edges[edge].announcedOffsets = null;
+      edges[edge].heldFrame = frame;
+      waitingEdges.set(edge);
     } else {
-      passFrame(edge, frame);
+      onReady.accept(new SinkFrame(edge, frame, null));
     }
   }
 
@@ -89,7 +119,8 @@ final class SnapshotFilter {
    * Scans ahead for a snapshot that an owner has announced, while that owner waits for its barrier.
    */
   void announceSnapshot(int edge, long[] scanOffsets) {
-    announcedOffsets.put(edge, scanOffsets);
+    edges[edge].announcedOffsets = scanOffsets;
+    waitingEdges.set(edge);
   }
 
   /**
@@ -97,99 +128,99 @@ final class SnapshotFilter {
    * announced snapshots. Both wait while their owner has rows in the open transaction. Returns the
    * time of the next call.
    */
-  long maybeStartScan(long nowNanos, IntPredicate isInOpenTransaction) {
-    heldFrames.removeIf(held -> !owners.isCurrent(held.edge(), held.frame()));
-    if (heldFrames.isEmpty() && announcedOffsets.isEmpty()) {
+  long maybeStartScan(long nowNanos, IntPredicate isInOpenTransaction, boolean expectsFirstFrames) {
+    if (waitingEdges.isEmpty()) {
       lingerEndNanos = Clock.NEVER;
       return Clock.NEVER;
     }
-    Map<Integer, long[]> neededOffsets = new TreeMap<>(announcedOffsets);
-    for (Iterator<SinkFrame> iterator = heldFrames.iterator(); iterator.hasNext(); ) {
-      SinkFrame held = iterator.next();
-      int edge = held.edge();
-      if (isInOpenTransaction.test(edge)) {
-        continue;
-      }
-      if (mayRepeatRows(held) && !isScanned(edge, held.frame().scanOffsets())) {
-        neededOffsets.put(edge, held.frame().scanOffsets());
-      } else {
-        iterator.remove();
-        scanningEdges.remove(edge);
-        Scan scan = scans.remove(edge);
-        writtenVersions[edge] = scan == null ? null : scan.versions();
-        passFrame(edge, held.frame());
+    boolean usesDisk = nowNanos >= diskRetryNanos;
+    Map<Integer, Range> neededRanges = new TreeMap<>();
+    for (int edge : waitingEdges.stream().filter(isInOpenTransaction.negate()).toArray()) {
+      Range needed = advanceEdge(edge, usesDisk);
+      waitingEdges.set(edge, needed != null);
+      if (needed != null) {
+        neededRanges.put(edge, needed);
       }
     }
-    neededOffsets.keySet().removeIf(isInOpenTransaction::test);
-    if (isScanning || neededOffsets.isEmpty()) {
+    if (neededRanges.isEmpty() || isScanning()) {
       return Clock.NEVER;
     }
     // Owners that failed together answer at about the same time, and should share the scan.
     lingerEndNanos =
         Math.min(lingerEndNanos, nowNanos + context.getSettings().getMaxRetryIntervalNanos());
-    if (owners.hasUnansweredEdges() && nowNanos < lingerEndNanos) {
+    if (expectsFirstFrames && nowNanos < lingerEndNanos) {
       return lingerEndNanos;
     }
-    announcedOffsets.keySet().removeAll(neededOffsets.keySet());
-    scanTopic(neededOffsets);
+    startScan(neededRanges, usesDisk);
     return Clock.NEVER;
   }
 
-  private boolean mayRepeatRows(SinkFrame held) {
-    RowFrame frame = held.frame();
-    boolean hasRows = frame.rows().hasRemaining() || !frame.isSnapshotComplete();
-    return hasRows && !isAtMost(lastWriteOffsets[held.edge()], frame.scanOffsets());
-  }
-
-  private boolean isScanned(int edge, long[] scanOffsets) {
-    Scan scan = scans.get(edge);
-    return scan != null
-        && isAtMost(scan.fromOffsets(), scanOffsets)
-        && isAtMost(lastWriteOffsets[edge], scan.toOffsets());
-  }
-
-  private void scanTopic(Map<Integer, long[]> scanOffsetsByEdge) {
-    long[] fromOffsets = scanOffsetsByEdge.values().iterator().next().clone();
-    long[] toOffsets = fromOffsets.clone();
-    BitSet ownerIndexes = new BitSet();
-    scanOffsetsByEdge.forEach(
-        (edge, scanOffsets) -> {
-          ownerIndexes.set(owners.getSender(edge).index());
-          for (int index = 0; index < fromOffsets.length; index++) {
-            fromOffsets[index] = Math.min(fromOffsets[index], scanOffsets[index]);
-            toOffsets[index] = Math.max(toOffsets[index], lastWriteOffsets[edge][index]);
-          }
-        });
-    Scan scan =
-        new Scan(fromOffsets, toOffsets, new WrittenVersions(context.getRouter(), ownerIndexes));
-    scanOffsetsByEdge.keySet().forEach(scans::remove);
-    scanningEdges.addAll(scanOffsetsByEdge.keySet());
-    isScanning = true;
-    writer.scanRecords(
-        fromOffsets,
-        toOffsets,
-        scan.versions(),
-        context.createCallback(
-            recordCount -> {
-              isScanning = false;
-              scanningEdges.forEach(edge -> scans.put(edge, scan));
-              scanningEdges.clear();
-            },
-            failure -> {
-              isScanning = false;
-              scanningEdges.clear();
-              onFailure.accept(failure);
-            }));
-  }
-
-  private static boolean isAtMost(long[] offsets, long[] limits) {
-    return IntStream.range(0, offsets.length).allMatch(index -> offsets[index] <= limits[index]);
-  }
-
-  private void passFrame(int edge, RowFrame frame) {
-    onReady.accept(new SinkFrame(edge, frame, writtenVersions[edge]));
-    if (frame.isSnapshotComplete()) {
-      writtenVersions[edge] = null;
+  /** Closes the scans that neither an edge nor one of {@code unencodedFrames} needs. */
+  void closeUnusedScans(List<SinkFrame> unencodedFrames) {
+    for (int index = openScans.size() - 1; index >= 0; index--) {
+      TopicScan scan = openScans.get(index);
+      if (Arrays.stream(edges).noneMatch(edge -> scan.equals(edge.scan))
+          && unencodedFrames.stream().noneMatch(frame -> scan.equals(frame.scan()))) {
+        openScans.remove(index).close();
+      }
     }
+  }
+
+  void close() {
+    openScans.forEach(TopicScan::close);
+  }
+
+  /**
+   * Passes the edge's held frame on if it can. Returns the range that the edge waits for, or null.
+   */
+  private @Nullable Range advanceEdge(int index, boolean usesDisk) {
+    Edge edge = edges[index];
+    RowFrame frame = edge.heldFrame;
+    if (frame == null || !owners.isCurrent(index, frame)) {
+      edge.heldFrame = null;
+      return edge.announcedOffsets == null || !usesDisk
+          ? null
+          : new Range(edge.announcedOffsets, edge.lastWriteOffsets);
+    }
+    if (frame.sequence() == 1) {
+      boolean hasRows = frame.rows().hasRemaining() || !frame.isSnapshotComplete();
+      Range range = new Range(frame.scanOffsets(), edge.lastWriteOffsets);
+      edge.snapshotRange = hasRows && !range.isEmpty() ? range : null;
+    }
+    if (edge.snapshotRange == null) {
+      edge.scan = null;
+    } else if (edge.scan == null || !edge.scan.coversFrame(frame, edge.snapshotRange)) {
+      return edge.snapshotRange;
+    }
+    edge.heldFrame = null;
+    onReady.accept(new SinkFrame(index, frame, edge.scan));
+    if (frame.isSnapshotComplete()) {
+      edge.snapshotRange = null;
+      edge.scan = null;
+    }
+    return null;
+  }
+
+  private boolean isScanning() {
+    return Arrays.stream(edges).anyMatch(edge -> edge.scan != null && edge.scan.isRunning());
+  }
+
+  private void startScan(Map<Integer, Range> rangesByEdge, boolean usesDisk) {
+    BitSet ownerIndexes = new BitSet();
+    List<RowFrame> selectedFrames = new ArrayList<>();
+    for (int edge : rangesByEdge.keySet()) {
+      ownerIndexes.set(owners.getSender(edge).index());
+      if (!usesDisk) {
+        selectedFrames.add(Objects.requireNonNull(edges[edge].heldFrame));
+      }
+    }
+    Range range = rangesByEdge.values().stream().reduce(Range::extendTo).orElseThrow();
+    TopicScan scan = new TopicScan(context, disk, memory, range, ownerIndexes, selectedFrames);
+    for (int edge : rangesByEdge.keySet()) {
+      edges[edge].announcedOffsets = null;
+      edges[edge].scan = scan;
+    }
+    openScans.add(scan);
+    scan.startScan(writer, onFailure);
   }
 }

@@ -1,79 +1,121 @@
 package dev.braid.core.sink;
 
-import dev.braid.base.bytes.ByteWriter;
-import dev.braid.core.connector.ResultWriter;
-import dev.braid.core.record.RowFormatter;
-import dev.braid.core.routing.KeyRouter;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.braid.state.table.KeyHash;
-import dev.braid.state.table.RowTable;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The highest version in a range of the result topic for each key of some owners. One thread fills
- * it during a scan, and it is only read afterwards.
+ * The highest version of each key in a range of the result topic. Its memory does not depend on the
+ * number of keys: a full buffer becomes a sorted run on the local disk, and the runs are merged
+ * into one. See journal/sink-memory.md.
+ *
+ * <p>One thread at a time may use it. All methods but the getters may block on the disk or throw an
+ * {@link java.io.UncheckedIOException}.
  */
-final class WrittenVersions implements ResultWriter.RecordVisitor {
-  /** A longer key is represented by its SHA-512 digest, which has one more byte. */
-  private static final int MAX_STORED_KEY_BYTES = 63;
+final class WrittenVersions {
+  private static final int MERGE_RUN_COUNT = 32;
 
-  private final KeyRouter router;
-  private final BitSet ownerIndexes;
+  /** A merge step takes this many buffers' worth of entries, so merges keep up with a scan. */
+  private static final int MERGE_STEP_BUFFER_COUNT = 4;
 
-  /** The highest version, and the hash of the last value. */
-  private final RowTable versions = new RowTable(2);
+  private final TemporaryFiles disk;
+  private final int maxBufferEntryCount;
+  private final Hasher64 seededHasher;
+  private VersionBuffer buffer = new VersionBuffer();
 
-  WrittenVersions(KeyRouter router, BitSet ownerIndexes) {
-    this.router = router;
-    this.ownerIndexes = ownerIndexes;
+  /** In the order of the topic, so no run has a higher level than the one before it. */
+  private final List<VersionRun> runs = new ArrayList<>();
+
+  private @Nullable VersionRunMerge merge;
+  private int firstMergedIndex;
+
+  /** {@code seed} must be random, so that no input can be chosen to make two keys collide. */
+  WrittenVersions(TemporaryFiles disk, int maxBufferEntryCount, long seed) {
+    this.disk = disk;
+    this.maxBufferEntryCount = maxBufferEntryCount;
+    this.seededHasher = Hashing.polymurHash2_0(0, seed);
   }
 
-  @Override
-  public void visitRecord(byte[] key, byte[] value) {
-    if (ownerIndexes.get(router.getOwnerIndex(key, 0, key.length))) {
-      int row = findOrInsertRow(key);
-      int word = versions.getValueOffset(row);
-      versions.getWords()[word] =
-          Math.max(versions.getWords()[word], RowFormatter.parseVersion(value));
-      versions.getWords()[word + 1] = KeyHash.hashKey(value, 0, value.length);
+  /** Adds a record that follows all records of its key that were added before. */
+  void addRecord(byte[] key, int offset, int length, long version, long valueHash) {
+    disk.checkOpen();
+    if (buffer.getEntryCount() >= maxBufferEntryCount) {
+      flushBuffer();
+      mergeRuns(findRunsOfOneLevel());
     }
+    buffer.mergeEntry(createEntry(key, offset, length, version, valueHash));
   }
 
-  boolean isWritten(byte[] key, int offset, int length, long version) {
-    int row = findRow(key, offset, length);
-    return row != RowTable.NO_ROW && versions.getWords()[versions.getValueOffset(row)] >= version;
-  }
-
-  /** Takes the place of {@link #isWritten} where versions may decrease. */
-  boolean isLastValue(byte[] key, int offset, int length, ByteWriter value) {
-    int row = findRow(key, offset, length);
-    return row != RowTable.NO_ROW
-        && versions.getWords()[versions.getValueOffset(row) + 1]
-            == KeyHash.hashKey(value.getArray(), 0, value.size());
-  }
-
-  private int findOrInsertRow(byte[] key) {
-    byte[] stored = key.length > MAX_STORED_KEY_BYTES ? computeDigest(key, 0, key.length) : key;
-    return versions.findOrInsertRow(KeyHash.hashKey(key, 0, key.length), stored, 0, stored.length);
-  }
-
-  private int findRow(byte[] key, int offset, int length) {
-    long hash = KeyHash.hashKey(key, offset, length);
-    if (length <= MAX_STORED_KEY_BYTES) {
-      return versions.findRow(hash, key, offset, length);
+  /**
+   * Does a bounded part of the work that follows the last record, and returns whether {@link
+   * #findEntry} may be called.
+   */
+  boolean prepareLookups() {
+    if (!runs.isEmpty() && buffer.getEntryCount() > 0) {
+      flushBuffer();
+      buffer = new VersionBuffer();
     }
-    byte[] digest = computeDigest(key, offset, length);
-    return versions.findRow(hash, digest, 0, digest.length);
+    if (runs.size() > 1) {
+      mergeRuns(Math.max(0, runs.size() - MERGE_RUN_COUNT));
+    }
+    return runs.size() <= 1;
   }
 
-  private static byte[] computeDigest(byte[] key, int offset, int length) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-512");
-      digest.update(key, offset, length);
-      return digest.digest();
-    } catch (NoSuchAlgorithmException unsupported) {
-      throw new IllegalStateException("this JVM has no SHA-512", unsupported);
+  long getBufferBytes() {
+    return buffer.getSizeBytes();
+  }
+
+  boolean isOnDisk() {
+    return !runs.isEmpty();
+  }
+
+  @Nullable VersionEntry findEntry(byte[] key, int offset, int length) {
+    VersionEntry hashedKey = createEntry(key, offset, length, 0, 0);
+    return runs.isEmpty() ? buffer.findEntry(hashedKey) : runs.get(0).findEntry(hashedKey);
+  }
+
+  private VersionEntry createEntry(
+      byte[] key, int offset, int length, long version, long valueHash) {
+    long nonZeroHash = seededHasher.hashBytesToLong(key, offset, length) | 1;
+    return new VersionEntry(KeyHash.hashKey(key, offset, length), nonZeroHash, version, valueHash);
+  }
+
+  private void flushBuffer() {
+    VersionRun.Writer writer = new VersionRun.Writer(disk, 0);
+    buffer.visitSortedEntries(writer::addEntry);
+    runs.add(writer.finishRun());
+    buffer.clear();
+  }
+
+  /** Returns the index of the first of {@link #MERGE_RUN_COUNT} runs with the same level, or -1. */
+  private int findRunsOfOneLevel() {
+    for (int index = 0; index + MERGE_RUN_COUNT <= runs.size(); index++) {
+      if (runs.get(index).getLevel() == runs.get(index + MERGE_RUN_COUNT - 1).getLevel()) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Continues the running merge, or else starts one at {@code firstIndex} unless that is -1. */
+  private void mergeRuns(int firstIndex) {
+    if (merge == null) {
+      if (firstIndex < 0) {
+        return;
+      }
+      firstMergedIndex = firstIndex;
+      merge =
+          new VersionRunMerge(
+              disk, runs.subList(firstIndex, Math.min(runs.size(), firstIndex + MERGE_RUN_COUNT)));
+    }
+    VersionRun output = merge.mergeEntries(MERGE_STEP_BUFFER_COUNT * maxBufferEntryCount);
+    if (output != null) {
+      runs.subList(firstMergedIndex, firstMergedIndex + merge.getRunCount()).clear();
+      runs.add(firstMergedIndex, output);
+      merge = null;
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.braid.core.edge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.connector.ResultPosition;
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 
@@ -35,9 +36,9 @@ class UnconfirmedRowsTest {
   @Test
   void rowThatIsNotLoadedKeepsItsScanOffsetAndDelaysNoOther() {
     unloadedRows.set(1);
-    rows.raiseConfirmedOffsets(0, new long[] {10});
+    rows.raiseConfirmedPosition(0, ResultPosition.ofOffsets(new long[] {10}));
     rows.addRow(0, 1);
-    rows.raiseConfirmedOffsets(0, new long[] {20});
+    rows.raiseConfirmedPosition(0, ResultPosition.ofOffsets(new long[] {20}));
     rows.addRow(0, 2);
 
     assertThat(takeRows()).containsExactly(2);
@@ -68,7 +69,7 @@ class UnconfirmedRowsTest {
 
   private byte[] takeRows() {
     ByteWriter entries = new ByteWriter();
-    rows.takeRows(0, 0, Integer.MAX_VALUE, entries);
+    rows.takeRows(0, 0, Integer.MAX_VALUE, Integer.MAX_VALUE, entries);
     return entries.toByteArray();
   }
 }

@@ -7,6 +7,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.RowFrame;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.SampleTopologies;
@@ -51,7 +52,18 @@ class ResultEncoderTest {
     ByteReader rows = new ByteReader(entries.toByteArray());
     return new SinkFrame(
         edge,
-        new RowFrame(1, 2, false, true, false, false, false, 0, new long[0], null, 0, rows),
+        new RowFrame(
+            1,
+            2,
+            false,
+            true,
+            false,
+            false,
+            false,
+            0,
+            new long[0],
+            ResultPosition.NONE,
+null, 0, rows),
         null);
   }
 }

@@ -25,6 +25,7 @@ import dev.braid.state.StoreSpecification;
 import dev.braid.state.TaskStore;
 import dev.braid.state.TaskStoreOpener;
 import dev.braid.state.object.ObjectStore;
+import dev.braid.state.store.DiskCache;
 import dev.braid.state.store.LogStructuredStores;
 import java.util.HashMap;
 import java.util.Map;
@@ -145,6 +146,11 @@ public final class WorkerLoop {
     public StatePreloader openPreloader(StoreSpecification specification, Runnable requestStep) {
       return createStores(cluster.getJobs().handleStoreOpened(WorkerLoop.this, specification))
           .openPreloader(specification, requestStep);
+    }
+
+    @Override
+    public DiskCache getDiskCache() {
+      return createStores(request -> {}).getDiskCache();
     }
 
     private LogStructuredStores createStores(Consumer<RemoteService.Request> onRequest) {

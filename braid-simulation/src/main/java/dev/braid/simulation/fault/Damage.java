@@ -21,11 +21,15 @@ public enum Damage {
   MAKE_RECORDS_UNREADABLE,
   TRUNCATE_PARTITION,
   RECREATE_INPUT_TOPIC,
-  RECREATE_RESULT_TOPICS;
+  RECREATE_RESULT_TOPICS,
+  /** The sink repairs this one without an operator. */
+  TRUNCATE_RESULT_PARTITION;
 
   /** Returns whether a repair must restore every event. */
   public boolean isLossless() {
-    return this == LOSE_STATE || this == RECREATE_RESULT_TOPICS;
+    return this == LOSE_STATE
+        || this == RECREATE_RESULT_TOPICS
+        || this == TRUNCATE_RESULT_PARTITION;
   }
 
   public void inject(Simulation simulation, SeededRandom random) {
@@ -59,6 +63,8 @@ public enum Damage {
         IntStream.range(0, logs.size()).forEach(index -> markLostEvents(simulation, index, 0));
         simulation.getKafka().recreateInputTopic();
       }
+      case TRUNCATE_RESULT_PARTITION ->
+          ResultPartitionFaults.truncateAnyPartition(simulation, random);
       case RECREATE_RESULT_TOPICS -> {
         simulation.getKafka().recreateResultTopics();
         simulation.getTopology().listTasks().stream()

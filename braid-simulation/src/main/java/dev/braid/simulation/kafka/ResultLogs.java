@@ -9,19 +9,22 @@ import dev.braid.core.job.TaskId;
 import dev.braid.simulation.runtime.Violation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The result partitions of one sink task, and the broker's state of its transactional id. */
-final class ResultLogs {
+public final class ResultLogs {
   private record ResultRecord(int partitionIndex, long offset, byte[] key, byte[] value) {}
 
   private final int sink;
   private final String topicId;
   private final int[] partitions;
+  private final long[] startOffsets;
   private final long[] endOffsets;
   private final SimulatedKafka.ResultListener listener;
   private final List<ResultRecord> committedRecords = new ArrayList<>();
@@ -32,15 +35,54 @@ final class ResultLogs {
 
   private int producerEpoch;
 
+  /** The partitions whose leader has changed during the open transaction. */
+  private final BitSet partitionsWithNewLeader = new BitSet();
+
   ResultLogs(JobTopology job, TaskId sinkTask, SimulatedKafka.ResultListener listener) {
     ResultTopic topic = job.results().get(sinkTask.stage());
     this.sink = sinkTask.stage();
     this.partitions = topic.listPartitions(sinkTask.index());
-    this.endOffsets = Arrays.stream(partitions).mapToLong(topic.startOffsets()::get).toArray();
+    this.startOffsets = Arrays.stream(partitions).mapToLong(topic.startOffsets()::get).toArray();
+    this.endOffsets = startOffsets.clone();
     this.topicId = topic.topicId();
     this.listener = listener;
     Arrays.stream(partitions)
         .forEach(unused -> epochStartOffsets.add(new TreeMap<>(Map.of(0, 0L))));
+  }
+
+  public int getPartitionCount() {
+    return partitions.length;
+  }
+
+  public long getEndOffset(int partitionIndex) {
+    return endOffsets[partitionIndex];
+  }
+
+  /**
+   * Gives a partition a new leader that lacks its last {@code lostOffsetCount} offsets. Like any
+   * follower, it knows only the leader epochs that have records. Returns the number of committed
+   * records that are lost.
+   */
+  public long electLeader(int partitionIndex, long lostOffsetCount) {
+    long endOffset =
+        Math.max(startOffsets[partitionIndex], endOffsets[partitionIndex] - lostOffsetCount);
+    Predicate<ResultRecord> isLost =
+        record -> record.partitionIndex() == partitionIndex && record.offset() >= endOffset;
+    long lostCount = committedRecords.stream().filter(isLost).count();
+    committedRecords.removeIf(isLost);
+    openRecords.removeIf(isLost);
+    endOffsets[partitionIndex] = endOffset;
+    partitionsWithNewLeader.set(partitionIndex, hasOpenTransaction());
+    NavigableMap<Integer, Long> epochs = epochStartOffsets.get(partitionIndex);
+    int nextEpoch = epochs.lastKey() + 1;
+    epochs.values().removeIf(startOffset -> startOffset >= endOffset);
+    epochs.put(nextEpoch, endOffset);
+    return lostCount;
+  }
+
+  /** Shows all committed records to the listener again. */
+  void replayRecords() {
+    committedRecords.forEach(this::notifyListener);
   }
 
   String getTopicId() {
@@ -59,8 +101,15 @@ final class ResultLogs {
     return epoch != producerEpoch;
   }
 
-  /** Aborts the open transaction, fences all earlier producers and returns the new one's epoch. */
+  /**
+   * Aborts the open transaction, fences all earlier producers and returns the new one's epoch. A
+   * partition whose leader has changed loses the abort marker, and the writer frees it with a
+   * commit.
+   */
   int initializeProducer() {
+    openRecords.stream()
+        .filter(record -> partitionsWithNewLeader.get(record.partitionIndex()))
+        .forEach(this::commitRecord);
     endTransaction();
     return ++producerEpoch;
   }
@@ -87,11 +136,7 @@ final class ResultLogs {
   }
 
   void commitTransaction() {
-    committedRecords.addAll(openRecords);
-    for (ResultRecord record : openRecords) {
-      listener.handleResult(
-          sink, partitions[record.partitionIndex()], record.key(), record.value());
-    }
+    openRecords.forEach(this::commitRecord);
     endTransaction();
   }
 
@@ -111,14 +156,22 @@ final class ResultLogs {
     long[] offsets = new long[partitions.length];
     int[] foundEpochs = new int[partitions.length];
     for (int index = 0; index < partitions.length; index++) {
-      NavigableMap<Integer, Long> startOffsets = epochStartOffsets.get(index);
-      Map.Entry<Integer, Long> next = startOffsets.higherEntry(leaderEpochs[index]);
+      NavigableMap<Integer, Long> epochs = epochStartOffsets.get(index);
+      Map.Entry<Integer, Long> next = epochs.higherEntry(leaderEpochs[index]);
       offsets[index] = next == null ? endOffsets[index] : next.getValue();
       foundEpochs[index] =
-          Objects.requireNonNullElse(
-              startOffsets.floorKey(leaderEpochs[index]), leaderEpochs[index]);
+          Objects.requireNonNullElse(epochs.floorKey(leaderEpochs[index]), leaderEpochs[index]);
     }
     return new ResultPosition(offsets, foundEpochs);
+  }
+
+  private void commitRecord(ResultRecord record) {
+    committedRecords.add(record);
+    notifyListener(record);
+  }
+
+  private void notifyListener(ResultRecord record) {
+    listener.handleResult(sink, partitions[record.partitionIndex()], record.key(), record.value());
   }
 
   /** Appends a marker to each partition of the open transaction. */
@@ -128,5 +181,6 @@ final class ResultLogs {
         .distinct()
         .forEach(partitionIndex -> endOffsets[partitionIndex]++);
     openRecords.clear();
+    partitionsWithNewLeader.clear();
   }
 }

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ public final class SimulatedKafka {
   private final int maxFetchOffsetCount;
   private final ResultListener resultListener;
   private final List<InputLog> inputLogs = new ArrayList<>();
-  private final Map<String, ResultLogs> resultLogsByTask = new HashMap<>();
+  private final Map<String, ResultLogs> resultLogsByTask = new TreeMap<>();
   private final Map<ConnectionId, SimulatedInputPartition> connections = new HashMap<>();
   private final Map<Object, SimulatedProcess> openClients = new HashMap<>();
 
@@ -104,6 +105,19 @@ public final class SimulatedKafka {
     newResultTopicId = "recreated-" + ++recreationCount;
   }
 
+  public ResultLogs getResultLogs(JobTopology job, TaskId sinkTask) {
+    return resultLogsByTask.computeIfAbsent(
+        job.results().get(sinkTask.stage()).topicId() + sinkTask,
+        key -> new ResultLogs(job, sinkTask, resultListener));
+  }
+
+  /** Shows the listener every record that the result topics hold now. */
+  public void replayResults() {
+    resultLogsByTask.values().stream()
+        .filter(logs -> newResultTopicId == null || newResultTopicId.equals(logs.getTopicId()))
+        .forEach(ResultLogs::replayRecords);
+  }
+
   /** Describes the topics for a repair of {@code failures}. */
   public TopicSnapshot captureTopics(JobTopology job, List<TaskReport> failures) {
     return new TopicSnapshot(
@@ -135,10 +149,7 @@ public final class SimulatedKafka {
 
       @Override
       public ResultWriter openResultWriter(JobTopology job, TaskId sinkTask) {
-        ResultLogs logs =
-            resultLogsByTask.computeIfAbsent(
-                job.results().get(sinkTask.stage()).topicId() + sinkTask,
-                key -> new ResultLogs(job, sinkTask, resultListener));
+        ResultLogs logs = getResultLogs(job, sinkTask);
         return new SimulatedResultWriter(
             context, SimulatedKafka.this, thread, job.getTaskName(sinkTask), logs);
       }

@@ -31,4 +31,9 @@ public final class LogStructuredStores implements TaskStoreOpener {
   public StatePreloader openPreloader(StoreSpecification specification, Runnable requestStep) {
     return new CachePreloader(environment, specification, requestStep);
   }
+
+  @Override
+  public DiskCache getDiskCache() {
+    return environment.resources().diskCache;
+  }
 }

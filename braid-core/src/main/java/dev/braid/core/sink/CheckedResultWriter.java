@@ -1,0 +1,191 @@
+package dev.braid.core.sink;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultPosition;
+import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.JobOffsets;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One initialization of a sink task's producer. It tracks the {@link ResultPosition} that the task
+ * reports to owners, and tells whether the partitions still hold an earlier position (R10).
+ *
+ * <p>A partition loses records only when its leader restarts or changes. So every request fails
+ * once a partition has another leader epoch than at the initialization. The task then initializes
+ * again, and checks each owner's position. See journal/result-truncation.md.
+ */
+final class CheckedResultWriter {
+  /**
+   * The search for a last record's leader epoch gives up after this many epochs without records.
+   */
+  private static final int MAX_EMPTY_EPOCH_COUNT = 16;
+
+  private final ResultWriter writer;
+  private int[] currentEpochs = new int[0];
+  private ResultPosition position = ResultPosition.NONE;
+
+  CheckedResultWriter(ResultWriter writer) {
+    this.writer = writer;
+  }
+
+  /** Returns the end of all records of earlier writers, and of this writer's successful commits. */
+  ResultPosition getPosition() {
+    return position;
+  }
+
+  void initialize(Callback<ResultPosition> callback) {
+    writer.initialize(
+        chainCallback(
+            callback,
+            endOffsets ->
+                findLogEnds(
+                    endOffsets.length,
+                    chainCallback(
+                        callback,
+                        ends -> {
+                          currentEpochs = ends.leaderEpochs();
+                          findLastRecordEpochs(
+                              new ResultPosition(endOffsets, currentEpochs), 0, callback);
+                        }))));
+  }
+
+  void commitBatch(ResultBatch batch, Callback<ResultPosition> callback) {
+    writer.commitBatch(
+        batch,
+        chainCallback(
+            callback,
+            endOffsets ->
+                checkLeaders(
+                    advancePosition(endOffsets),
+                    chainCallback(callback, checked -> completeRequest(checked, callback)))));
+  }
+
+  /** Fails if the partitions may have lost records since the initialization. */
+  void checkLeaders(Callback<ResultPosition> callback) {
+    checkLeaders(position, callback);
+  }
+
+  /**
+   * Finds out whether the partitions hold every record before {@code earlier}. The callback runs
+   * during this call if that needs no request.
+   */
+  void checkContains(ResultPosition earlier, Callback<Boolean> callback) {
+    long[] offsets = earlier.offsets();
+    if (!earlier.isNone()
+        && (JobOffsets.getGeneration(offsets[0]) != JobOffsets.getGeneration(position.offsets()[0])
+            || !ResultPosition.isAtMost(offsets, position.offsets()))) {
+      callback.handleSuccess(false);
+      return;
+    }
+    int[] epochs = earlier.leaderEpochs();
+    int[] uncertainIndexes =
+        IntStream.range(0, epochs.length)
+            .filter(index -> epochs[index] != ResultPosition.UNKNOWN_EPOCH)
+            .filter(index -> epochs[index] != position.leaderEpochs()[index])
+            .toArray();
+    if (uncertainIndexes.length == 0) {
+      callback.handleSuccess(true);
+      return;
+    }
+    writer.findEpochEnds(
+        Arrays.stream(epochs).map(epoch -> Math.max(0, epoch)).toArray(),
+        chainCallback(
+            callback,
+            ends ->
+                callback.handleSuccess(
+                    Arrays.stream(uncertainIndexes)
+                        .allMatch(
+                            index ->
+                                ends.leaderEpochs()[index] == epochs[index]
+                                    && ends.offsets()[index] >= offsets[index]))));
+  }
+
+  private void checkLeaders(ResultPosition expected, Callback<ResultPosition> callback) {
+    findLogEnds(
+        currentEpochs.length,
+        chainCallback(
+            callback,
+            ends -> {
+              if (Arrays.equals(ends.leaderEpochs(), currentEpochs)
+                  && ResultPosition.isAtMost(expected.offsets(), ends.offsets())) {
+                callback.handleSuccess(expected);
+              } else {
+                callback.handleFailure(describeLeaderChange(expected, ends));
+              }
+            }));
+  }
+
+  private IOException describeLeaderChange(ResultPosition expected, ResultPosition ends) {
+    return new IOException(
+        "its partitions have leader epochs %s and end offsets %s, expected %s and at least %s"
+            .formatted(
+                Arrays.toString(ends.leaderEpochs()),
+                Arrays.toString(ends.offsets()),
+                Arrays.toString(currentEpochs),
+                Arrays.toString(expected.offsets())));
+  }
+
+  /**
+   * Lowers each epoch of {@code candidate} until it has a record. Only the leader knows an epoch
+   * without records, so after a clean election such an epoch would look like a lost one.
+   */
+  private void findLastRecordEpochs(
+      ResultPosition candidate, int emptyEpochCount, Callback<ResultPosition> callback) {
+    long[] offsets = candidate.offsets();
+    int[] epochs = candidate.leaderEpochs().clone();
+    writer.findEpochEnds(
+        Arrays.stream(epochs).map(epoch -> Math.max(0, epoch - 1)).toArray(),
+        chainCallback(
+            callback,
+            previous -> {
+              boolean hasLoweredEpoch = false;
+              for (int index = 0; index < epochs.length; index++) {
+                boolean isEmpty = epochs[index] > 0 && previous.offsets()[index] >= offsets[index];
+                if (JobOffsets.toKafkaOffset(offsets[index]) == 0
+                    || (isEmpty && emptyEpochCount == MAX_EMPTY_EPOCH_COUNT)) {
+                  epochs[index] = ResultPosition.UNKNOWN_EPOCH;
+                } else if (isEmpty) {
+                  epochs[index] = previous.leaderEpochs()[index];
+                  hasLoweredEpoch = true;
+                }
+              }
+              ResultPosition lowered = new ResultPosition(offsets, epochs);
+              if (hasLoweredEpoch) {
+                findLastRecordEpochs(lowered, emptyEpochCount + 1, callback);
+              } else {
+                completeRequest(lowered, callback);
+              }
+            }));
+  }
+
+  private ResultPosition advancePosition(long[] endOffsets) {
+    int[] epochs = new int[endOffsets.length];
+    Arrays.setAll(
+        epochs,
+        index ->
+            endOffsets[index] > position.offsets()[index]
+                ? currentEpochs[index]
+                : position.leaderEpochs()[index]);
+    return new ResultPosition(endOffsets, epochs);
+  }
+
+  private void completeRequest(ResultPosition reached, Callback<ResultPosition> callback) {
+    position = reached;
+    callback.handleSuccess(reached);
+  }
+
+  private void findLogEnds(int partitionCount, Callback<ResultPosition> callback) {
+    int[] epochs = new int[partitionCount];
+    Arrays.fill(epochs, ResultWriter.CURRENT_EPOCH);
+    writer.findEpochEnds(epochs, callback);
+  }
+
+  /** Returns a callback that passes a failure on to {@code caller}. */
+  private static <T> Callback<T> chainCallback(Callback<?> caller, Consumer<T> onSuccess) {
+    return Callback.of(onSuccess, caller::handleFailure);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.braid.core.sink;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+
+/**
+ * What a range of the result topic holds for one key. Two independent 64-bit hashes stand for the
+ * key, so an entry has the same size for a key of any length.
+ *
+ * @param keyHash the key's {@link dev.braid.state.table.KeyHash}
+ * @param seededKeyHash a hash of the key with a random seed
+ * @param version the highest version of the key's records
+ * @param valueHash the hash of the value of its last record
+ */
+record VersionEntry(long keyHash, long seededKeyHash, long version, long valueHash) {
+  static final int BYTES = 4 * Long.BYTES;
+
+  static VersionEntry readFrom(byte[] bytes, int offset) {
+    ByteReader reader = new ByteReader(bytes, offset, BYTES);
+    return new VersionEntry(
+        reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeLong(keyHash);
+    writer.writeLong(seededKeyHash);
+    writer.writeLong(version);
+    writer.writeLong(valueHash);
+  }
+
+  int compareKeyTo(VersionEntry other) {
+    return keyHash != other.keyHash
+        ? Long.compare(keyHash, other.keyHash)
+        : Long.compare(seededKeyHash, other.seededKeyHash);
+  }
+
+  /** Combines this entry with the same key's entry for a later range of the topic. */
+  VersionEntry mergeLater(VersionEntry later) {
+    return new VersionEntry(
+        keyHash, seededKeyHash, Math.max(version, later.version), later.valueHash);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.braid.core.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.state.store.DiskCache;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WrittenVersionsTest {
+  private final Map<String, byte[]> entries = new HashMap<>();
+  private final TemporaryFiles files = new TemporaryFiles(new MapDisk(), "versions-");
+  private long writtenBytes;
+  private int readCount;
+
+  @ParameterizedTest
+  @CsvSource({
+    "4, 1, 0",
+    "64, 50, 500",
+    "4, 300, 5000",
+    "128, 129, 2000",
+    "16, 20000, 40000",
+    "8192, 100000, 150000"
+  })
+  void findsTheHighestVersionAndTheLastValueOfEachKey(
+      int bufferEntryCount, int keyCount, int recordCount) {
+    Random random = new Random(recordCount);
+    WrittenVersions versions = new WrittenVersions(files, bufferEntryCount, random.nextLong());
+    long[] expectedVersions = new long[keyCount];
+    long[] expectedValueHashes = new long[keyCount];
+    for (int record = 0; record < recordCount; record++) {
+      int key = random.nextInt(keyCount);
+      long version = 1 + random.nextInt(1000);
+      expectedVersions[key] = Math.max(expectedVersions[key], version);
+      expectedValueHashes[key] = random.nextLong();
+      addRecord(versions, key, version, expectedValueHashes[key]);
+    }
+    assertThat(versions.getBufferBytes())
+        .isLessThanOrEqualTo(2L * bufferEntryCount * VersionEntry.BYTES);
+    prepareLookups(versions);
+
+    readCount = 0;
+    long[] foundVersions = new long[keyCount];
+    long[] foundValueHashes = new long[keyCount];
+    for (int key = 0; key < keyCount; key++) {
+      VersionEntry entry = findEntry(versions, key);
+      foundVersions[key] = entry == null ? 0 : entry.version();
+      foundValueHashes[key] = entry == null ? 0 : entry.valueHash();
+    }
+
+    assertThat(foundVersions).isEqualTo(expectedVersions);
+    assertThat(foundValueHashes).isEqualTo(expectedValueHashes);
+    assertThat(readCount).as("disk reads of the lookups").isLessThan(2 * keyCount);
+    assertThat(writtenBytes).isLessThanOrEqualTo(5L * recordCount * VersionEntry.BYTES);
+    assertThat(entries.values().stream().mapToLong(content -> content.length).sum())
+        .as("bytes that stay on the disk")
+        .isLessThanOrEqualTo((VersionEntry.BYTES + 1L) * keyCount);
+  }
+
+  @Test
+  void corruptFileFailsTheLookup() {
+    WrittenVersions versions = createVersionsOnDisk();
+    entries.values().forEach(content -> content[2 * Long.BYTES] ^= 1);
+
+    assertThatThrownBy(() -> findEntry(versions, 1))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("wrong checksum");
+  }
+
+  @Test
+  void evictedFileFailsTheLookup() {
+    WrittenVersions versions = createVersionsOnDisk();
+    entries.clear();
+
+    assertThatThrownBy(() -> findEntry(versions, 1))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("is missing");
+  }
+
+  @Test
+  void fileThatIsWrittenAfterTheCloseIsDeletedToo() {
+    createVersionsOnDisk();
+    assertThat(files.close()).isTrue();
+    files.deleteAllFiles();
+
+    assertThatThrownBy(() -> files.writeFile(new byte[1])).isInstanceOf(UncheckedIOException.class);
+    assertThat(entries).isEmpty();
+  }
+
+  private WrittenVersions createVersionsOnDisk() {
+    WrittenVersions versions = new WrittenVersions(files, 4, 1);
+    for (int key = 0; key < 100; key++) {
+      addRecord(versions, key, 1, 1);
+    }
+    prepareLookups(versions);
+    return versions;
+  }
+
+  private static void prepareLookups(WrittenVersions versions) {
+    for (int stepCount = 0; !versions.prepareLookups(); stepCount++) {
+      assertThat(stepCount).isLessThan(100_000);
+    }
+  }
+
+  private static void addRecord(WrittenVersions versions, int key, long version, long valueHash) {
+    byte[] bytes = ("s-" + key).getBytes(UTF_8);
+    versions.addRecord(bytes, 0, bytes.length, version, valueHash);
+  }
+
+  private static VersionEntry findEntry(WrittenVersions versions, int key) {
+    byte[] padded = ("..s-" + key).getBytes(UTF_8);
+    return versions.findEntry(padded, 2, padded.length - 2);
+  }
+
+  private final class MapDisk implements DiskCache {
+    @Override
+    public void write(String name, byte[] content) {
+      writtenBytes += content.length;
+      entries.put(name, content);
+    }
+
+    @Override
+    public byte[] read(String name, int offset, int length) {
+      readCount++;
+      byte[] content = entries.get(name);
+      return content == null
+          ? null
+          : Arrays.copyOfRange(content, offset, Math.min(content.length, offset + length));
+    }
+
+    @Override
+    public void delete(String name) {
+      entries.remove(name);
+    }
+  }
+}

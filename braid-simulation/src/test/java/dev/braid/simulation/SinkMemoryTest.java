@@ -1,0 +1,72 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.job.TaskMetric;
+import org.junit.jupiter.api.Test;
+
+/** The sink path works with queues and buffers that hold only a few of the changed keys (R10). */
+class SinkMemoryTest {
+  private static final int KEY_COUNT = 200;
+  private static final int SPILL_ROW_COUNT = 2;
+  private static final String SCANNED_RECORDS = "result records scanned by a sink";
+
+  /** A sink of this job holds the versions of four keys in memory. */
+  private final ScriptedJob job =
+      new ScriptedJob(
+          options -> {
+            options.spillRowCount = SPILL_ROW_COUNT;
+            options.maxFrameBytes = 40;
+          });
+
+  @Test
+  void sinkThatRestartsInMidSpillFindsTheWrittenVersionsOnItsDisk() {
+    restartOwnerAndSinkInMidSpill();
+
+    job.assertConverges();
+    assertThat(job.countPath(SCANNED_RECORDS)).isBetween(KEY_COUNT / 4L, (long) KEY_COUNT);
+  }
+
+  @Test
+  void sinkWithoutAWorkingDiskScansOnceForEachFrame() {
+    job.simulation
+        .getCluster()
+        .listWorkers()
+        .forEach(worker -> worker.getDisk().failRequestsFor(3600 * SECOND));
+
+    restartOwnerAndSinkInMidSpill();
+
+    assertThat(job.simulation.runUntilConverged()).isTrue();
+    assertThat(job.countPath(SCANNED_RECORDS)).isGreaterThan(KEY_COUNT);
+  }
+
+  @Test
+  void lastingOverloadBoundsTheQueueAndTheNextScan() {
+    for (int round = 0; round < 60; round++) {
+      job.produceColdEvents(round % 2, KEY_COUNT);
+      job.simulation.runFor(30 * MILLISECOND);
+      assertThat(job.getMetric(job.owner, TaskMetric.UNCONFIRMED_ROWS)).isLessThan(KEY_COUNT / 4);
+      job.simulation.runFor(500 * MILLISECOND);
+      assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isOne();
+    }
+    long writtenCount = job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN);
+
+    job.restartTasks(job.sink);
+
+    job.assertConverges();
+    assertThat(job.countPath(SCANNED_RECORDS)).isBetween(1L, writtenCount / 3);
+  }
+
+  private void restartOwnerAndSinkInMidSpill() {
+    job.faults.restartTask(job.sink, 10 * SECOND);
+    job.simulation.runFor(5 * SECOND);
+    job.produceColdEvents(0, KEY_COUNT);
+    job.simulation.runUntil(
+        "a quarter of the rows is written",
+        () -> job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN) >= KEY_COUNT / 4);
+    assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isOne();
+    job.restartTasks(job.owner, job.sink);
+  }
+}
