@@ -5,6 +5,7 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.job.TaskMetric;
+import dev.braid.simulation.runtime.RemoteService;
 import org.junit.jupiter.api.Test;
 
 /** The sink path works with queues and buffers that hold only a few of the changed keys (R10). */
@@ -57,6 +58,25 @@ class SinkMemoryTest {
 
     job.assertConverges();
     assertThat(job.countPath(SCANNED_RECORDS)).isBetween(1L, writtenCount / 3);
+  }
+
+  @Test
+  void spilledRowsReachTheTopicDuringAnOutageOfTheObjectStore() {
+    job.faults.disturbStore(
+        "store outage", RemoteService.ServiceFault.ofOutage(request -> true), 600 * SECOND);
+
+    for (int round = 0; round < 3; round++) {
+      job.produceColdEvents(0, KEY_COUNT);
+      job.simulation.runUntil(
+          "rows are spilled", () -> job.getMetric(job.owner, TaskMetric.SPILLED_EDGES) == 1);
+      job.simulation.runUntil(
+          "all rows are confirmed",
+          () ->
+              job.getMetric(job.owner, TaskMetric.SPILLED_EDGES) == 0
+                  && job.getMetric(job.owner, TaskMetric.UNCONFIRMED_ROWS) == 0);
+    }
+
+    job.assertConverges();
   }
 
   private void restartOwnerAndSinkInMidSpill() {

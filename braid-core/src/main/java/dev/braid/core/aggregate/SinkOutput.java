@@ -63,6 +63,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
   /** A moving sum of the lengths of changed keys. */
   private int recentKeyBytes;
 
+  private long nextLocalWriteNanos;
+
   /**
    * Restores the unconfirmed keys from {@code checkpoint}, or starts at the result topic's start
    * offsets.
@@ -147,8 +149,12 @@ final class SinkOutput implements UnconfirmedRows.Table {
     int keyWeight = SpilledRows.computeKeyWeight(recentKeyBytes / KEY_SAMPLE_COUNT);
     int spillRowCount = Math.max(1, context.getSettings().spillRowCount() / keyWeight);
     // A round of wide rows can exceed a frame, so an edge that is still too full takes no more.
+    // Sending a spilled row loads and changes it, so that has to wait for memory like any input.
+    boolean lacksMemory = !rows.getSpilledEdges().isEmpty() && store.isFull();
     int maxRoundRows =
-        spillingEdges.intersects(readyEdges) ? 0 : 1 + context.getSettings().spillRowCount() / 4;
+        lacksMemory || spillingEdges.intersects(readyEdges)
+            ? 0
+            : 1 + context.getSettings().spillRowCount() / 4;
     boolean isScanning = isPublishing && spilledRows.refillQueues(readyEdges, maxRoundRows);
     long deadline = isPublishing ? sender.sendRows(nowNanos, 0) : Clock.NEVER;
     if (isPublishing && fill != null) {
@@ -169,6 +175,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
                   : hasManyRows && (isStalled || keyWeight > 1)));
       readyEdges.set(edge, isReady);
     }
+    maybeWriteMarksLocally(nowNanos);
     return isScanning
         ? Math.min(deadline, nowNanos + context.getSettings().retryIntervalNanos())
         : deadline;
@@ -218,7 +225,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   void captureMetadata(ByteWriter metadata) {
     ByteWriter key = new ByteWriter();
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
-      spilledRows.captureEdge(edge).writeTo(metadata);
+      spilledRows.describeEdge(edge).writeTo(metadata);
       metadata.writeVarLong(rows.countRows(edge));
       rows.visitRows(
           edge,
@@ -228,13 +235,14 @@ final class SinkOutput implements UnconfirmedRows.Table {
             metadata.writeSizedBytes(key.getArray(), 0, key.size());
           });
     }
+    spilledRows.handleCapture();
     if (fill != null) {
       fill.captureMetadata(metadata);
     }
   }
 
   void handleConfirmation() {
-    spilledRows.handleConfirmation();
+    spilledRows.handleStoredMarks();
     if (fill != null) {
       fill.handleConfirmation();
     }
@@ -263,6 +271,16 @@ final class SinkOutput implements UnconfirmedRows.Table {
   @Override
   public void prefetchRows(int[] rowNumbers, int from, int to) {
     table.prefetchRows(rowNumbers, from, to);
+  }
+
+  /** Lets spilled rows reach the sink while the object store delays their checkpoint. */
+  private void maybeWriteMarksLocally(long nowNanos) {
+    if (nowNanos >= nextLocalWriteNanos
+        && spilledRows.hasUnstoredMarks(readyEdges)
+        && store.trySpillRows(() -> context.handleEvent(spilledRows::handleStoredMarks))) {
+      spilledRows.handleCapture();
+      nextLocalWriteNanos = nowNanos + context.getSettings().minCheckpointIntervalNanos();
+    }
   }
 
   private long countRows() {

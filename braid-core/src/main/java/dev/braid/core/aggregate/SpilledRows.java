@@ -109,17 +109,22 @@ final class SpilledRows {
     return 1 + Math.max(0, keyLength - SHORT_KEY_BYTES) / KEY_BYTES_PER_ROW;
   }
 
-  StoredSinkEdge captureEdge(int edge) {
-    EdgeSpill spill = spills[edge];
-    long[] scanOffsets = rows.computeScanOffsets(edge);
-    if (spill.hasNewMarks) {
-      spill.hasNewMarks = false;
-      spill.captured =
-          new MarkCheckpoint(
-              clock.getNanos(), isHeld ? scanOffsets : rows.getConfirmedOffsets(edge));
+  /** Declares that a checkpoint, or a write to the local disk, has captured all marks. */
+  void handleCapture() {
+    for (int edge = 0; edge < spills.length; edge++) {
+      if (spills[edge].hasNewMarks) {
+        long[] laterScanOffsets =
+            isHeld ? rows.computeScanOffsets(edge) : rows.getConfirmedOffsets(edge);
+        spills[edge].hasNewMarks = false;
+        spills[edge].captured = new MarkCheckpoint(clock.getNanos(), laterScanOffsets);
+      }
     }
+  }
+
+  StoredSinkEdge describeEdge(int edge) {
+    EdgeSpill spill = spills[edge];
     return new StoredSinkEdge(
-        scanOffsets,
+        rows.computeScanOffsets(edge),
         rows.getSpilledEdges().get(edge),
         spill.includesAllRows,
         spill.markGeneration,
@@ -192,7 +197,18 @@ final class SpilledRows {
     return false;
   }
 
-  void handleConfirmation() {
+  /** Returns whether {@code readyEdges} have marks that a scan would not find yet. */
+  boolean hasUnstoredMarks(BitSet readyEdges) {
+    for (int edge = 0; edge < spills.length; edge++) {
+      if (readyEdges.get(edge) && spills[edge].captured != null) {
+        return true;
+      }
+    }
+    return needsCheckpoint(readyEdges);
+  }
+
+  /** Declares that a scan would find the captured marks. */
+  void handleStoredMarks() {
     for (EdgeSpill spill : spills) {
       if (spill.captured != null) {
         spill.stored = spill.captured;

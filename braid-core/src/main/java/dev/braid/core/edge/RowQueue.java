@@ -58,19 +58,6 @@ final class RowQueue implements Iterable<RowQueue.Chunk> {
     front.size = 0;
   }
 
-  /** Returns a copy with {@code newNumbers[row]} for each row, unless that is negative. */
-  RowQueue renumberRows(int[] newNumbers) {
-    RowQueue copy = new RowQueue();
-    for (Chunk chunk : chunks) {
-      chunk
-          .rows()
-          .intStream()
-          .filter(row -> newNumbers[row] >= 0)
-          .forEach(row -> copy.add(newNumbers[row], chunk.scanOffsets()));
-    }
-    return copy;
-  }
-
   void replaceScanOffsets(long[] scanOffsets) {
     for (int remaining = chunks.size(); remaining > 0; remaining--) {
       chunks.addLast(new Chunk(scanOffsets, chunks.removeFirst().rows()));

@@ -177,13 +177,6 @@ public final class RowSender {
     this.isFilling = isFilling;
   }
 
-  /** Follows a removal of rows from the table, which returned {@code newNumbers}. */
-  public void renumberRows(int[] newNumbers) {
-    rows.renumberRows(newNumbers);
-    Arrays.setAll(
-        snapshotRowCounts, edge -> Math.min(snapshotRowCounts[edge], rows.countQueuedRows(edge)));
-  }
-
   /** Declares that the task is current, which the edges pass on to receivers that are lagging. */
   public void markCurrent() {
     if (!isCurrent) {
@@ -215,7 +208,9 @@ public final class RowSender {
       }
       boolean isAwaiting = edgesAwaitingConfirmation.get(edge);
       readyNanos[edge] = isAwaiting ? readyNanos[edge] : nowNanos;
-      if (edgesWithSpilledSnapshot.get(edge) && !mayHaveWrittenSpilledRows(edge) && !table.hasUnqueuedSnapshotRows(edge)) {
+      if (edgesWithSpilledSnapshot.get(edge)
+          && !mayHaveWrittenSpilledRows(edge)
+          && !table.hasUnqueuedSnapshotRows(edge)) {
         edgesWithSpilledSnapshot.clear(edge);
         snapshotRowCounts[edge] = rows.countQueuedRows(edge);
       }
@@ -238,7 +233,10 @@ public final class RowSender {
     return isWaitingForLoad ? Math.min(nextNoticeNanos, nextLoadPollNanos) : nextNoticeNanos;
   }
 
-  /** Returns whether an earlier subscription may have written a row that is still spilled. An owner reports no offsets, so on an edge to it any spilled row counts. */
+  /**
+   * Returns whether an earlier subscription may have written a row that is still spilled. An owner
+   * reports no offsets, so on an edge to it any spilled row counts.
+   */
   private boolean mayHaveWrittenSpilledRows(int edge) {
     long[] offsets = subscriptionOffsets[edge];
     return offsets == null || offsets.length == 0
@@ -339,7 +337,7 @@ public final class RowSender {
             scanOffsets,
             scanOffsets.length > 0 ? rows.getConfirmedPosition(edge) : ResultPosition.NONE,
             table.createExpiryReport(edge, hasSentAllRows),
- hasSentAllRows ? table.getLastStamp() : 0,
+            hasSentAllRows ? table.getLastStamp() : 0,
             new ByteReader(entries.getArray(), 0, entries.size()));
     subscribers.sendMessage(edge, header, receivers.getTask(edge), frame);
   }

@@ -256,16 +256,6 @@ public final class UnconfirmedRows {
     return new Taken(leadingTakenCount, isTruncated);
   }
 
-  /** Replaces each row by {@code newNumbers[row]}, or forgets it if that is negative. */
-  void renumberRows(int[] newNumbers) {
-    queuedRows.clear();
-    for (int edge = 0; edge < queued.length; edge++) {
-      queued[edge] = queued[edge].renumberRows(newNumbers);
-      inFlight[edge] = inFlight[edge].renumberRows(newNumbers);
-      queued[edge].forEach(chunk -> chunk.rows().forEach(queuedRows::set));
-    }
-  }
-
   void confirmInFlightRows(int edge) {
     inFlight[edge].forEach(chunk -> chunk.rows().forEach(table::releaseRow));
     inFlight[edge] = EMPTY;

@@ -30,6 +30,7 @@ final class TemporaryFiles {
   int writeFile(byte[] content) {
     int file = fileCount.getAndIncrement();
     try {
+      disk.setPinned(namePrefix + file, true);
       disk.write(namePrefix + file, content);
     } catch (IOException writeFailure) {
       failure = writeFailure;
@@ -88,6 +89,7 @@ final class TemporaryFiles {
 
   void deleteFile(int file) {
     try {
+      disk.setPinned(namePrefix + file, false);
       disk.delete(namePrefix + file);
     } catch (IOException deleteFailure) {
       LOGGER.debug(

@@ -63,7 +63,9 @@ class ResultEncoderTest {
             0,
             new long[0],
             ResultPosition.NONE,
-null, 0, rows),
+            null,
+            0,
+            rows),
         null);
   }
 }
