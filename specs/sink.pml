@@ -11,7 +11,7 @@
  *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
  * CHECK FAILURE_COUNT=2 NO_SCAN NO_PRODUCER_FENCING KEEP_PENDING_ROWS UNCONFIRMED_NOT_SAVED
- * CHECK FAILURE_COUNT=2 SAVE_NEWEST_OFFSET OFFSETS_BEFORE_BARRIER OFFSETS_WITHOUT_LEASE SCAN_DURING_TRANSACTION
+ * CHECK FAILURE_COUNT=2 OFFSETS_BEFORE_BARRIER OFFSETS_WITHOUT_LEASE SCAN_DURING_TRANSACTION
  */
 
 #ifndef VERSION_COUNT
@@ -67,11 +67,7 @@ endLoop:
   :: d_step { /* A checkpoint, which a replaced epoch may still write. */
        head != NONE && failureCount < FAILURE_COUNT;
        savedVersion = version;
-#ifdef SAVE_NEWEST_OFFSET
-       savedScanOffset = confirmedOffset;
-#else
        savedScanOffset = scanOffset;
-#endif
 #ifndef UNCONFIRMED_NOT_SAVED
        isSavedUnconfirmed = min(queuedOffset, inFlightOffset) != NONE
 #endif
@@ -90,7 +86,7 @@ endLoop:
        if
        ::
 #ifndef OFFSETS_BEFORE_BARRIER
-          isPublishing &&
+          statusSequence > 0 &&
 #endif
           hasLease ->
           confirmedOffset = max(confirmedOffset, statusOffset);

@@ -9,6 +9,7 @@
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
  * CHECK KEY_COUNT=2,VERSION_COUNT=2,FAILURE_COUNT=2 SPILL_NOT_SAVED MARK_NOT_CLEARED QUEUE_UNMARKED_ROW SCAN_BEFORE_CONFIRMATION
  * CHECK KEY_COUNT=2,VERSION_COUNT=2,FAILURE_COUNT=2 END_WITH_NEW_MARKS OFFSETS_RISE_IN_SPILL SNAPSHOT_ENDS_IN_SPILL SNAPSHOT_ENDS_WITH_SPILL
+ * CHECK KEY_COUNT=2,VERSION_COUNT=2,FAILURE_COUNT=2 ADVANCE_TO_CONFIRMED_OFFSET SAVE_NEWEST_OFFSET
  */
 
 #define NONE 15
@@ -26,6 +27,12 @@ byte endOffset, lastVersion[KEY_COUNT], lastOffset[KEY_COUNT];
 byte version[KEY_COUNT], queuedOffset[KEY_COUNT] = NONE;
 byte inFlightKey = NONE, inFlightOffset = NONE;
 byte confirmedOffset, spillOffset = NONE;
+
+/* The confirmed offset at the capture of the checkpoint that is captured, stored, and being scanned. */
+byte capturedOffset, storedOffset, scannedOffset;
+
+/* The offset that confirmed the first frame. It matters only while the snapshot has spilled rows. */
+byte subscriptionOffset = NONE;
 byte markedKeys, unsavedMarkKeys, scanKeys, snapshotKeys;
 bool hasNewMarks, hasCapturedMarks, hasStoredMarks, isScanning;
 bool isFirstFrame = true, isAwaitingConfirmation, isSnapshotSpilled, isCheckpointUnconfirmed;
@@ -78,6 +85,7 @@ inline resetEdge() {
   isFirstFrame = true;
   isAwaitingConfirmation = false;
   isSnapshotSpilled = false;
+  subscriptionOffset = NONE;
   snapshotKeys = 0;
   frameVersion = NONE;
   isFrameSnapshotComplete = false;
@@ -97,10 +105,11 @@ inline sendFrame(sentKey) {
         isSnapshotSpilled = isSpilled;
 #endif
         forEachKey { writtenVersion[element] = (lastOffset[element] >= scanOffset -> lastVersion[element] : 0) }
-     :: !isFirstFrame && isSnapshotSpilled && !isSpilled ->
+     :: !isFirstFrame && isSnapshotSpilled && spillOffset >= subscriptionOffset ->
 #ifndef SNAPSHOT_ENDS_WITH_SPILL
         snapshotKeys = queuedKeys;
 #endif
+        subscriptionOffset = NONE;
         isSnapshotSpilled = false
      :: else
      fi;
@@ -181,6 +190,7 @@ end:
        if
        :: isAwaitingConfirmation && frameVersion == NONE ->
           isAwaitingConfirmation = false;
+          subscriptionOffset = (isSnapshotSpilled -> min(subscriptionOffset, endOffset) : NONE);
           inFlightKey = NONE;
           inFlightOffset = NONE
        :: else
@@ -191,6 +201,7 @@ end:
        isCheckpointUnconfirmed = true;
        unsavedMarkKeys = 0;
        hasCapturedMarks = hasNewMarks;
+       capturedOffset = (hasNewMarks -> confirmedOffset : 0);
        hasNewMarks = false
      }
   :: d_step { /* The checkpoint is confirmed. */
@@ -198,6 +209,8 @@ end:
        isCheckpointUnconfirmed = false;
        storedMarkedKeys = markedKeys & ~unsavedMarkKeys;
        hasStoredMarks = hasStoredMarks || hasCapturedMarks;
+       storedOffset = (hasCapturedMarks -> capturedOffset : storedOffset);
+       capturedOffset = 0;
        hasCapturedMarks = false
      }
   :: d_step { /* Starts a scan. */
@@ -209,22 +222,30 @@ end:
 #endif
        hasStoredMarks = false;
        isScanning = true;
+       scannedOffset = storedOffset;
+       storedOffset = 0;
        scanKeys = storedMarkedKeys & markedKeys
      }
   :: d_step { /* The sink stalls, so the scan is abandoned. */
        isScanning;
        isScanning = false;
        scanKeys = 0;
+       storedOffset = (hasStoredMarks -> storedOffset : scannedOffset);
+       scannedOffset = 0;
        hasStoredMarks = true
      }
-  :: d_step { /* The scan ends. */
+  :: d_step { /* The scan ends. Only rows that were marked after its checkpoint remain. */
        isScanning && scanKeys == 0;
        isScanning = false;
-#ifdef END_WITH_NEW_MARKS
-       spillOffset = NONE
-#else
-       spillOffset = (hasNewMarks || hasCapturedMarks || hasStoredMarks -> spillOffset : NONE)
+#ifdef ADVANCE_TO_CONFIRMED_OFFSET
+       scannedOffset = confirmedOffset;
 #endif
+#ifdef END_WITH_NEW_MARKS
+       spillOffset = NONE;
+#else
+       spillOffset = (hasNewMarks || hasCapturedMarks || hasStoredMarks -> scannedOffset : NONE);
+#endif
+       scannedOffset = 0
      }
   :: d_step { /* The sink subscribes again. */
        failureCount < FAILURE_COUNT;
@@ -239,6 +260,9 @@ end:
        d_step { /* The owner will restart from a checkpoint that is captured now. */
          failureCount < FAILURE_COUNT;
          inspectOwner();
+#ifdef SAVE_NEWEST_OFFSET
+         scanOffset = confirmedOffset;
+#endif
          confirmedOffset = scanOffset;
 #ifdef SPILL_NOT_SAVED
          spillOffset = NONE;
@@ -251,6 +275,9 @@ end:
          resetEdge();
          storedMarkedKeys = markedKeys;
          hasStoredMarks = isSpilled;
+         storedOffset = (isSpilled -> scanOffset : 0);
+         capturedOffset = 0;
+         scannedOffset = 0;
          unsavedMarkKeys = 0;
          scanKeys = 0;
          hasNewMarks = false;
