@@ -152,7 +152,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     // Sending a spilled row loads and changes it, so that has to wait for memory like any input.
     boolean lacksMemory = !rows.getSpilledEdges().isEmpty() && store.isFull();
     int maxRoundRows =
-        lacksMemory || spillingEdges.intersects(readyEdges)
+        (lacksMemory || spillingEdges.intersects(readyEdges))
             ? 0
             : 1 + context.getSettings().spillRowCount() / 4;
     boolean isScanning = isPublishing && spilledRows.refillQueues(readyEdges, maxRoundRows);

@@ -239,7 +239,7 @@ public final class RowSender {
    */
   private boolean mayHaveWrittenSpilledRows(int edge) {
     long[] offsets = subscriptionOffsets[edge];
-    return offsets == null || offsets.length == 0
+    return (offsets == null || offsets.length == 0)
         ? rows.getSpilledEdges().get(edge)
         : rows.hasSpilledRowsBefore(edge, offsets);
   }

@@ -178,7 +178,7 @@ final class SnapshotFilter {
     RowFrame frame = edge.heldFrame;
     if (frame == null || !owners.isCurrent(index, frame)) {
       edge.heldFrame = null;
-      return edge.announcedOffsets == null || !usesDisk
+      return (edge.announcedOffsets == null || !usesDisk)
           ? null
           : new Range(edge.announcedOffsets, edge.lastWriteOffsets);
     }

@@ -60,7 +60,8 @@ final class VersionRun {
 
   /** Returns the entry that has the same key as {@code key}, or null. */
   @Nullable VersionEntry findEntry(VersionEntry key) {
-    Blocks block = lastBlock != null && lastBlock.locateKey(key) == 0 ? lastBlock : findBlock(key);
+    Blocks block =
+        (lastBlock != null && lastBlock.locateKey(key) == 0) ? lastBlock : findBlock(key);
     lastBlock = block;
     int index =
         findFloorIndex(

@@ -37,7 +37,7 @@ class WrittenVersionsTest {
     long[] expectedValueHashes = new long[keyCount];
     for (int record = 0; record < recordCount; record++) {
       int key = random.nextInt(keyCount);
-      long version = 1 + random.nextInt(1000);
+      long version = 1L + random.nextInt(1000);
       expectedVersions[key] = Math.max(expectedVersions[key], version);
       expectedValueHashes[key] = random.nextLong();
       addRecord(versions, key, version, expectedValueHashes[key]);
