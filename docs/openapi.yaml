@@ -548,6 +548,20 @@ components:
               start_from: { type: string, description: "`earliest`, `latest` or a time." }
               start_offsets: { type: array, items: { type: integer, format: int64 } }
               skipped_offsets: { type: integer, format: int64, description: How many offsets it lacks that another view counts. }
+        view_rejections:
+          description: For every view, the number of records that it has rejected.
+          type: array
+          items:
+            type: object
+            required: [view, rejected_count]
+            properties:
+              view: { type: string }
+              rejected_count: { type: integer, format: int64 }
+        unmatched_count: { type: integer, format: int64, description: Records with none of the declared fields. }
+        warnings:
+          description: Only in the reply to a submission or an update. Where a sample of the input does not fit the job.
+          type: array
+          items: { type: string }
         added_views:
           type: array
           description: One entry for each update that has added views.
@@ -558,6 +572,7 @@ components:
               lag_offsets: { $ref: "#/components/schemas/OptionalCount" }
               rejected_count: { type: integer, format: int64 }
               rejected_records: { $ref: "#/components/schemas/RejectedRecords" }
+              unmatched_count: { type: integer, format: int64 }
         hot_keys:
           type: array
           items:

@@ -49,6 +49,41 @@ tests:
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="BraidCheckpointsOld", job_name="sick"}', value: 1 }]
 
+  - name: rejected, unmatched and expired events
+    interval: 1m
+    input_series:
+      - { series: 'braid_view_rejected_records{job_name="sick", instance="a", view="v"}', values: 7x75 8x44 }
+      - { series: 'braid_view_rejected_records{job_name="clean", instance="a", view="v"}', values: 0x120 }
+      - { series: 'braid_view_rejected_records{job_name="moved", instance="a", view="v"}', values: 7x70 0x49 }
+      - { series: 'braid_view_rejected_records{job_name="moved", instance="b", view="v"}', values: 0x73 7x46 }
+      - { series: 'braid_task_unmatched_records{job_name="sick", instance="a"}', values: 7x75 8x44 }
+      - { series: 'braid_task_unmatched_records{job_name="clean", instance="a"}', values: 0x120 }
+      - { series: 'braid_task_unmatched_records{job_name="moved", instance="a"}', values: 7x70 0x49 }
+      - { series: 'braid_task_unmatched_records{job_name="moved", instance="b"}', values: 0x73 7x46 }
+      - { series: 'braid_task_expired_events{job_name="sick", instance="a"}', values: 7x75 8x44 }
+      - { series: 'braid_task_expired_events{job_name="clean", instance="a"}', values: 0x120 }
+      - { series: 'braid_task_expired_events{job_name="moved", instance="a"}', values: 7x70 0x49 }
+      - { series: 'braid_task_expired_events{job_name="moved", instance="b"}', values: 0x73 7x46 }
+    promql_expr_test:
+      - expr: count by (alertname, job_name) (ALERTS{alertstate="firing"})
+        eval_time: 84m
+        exp_samples:
+          - { labels: '{alertname="BraidRecordsRejected", job_name="sick"}', value: 1 }
+          - { labels: '{alertname="BraidRecordsUnmatched", job_name="sick"}', value: 1 }
+          - { labels: '{alertname="BraidEventsExpired", job_name="sick"}', value: 1 }
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 110m
+        exp_samples: []
+
+  - name: records that were rejected before the first scrape
+    interval: 1m
+    input_series:
+      - { series: 'braid_view_rejected_records{job_name="sick", view="v"}', values: 50000x10 }
+    promql_expr_test:
+      - expr: count by (alertname, job_name) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="BraidRecordsRejected", job_name="sick"}', value: 1 }]
+
   - name: tasks, storage and nodes
     interval: 1m
     input_series:

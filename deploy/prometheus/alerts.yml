@@ -43,6 +43,38 @@ groups:
         annotations:
           summary: "A task of job {{ $labels.job_name }} has had no checkpoint for 10 minutes."
 
+      - alert: BraidRecordsRejected
+        # This count and the next two move with their tasks, so their sum falls during a recovery
+        # and can double for one scrape. Each rule compares it with a quantile that ignores both.
+        expr: >
+          sum by (job_name, view) (braid_view_rejected_records) > 0
+          unless sum by (job_name, view) (braid_view_rejected_records)
+          <= quantile_over_time(0.9, (sum by (job_name, view) (braid_view_rejected_records))[1h:1m] offset 10m)
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "View {{ $labels.view }} of job {{ $labels.job_name }} has rejected records recently."
+
+      - alert: BraidRecordsUnmatched
+        expr: >
+          sum by (job_name) (braid_task_unmatched_records) > 0
+          unless sum by (job_name) (braid_task_unmatched_records)
+          <= quantile_over_time(0.9, (sum by (job_name) (braid_task_unmatched_records))[1h:1m] offset 10m)
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Job {{ $labels.job_name }} has recently read records with none of its declared fields."
+
+      - alert: BraidEventsExpired
+        expr: >
+          sum by (job_name) (braid_task_expired_events) > 0
+          unless sum by (job_name) (braid_task_expired_events)
+          <= quantile_over_time(0.9, (sum by (job_name) (braid_task_expired_events))[1h:1m] offset 10m)
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Job {{ $labels.job_name }} has recently left events out of expired windows."
+
       - alert: BraidTasksNotRunning
         expr: min by (job_name) (braid_job_tasks - braid_job_running_tasks) > 0
         for: 5m

@@ -94,6 +94,19 @@ public final class StatusCommand implements Runnable {
         "worker",
         "running_after_ms",
         "tasks");
+    printRejections(status, output);
+  }
+
+  private static void printRejections(JsonNode status, PrintWriter output) {
+    long unmatchedCount = status.path("unmatched_count").asLong();
+    if (unmatchedCount > 0) {
+      output.println();
+      output.println("Records with none of the declared fields: " + unmatchedCount);
+    }
+    JsonNode views = status.path("view_rejections");
+    if (views.findValues("rejected_count").stream().anyMatch(count -> count.asLong() > 0)) {
+      printSection("Rejected records of each view", views, output, "view", "rejected_count");
+    }
     printSection(
         "Recently rejected records",
         status.path("rejected_records"),

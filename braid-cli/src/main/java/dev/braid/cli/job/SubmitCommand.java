@@ -5,6 +5,7 @@ import dev.braid.cli.Progress;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClientOptions;
 import dev.braid.cli.output.OutputOptions;
+import dev.braid.cli.output.TerminalText;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,12 @@ public final class SubmitCommand implements Runnable {
         isUpdate
             ? client.updateJob(jobName, jobFile.getText(), parameters, parallelism)
             : client.submitJob(jobName, jobFile.getText(), parameters, parallelism);
+    for (JsonNode warning : stored.path("warnings")) {
+      spec.commandLine()
+          .getErr()
+          .println("warning: " + TerminalText.escapeControls(warning.asText()));
+    }
+    spec.commandLine().getErr().flush();
     Progress progress = new Progress(spec.commandLine().getErr());
     JsonNode status =
         client.waitUntilRunning(

@@ -11,6 +11,7 @@ import dev.braid.core.repair.TopicSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,11 @@ public final class TopicAdministrator {
     try (AdminSession session = new AdminSession(clientSettings, bootstrapServers, topic)) {
       return session.findTopic().map(description -> description.topicId().toString());
     }
+  }
+
+  /** Passes the values of some of the input topic's newest records to {@code onValue}. */
+  public void sampleInputTopic(SourcePlan source, Consumer<byte[]> onValue) {
+    TopicSampler.readSample(clientSettings, source, onValue);
   }
 
   /** Returns the present bounds of the input topic, together with {@code newResultTopicIds}. */

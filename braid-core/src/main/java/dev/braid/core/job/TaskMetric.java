@@ -14,6 +14,8 @@ public enum TaskMetric {
   RECORDS_READ(true, "Input records that the source has read, without backfill."),
   RECORDS_READ_IN_PARALLEL(true, "Those of the records read that background threads decoded."),
   REJECTED_RECORDS(true, "Rejected records of the partition since the job's start, across epochs."),
+  UNMATCHED_RECORDS(
+      true, "Records with none of the declared fields since the job's start, across epochs."),
   BUFFER_BYTES(false, "Size of the source's output buffer."),
   BUFFER_LIMIT_BYTES(false, "Budget that the output buffers of all the worker's sources share."),
   REPLAYED_BUFFER_BYTES(true, "Delta bytes replayed from the output buffer."),

@@ -2,6 +2,7 @@ package dev.braid.core.job;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Measurements of one epoch of a task.
@@ -9,6 +10,7 @@ import java.util.Map;
  * @param values the metrics that apply to the task's kind
  * @param hotKeys for a source task, the keys that it has recently routed to partial tasks
  * @param recentRejections for a source task, the last rejected records of its partition
+ * @param rejectedCountsByView for a source task, how many records each of its views has rejected
  */
 public record TaskStatistics(
     int jobId,
@@ -16,10 +18,22 @@ public record TaskStatistics(
     int epoch,
     Map<TaskMetric, Long> values,
     List<HotKey> hotKeys,
-    List<RejectedRecord> recentRejections) {
+    List<RejectedRecord> recentRejections,
+    Map<Integer, Long> rejectedCountsByView) {
+  /** Creates statistics with an empty, modifiable {@code rejectedCountsByView}. */
+  public TaskStatistics(
+      int jobId,
+      TaskId task,
+      int epoch,
+      Map<TaskMetric, Long> values,
+      List<HotKey> hotKeys,
+      List<RejectedRecord> recentRejections) {
+    this(jobId, task, epoch, values, hotKeys, recentRejections, new TreeMap<>());
+  }
+
   /** An encoded key of the view with index {@code view}. */
   public record HotKey(int view, byte[] key) {}
 
-  /** A record that is counted in no view. */
+  /** A record that at least one view has rejected. */
   public record RejectedRecord(int partition, long offset, String reason) {}
 }

@@ -23,6 +23,10 @@ final class FieldConverter {
   @Nullable String convertField(Field field) {
     JsonType actual = field.getJsonType();
     ColumnType expected = field.column.type();
+    // The most frequent conversion skips the checks below.
+    if (actual == JsonType.INTEGER && expected == ColumnType.BIGINT) {
+      return convertInteger(field);
+    }
     if (actual == JsonType.MISSING || actual == JsonType.NULL) {
       field.value.isNull = true;
       return field.column.nullable()

@@ -66,35 +66,38 @@ final class JsonScanner {
   private int scanDeclaredObject(byte[] bytes, int start, int depth, FieldIndex fields) {
     int position = start + 1;
     for (MemberPrediction member = fields.getFirstMember(); ; member = member.getNext()) {
-      Field field;
-      boolean hasInexactName;
-      if (member.matchesPrefix(bytes, position, end)) {
-        field = member.getField();
-        hasInexactName = member.hasInexactName();
-        position += member.getPrefixLength();
+      if (member.matchesExactName(bytes, position, end)) {
+        position = scanValue(bytes, position + member.getPrefixLength(), depth, member.getField());
       } else {
-        int prefixStart = position;
-        position = skipWhitespace(bytes, position);
-        if (peekByte(bytes, position) == '}') {
-          return position + 1;
+        int next = skipWhitespace(bytes, position);
+        if (peekByte(bytes, next) == '}') {
+          return next + 1;
         }
-        position = scanMemberName(bytes, position, member.isFirstMember());
-        if (position == FAILED) {
-          return FAILED;
-        }
-        FieldIndex.Match match = findField(bytes, fields);
-        field = match == null ? null : match.field();
-        hasInexactName = match != null && !match.isExact();
-        member.recordMiss(bytes, prefixStart, position, field, hasInexactName);
+        position = scanOtherMember(bytes, position, depth, fields, member);
       }
-      position =
-          hasInexactName && field != null
-              ? scanValueOfInexactName(bytes, position, depth, field)
-              : scanValue(bytes, position, depth, field);
       if (position == FAILED) {
         return FAILED;
       }
     }
+  }
+
+  /** Scans a member that was not predicted, or that has its name in another letter case. */
+  private int scanOtherMember(
+      byte[] bytes, int start, int depth, FieldIndex fields, MemberPrediction member) {
+    Field predicted = member.matchInexactName(bytes, start, end);
+    if (predicted != null) {
+      return scanValueOfInexactName(bytes, start + member.getPrefixLength(), depth, predicted);
+    }
+    int position = scanMemberName(bytes, skipWhitespace(bytes, start), member.isFirstMember());
+    if (position == FAILED) {
+      return FAILED;
+    }
+    FieldIndex.Match match = findField(bytes, fields);
+    member.recordMiss(bytes, start, position, match);
+    if (match != null && !match.isExact()) {
+      return scanValueOfInexactName(bytes, position, depth, match.field());
+    }
+    return scanValue(bytes, position, depth, match == null ? null : match.field());
   }
 
   /** A member with the declared letter case takes precedence, wherever it is in the object. */

@@ -23,9 +23,12 @@ final class MemberPrediction {
   private long secondMask;
   private long thirdMask;
   private int prefixLength = Integer.MAX_VALUE;
+
+  /** The length, or the maximum for an inexact name, which spares other names a branch. */
+  private int exactPrefixLength = Integer.MAX_VALUE;
+
   private int missCount;
   private @Nullable Field field;
-  private boolean hasInexactName;
   private @Nullable MemberPrediction next;
 
   MemberPrediction(int memberIndex) {
@@ -37,10 +40,24 @@ final class MemberPrediction {
   }
 
   /**
-   * Returns whether the predicted prefix starts at {@code position} and ends before {@code end}.
+   * Returns whether the predicted prefix starts at {@code position} and ends before {@code end},
+   * unless it has a declared name in another letter case.
    */
-  boolean matchesPrefix(byte[] bytes, int position, int end) {
-    if (prefixLength >= end - position || position > bytes.length - MAX_PREFIX_BYTES) {
+  boolean matchesExactName(byte[] bytes, int position, int end) {
+    return exactPrefixLength < end - position && matchesWords(bytes, position);
+  }
+
+  /** Returns the field if the prefix matches and has its name in another letter case, or null. */
+  @Nullable Field matchInexactName(byte[] bytes, int position, int end) {
+    return exactPrefixLength != prefixLength
+            && prefixLength < end - position
+            && matchesWords(bytes, position)
+        ? field
+        : null;
+  }
+
+  private boolean matchesWords(byte[] bytes, int position) {
+    if (position > bytes.length - MAX_PREFIX_BYTES) {
       return false;
     }
     long difference =
@@ -62,18 +79,13 @@ final class MemberPrediction {
     return field;
   }
 
-  /** Returns whether the prefix has the field's name in another letter case. */
-  boolean hasInexactName() {
-    return hasInexactName;
-  }
-
   /** Offers the validated prefix {@code [start, end)} of a member that was not predicted. */
-  void recordMiss(byte[] bytes, int start, int end, @Nullable Field namedField, boolean isInexact) {
+  void recordMiss(byte[] bytes, int start, int end, FieldIndex.@Nullable Match match) {
     int length = end - start;
     if (missCount++ % MISSES_PER_UPDATE == 0 && length <= MAX_PREFIX_BYTES) {
       prefixLength = length;
-      field = namedField;
-      hasInexactName = isInexact;
+      exactPrefixLength = match == null || match.isExact() ? length : Integer.MAX_VALUE;
+      field = match == null ? null : match.field();
       firstWord = ByteWords.readWord(bytes, start);
       secondWord = ByteWords.readWord(bytes, start + Long.BYTES);
       thirdWord = ByteWords.readWord(bytes, start + 2 * Long.BYTES);

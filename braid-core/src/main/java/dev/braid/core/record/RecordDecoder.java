@@ -1,8 +1,10 @@
 package dev.braid.core.record;
 
 import dev.braid.core.plan.InputRules;
+import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +15,15 @@ final class RecordDecoder {
   private final Field[] fields;
   private final FieldIndex topLevelFields;
   private final boolean hasNestedFields;
+  private final boolean hasRequiredColumn;
   private final JsonScanner scanner;
   private final FieldConverter converter;
 
   /** Null under {@link InputRules#V1}, which reads an envelope like any other object. */
   private final @Nullable ConnectEnvelope envelope;
+
+  /** The fields that have to be validated and converted. */
+  private Field[] neededFields;
 
   private boolean hasInvalidValue;
   private boolean isUnmatched;
@@ -29,6 +35,8 @@ final class RecordDecoder {
     fields = source.columns().stream().map(Field::new).toArray(Field[]::new);
     topLevelFields = new FieldIndex(List.of(fields), 0, isLenient);
     hasNestedFields = source.columns().stream().anyMatch(column -> !column.path().isEmpty());
+    hasRequiredColumn = !source.columns().stream().allMatch(SourceColumn::nullable);
+    neededFields = selectNeededFields();
     scanner = new JsonScanner(topLevelFields);
     converter = new FieldConverter(source, rules);
     envelope = rules == InputRules.V1 ? null : new ConnectEnvelope(scanner, topLevelFields);
@@ -46,6 +54,7 @@ final class RecordDecoder {
   /** Returns the holder in which each later accepted record leaves its value of {@code column}. */
   Value getColumnValue(int column) {
     fields[column].markUsed();
+    neededFields = selectNeededFields();
     return fields[column].value;
   }
 
@@ -73,27 +82,39 @@ final class RecordDecoder {
       clearFailures();
     }
     String reason = scanRecord(bytes, offset, length);
-    isUnmatched = false;
-    boolean hasMistypedParent = false;
-    if (reason == null && hasNestedFields) {
-      Field parent = topLevelFields.findMistypedParent();
-      if (parent != null && !rejectsPerView) {
-        return describeMistypedParent(parent, parent);
-      }
-      hasMistypedParent = parent != null;
+    if (reason == null) {
+      Field parent = hasNestedFields ? topLevelFields.findMistypedParent() : null;
+      reason = parent == null ? convertFields() : convertFieldsBesideMistypedParent(parent);
     }
-    for (int index = 0; reason == null && index < fields.length; index++) {
-      Field field = fields[index];
-      Field parent = hasMistypedParent ? field.findMistypedAncestor() : null;
-      if (parent != null) {
-        reason = handleInvalidValue(field, describeMistypedParent(field, parent));
-      } else if (!field.isFinal() && !isIgnored(field)) {
-        String failure = converter.convertField(field);
-        reason = failure == null ? null : handleInvalidValue(field, failure);
-      }
-    }
-    isUnmatched = reason == null && !topLevelFields.hasPresentField();
+    isUnmatched = reason == null && !hasRequiredColumn && !topLevelFields.hasPresentField();
     return reason;
+  }
+
+  private @Nullable String convertFields() {
+    for (Field field : neededFields) {
+      String failure = field.isFinal() ? null : converter.convertField(field);
+      if (failure != null && !tryStoreFailure(field, failure)) {
+        return failure;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String convertFieldsBesideMistypedParent(Field firstParent) {
+    if (!rejectsPerView) {
+      return describeMistypedParent(firstParent, firstParent);
+    }
+    for (Field field : neededFields) {
+      Field parent = field.findMistypedAncestor();
+      if (parent != null) {
+        String failure = describeMistypedParent(field, parent);
+        if (!tryStoreFailure(field, failure)) {
+          return failure;
+        }
+        field.markMissing();
+      }
+    }
+    return convertFields();
   }
 
   private @Nullable String scanRecord(byte[] bytes, int offset, int length) {
@@ -114,22 +135,26 @@ final class RecordDecoder {
         : RegistryPrefix.describeFailure(reason);
   }
 
-  /** Returns {@code failure} if it concerns all views, and otherwise stores it in the value. */
-  private @Nullable String handleInvalidValue(Field field, String failure) {
-    if (!rejectsPerView || !field.column.nullable()) {
-      return failure;
+  /** Stores {@code failure} in the field's value, or returns false if it concerns all views. */
+  private boolean tryStoreFailure(Field field, String failure) {
+    if (!isOptional(field)) {
+      return false;
     }
-    if (field.isUsed()) {
-      field.value.isNull = true;
-      field.value.failure = failure;
-      hasInvalidValue = true;
-    }
-    return null;
+    field.value.isNull = true;
+    field.value.failure = failure;
+    hasInvalidValue = true;
+    return true;
   }
 
-  /** Returns whether no value of {@code field} can affect a view. */
-  private boolean isIgnored(Field field) {
-    return rejectsPerView && !field.isUsed() && field.column.nullable();
+  /** Returns whether the value of {@code field} affects only the views that use it. */
+  private boolean isOptional(Field field) {
+    return rejectsPerView && field.column.nullable();
+  }
+
+  private Field[] selectNeededFields() {
+    return Arrays.stream(fields)
+        .filter(field -> field.isUsed() || !isOptional(field))
+        .toArray(Field[]::new);
   }
 
   private void clearFailures() {

@@ -29,7 +29,7 @@ public final class RecordEvaluator {
     decoder = new RecordDecoder(plan.source(), rules);
     program = new ExpressionProgram(decoder);
     views = new ViewEvaluator[plan.views().size()];
-    allViews = createViewMask(views.length);
+    allViews = -1L >>> (Long.SIZE - views.length);
     // Views that differ only in their keys and filters share a delta.
     Map<List<Aggregate>, DeltaEvaluator> deltasByAggregates = new LinkedHashMap<>();
     for (int index = 0; index < views.length; index++) {
@@ -94,11 +94,6 @@ public final class RecordEvaluator {
    */
   public long getRejectingViews() {
     return rejectingViews;
-  }
-
-  /** Returns the value of {@link #getRejectingViews} for a record that all views have rejected. */
-  public static long createViewMask(int viewCount) {
-    return -1L >>> (Long.SIZE - viewCount);
   }
 
   /**

@@ -190,8 +190,9 @@ final class BatchBuilder implements DeltaConsumer {
                 records.valueStarts()[index],
                 records.valueLengths()[index],
                 this);
-        if (rejection != null) {
-          observer.observeRejection(JobOffsets.toKafkaOffset(offsets[index]), rejection);
+        if (rejection != null || evaluator.isUnmatched()) {
+          long kafkaOffset = JobOffsets.toKafkaOffset(offsets[index]);
+          observer.getRejections().addOutcome(kafkaOffset, rejection, evaluator);
         }
       }
     } catch (PermanentFailureException failure) {

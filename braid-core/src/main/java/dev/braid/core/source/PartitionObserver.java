@@ -3,17 +3,14 @@ package dev.braid.core.source;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.job.JobTopology;
-import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.job.TaskStatistics.HotKey;
-import dev.braid.core.job.TaskStatistics.RejectedRecord;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.routing.HotKeyDetector;
 import dev.braid.core.routing.HotKeyThreshold;
 import dev.braid.core.routing.HotSet;
 import dev.braid.core.routing.HotSetHistory;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.Optional;
 
 /**
@@ -21,15 +18,11 @@ import java.util.Optional;
  * functions of the partition's prefix, so saving them with the position keeps them exact.
  */
 final class PartitionObserver {
-  private static final int RECENT_REJECTION_COUNT = 20;
-
   /** From this version on, checkpoint metadata has the timestamps of the hot-key sample. */
   private static final int SAMPLED_TIMESTAMPS_VERSION = 3;
 
-  private final int partition;
   private final HotKeyDetector detector;
-  private final ArrayDeque<RejectedRecord> recentRejections = new ArrayDeque<>();
-  private long rejectedCount;
+  private RejectionHistory rejections;
 
   /**
    * For the operator: the hot keys sampled in this block and in the one before, by hash plus view.
@@ -45,13 +38,13 @@ final class PartitionObserver {
       long startOffset,
       Optional<ByteReader> metadata,
       int metadataVersion) {
-    this.partition = partition;
     int viewCount = topology.plan().views().size();
 
     HotKeyThreshold threshold =
         new HotKeyThreshold(topology.hotKeyPolicy(), topology.parallelism().aggregateCount());
     if (metadata.isEmpty()) {
       this.detector = new HotKeyDetector(threshold, viewCount, startOffset);
+      this.rejections = new RejectionHistory(partition, viewCount);
       return;
     }
     ByteReader reader = metadata.get();
@@ -62,11 +55,7 @@ final class PartitionObserver {
             threshold,
             viewCount,
             startOffset);
-    this.rejectedCount = reader.readVarLong();
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      recentRejections.add(
-          new RejectedRecord(partition, reader.readVarLong(), reader.readString()));
-    }
+    this.rejections = RejectionHistory.readFrom(reader, metadataVersion, partition, viewCount);
   }
 
   /** Creates an observer that has seen nothing before {@code startOffset}. */
@@ -76,26 +65,18 @@ final class PartitionObserver {
 
   void captureMetadata(ByteWriter metadata) {
     detector.writeTo(metadata);
-    metadata.writeVarLong(rejectedCount);
-    metadata.writeVarLong(recentRejections.size());
-    for (RejectedRecord rejection : recentRejections) {
-      metadata.writeVarLong(rejection.offset());
-      metadata.writeString(rejection.reason());
-    }
+    rejections.writeTo(metadata);
   }
 
   /** Takes what {@code other} has observed in the blocks {@code [firstBlock, endBlock)}. */
   void appendBlocks(PartitionObserver other, long firstBlock, long endBlock) {
     detector.appendBlocks(other.detector, firstBlock, endBlock);
-    rejectedCount += other.rejectedCount - other.recentRejections.size();
-    other.recentRejections.forEach(
-        rejection -> observeRejection(rejection.offset(), rejection.reason()));
+    rejections.appendHistory(other.rejections);
     previousHotKeys = other.previousHotKeys;
   }
 
   void clearRejections() {
-    rejectedCount = 0;
-    recentRejections.clear();
+    rejections = rejections.createEmptyCopy();
   }
 
   HotSetHistory getHistory() {
@@ -103,8 +84,7 @@ final class PartitionObserver {
   }
 
   void collectStatistics(TaskStatistics statistics, int firstView) {
-    statistics.values().put(TaskMetric.REJECTED_RECORDS, rejectedCount);
-    statistics.recentRejections().addAll(recentRejections);
+    rejections.collectStatistics(statistics, firstView);
     Long2ObjectLinkedOpenHashMap<HotKey> hotKeys = previousHotKeys.clone();
     hotKeys.putAll(blockHotKeys);
     hotKeys
@@ -133,12 +113,8 @@ final class PartitionObserver {
     }
   }
 
-  void observeRejection(long offset, String reason) {
-    rejectedCount++;
-    if (recentRejections.size() == RECENT_REJECTION_COUNT) {
-      recentRejections.removeFirst();
-    }
-    recentRejections.add(new RejectedRecord(partition, offset, reason));
+  RejectionHistory getRejections() {
+    return rejections;
   }
 
   void observeBlockEnd(long block, InputRules rules) {

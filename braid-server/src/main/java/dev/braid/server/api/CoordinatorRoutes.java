@@ -35,6 +35,8 @@ public final class CoordinatorRoutes {
   private final Supplier<ClusterState> clusterState;
   private final NodeClient client;
   private final JobDirectory directory;
+  private final TopicAdministrator topics;
+  private final Executor submissionExecutor;
   private final JobSubmitter submitter;
   private final JobRepairer repairer;
   private final RejectionLedger rejections = new RejectionLedger();
@@ -50,6 +52,8 @@ public final class CoordinatorRoutes {
     this.access = access;
     this.clusterState = clusterState;
     this.client = client;
+    this.topics = topics;
+    this.submissionExecutor = submissionExecutor;
     directory = new JobDirectory(client, clusterState);
     repairer = new JobRepairer(access, topics, submissionExecutor);
     submitter = new JobSubmitter(access, topics, functions, submissionExecutor);
@@ -88,8 +92,13 @@ public final class CoordinatorRoutes {
       CompletableFuture<JobTopology> operation, HttpResponseStatus status) {
     return operation
         .thenCompose(job -> captureJob(job.name()))
-        .thenApply(
-            job -> JobReport.describeJob(job, new JobStatistics(job.tasks(), List.of()), List.of()))
+        .thenApplyAsync(
+            job ->
+                new SubmitReply(
+                    JobReport.describeJob(
+                        job, new JobStatistics(job.tasks(), List.of()), List.of()),
+                    SubmitReply.checkInputSample(job.getTopology(), topics)),
+            submissionExecutor)
         .thenApply(report -> Response.ofJson(status, report));
   }
 

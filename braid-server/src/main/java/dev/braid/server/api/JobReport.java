@@ -30,6 +30,8 @@ record JobReport(
     long rejectedCount,
     boolean rejectedCountIsCurrent,
     List<RejectedRecord> rejectedRecords,
+    List<ViewRejections> viewRejections,
+    long unmatchedCount,
     @Nullable Long expiredCount,
     List<ViewExpiry> expiry,
     List<AddedViews> addedViews,
@@ -47,7 +49,8 @@ record JobReport(
       List<String> views,
       @Nullable Long lagOffsets,
       long rejectedCount,
-      List<RejectedRecord> rejectedRecords) {}
+      List<RejectedRecord> rejectedRecords,
+      long unmatchedCount) {}
 
   record Failure(String task, @Nullable String cause) {}
 
@@ -83,6 +86,8 @@ record JobReport(
         countRejections(rejections, 0),
         statistics.sumOverSources(TaskMetric.REJECTED_RECORDS) != null,
         listRejections(rejections, 0),
+        ViewRejections.describeViews(job, rejections),
+        countUnmatchedRecords(rejections, 0),
         ViewExpiry.sumCounts(expiry),
         expiry,
         IntStream.range(1, job.countGroups())
@@ -92,7 +97,8 @@ record JobReport(
                         Labels.listViewNames(job.selectGroup(group)),
                         statistics.sumOverSources(group, TaskMetric.LAG_OFFSETS),
                         countRejections(rejections, group),
-                        listRejections(rejections, group)))
+                        listRejections(rejections, group),
+                        countUnmatchedRecords(rejections, group)))
             .toList(),
         statistics.listSources().stream()
             .flatMap(source -> source.hotKeys().stream())
@@ -113,6 +119,13 @@ record JobReport(
     return rejections.stream()
         .filter(entry -> entry.group() == group)
         .mapToLong(PartitionRejections::count)
+        .sum();
+  }
+
+  private static long countUnmatchedRecords(List<PartitionRejections> rejections, int group) {
+    return rejections.stream()
+        .filter(entry -> entry.group() == group)
+        .mapToLong(PartitionRejections::unmatchedCount)
         .sum();
   }
 

@@ -16,7 +16,12 @@ import java.util.TreeMap;
  */
 final class RejectionLedger {
   record PartitionRejections(
-      int group, int partition, long count, List<RejectedRecord> recentRecords) {}
+      int group,
+      int partition,
+      long count,
+      Map<Integer, Long> countsByView,
+      long unmatchedCount,
+      List<RejectedRecord> recentRecords) {}
 
   private final Map<Integer, Map<Integer, PartitionRejections>> partitionsByJob = new HashMap<>();
 
@@ -30,6 +35,8 @@ final class RejectionLedger {
                     source.task().stage(),
                     source.task().index(),
                     source.values().getOrDefault(TaskMetric.REJECTED_RECORDS, 0L),
+                    source.rejectedCountsByView(),
+                    source.values().getOrDefault(TaskMetric.UNMATCHED_RECORDS, 0L),
                     source.recentRejections()))
         .toList();
   }
@@ -41,7 +48,11 @@ final class RejectionLedger {
           .merge(
               TaskId.ofSource(entry.group(), entry.partition()).pack(),
               entry,
-              (known, reported) -> reported.count() >= known.count() ? reported : known);
+              (known, reported) ->
+                  reported.count() >= known.count()
+                          && reported.unmatchedCount() >= known.unmatchedCount()
+                      ? reported
+                      : known);
     }
   }
 

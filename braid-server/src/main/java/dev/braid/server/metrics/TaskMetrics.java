@@ -65,6 +65,7 @@ public final class TaskMetrics {
   private static boolean isEpochCounter(TaskMetric metric) {
     return metric.isCounter()
         && metric != TaskMetric.REJECTED_RECORDS
+        && metric != TaskMetric.UNMATCHED_RECORDS
         && metric != TaskMetric.EXPIRED_EVENTS;
   }
 

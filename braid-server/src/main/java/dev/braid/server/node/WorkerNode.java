@@ -25,6 +25,7 @@ import dev.braid.server.api.WorkerRoutes;
 import dev.braid.server.http.Router;
 import dev.braid.server.metrics.SampleSet;
 import dev.braid.server.metrics.TaskMetrics;
+import dev.braid.server.metrics.ViewMetrics;
 import dev.braid.server.node.TaskLoops.HostLoop;
 import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.EventLoop;
@@ -113,6 +114,8 @@ public final class WorkerNode {
     resources.addResource(
         new OffsetCommitter(runtime.info.id(), runtime.topics, taskLoops, agent::getClusterState));
     resources.addResource(new CacheCleaner(runtime.info.id(), diskCache, agent::getClusterState));
+    resources.addResource(
+        new InputWarningLog(runtime.info.id(), taskLoops, agent::getClusterState));
   }
 
   /** Returns once both ports are bound, without waiting for the store or for other nodes. */
@@ -195,6 +198,7 @@ public final class WorkerNode {
             .map(JobPlacement::getTopology)
             .collect(Collectors.toMap(JobTopology::id, JobTopology::name));
     taskMetrics.addSamples(tasks, jobNames, samples);
+    ViewMetrics.addSamples(tasks, agent.getClusterState(), samples);
     samples.addGauge(
         "state_memory_bytes", "Heap that task state uses.", storeResources.getUsedMemoryBytes());
   }

@@ -1,0 +1,115 @@
+package dev.braid.core.record;
+
+import dev.braid.core.plan.InputRules;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SourceColumn;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates a plan on a sample of its input, and describes where the two do not fit. */
+public final class SampleCheck {
+  private static final int MAX_LISTED_COLUMN_COUNT = 20;
+
+  /** Evaluates one view alone, so that each reason is that view's own. */
+  private static final class Probe {
+    private final RecordEvaluator evaluator;
+    private final String subject;
+    private int rejectedCount;
+    private @Nullable String lastReason;
+
+    Probe(JobPlan plan, String subject) {
+      this.evaluator = new RecordEvaluator(plan, InputRules.V2);
+      this.subject = subject;
+    }
+
+    void evaluateRecord(byte[] value) {
+      String reason =
+          evaluator.evaluateRecord(
+              value, 0, value.length, (view, key, offset, length, delta, blobs) -> {});
+      if (reason != null) {
+        rejectedCount++;
+        lastReason = reason;
+      }
+    }
+  }
+
+  private final JobPlan plan;
+  private final Probe sourceProbe;
+  private final List<Probe> viewProbes;
+  private final BitSet matchedColumns = new BitSet();
+  private int recordCount;
+  private int unmatchedCount;
+
+  /** Views with user-defined functions are left out, because only workers may run those. */
+  public SampleCheck(JobPlan plan) {
+    this.plan = plan;
+    sourceProbe = new Probe(new JobPlan(plan.source(), List.of(), List.of()), "all views");
+    viewProbes =
+        plan.views().stream()
+            .filter(view -> view.listFunctions().isEmpty())
+            .map(
+                view ->
+                    new Probe(
+                        new JobPlan(plan.source(), List.of(view), List.of()),
+                        "view " + view.name()))
+            .toList();
+  }
+
+  public void addRecord(byte[] value) {
+    recordCount++;
+    sourceProbe.evaluateRecord(value);
+    viewProbes.forEach(probe -> probe.evaluateRecord(value));
+    unmatchedCount += sourceProbe.evaluator.isUnmatched() ? 1 : 0;
+    for (int column = 0; column < plan.source().columns().size(); column++) {
+      if (sourceProbe.evaluator.hasField(column)) {
+        matchedColumns.set(column);
+      }
+    }
+  }
+
+  /** Returns one sentence for each finding. An empty sample has none. */
+  public List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>();
+    String sample =
+        "%s sampled records of topic '%s'".formatted(recordCount, plan.source().topic());
+    for (Probe probe : isMajority(sourceProbe.rejectedCount) ? List.of(sourceProbe) : viewProbes) {
+      if (isMajority(probe.rejectedCount)) {
+        warnings.add(
+            "%s of %s are rejected for %s; the last reason: %s"
+                .formatted(probe.rejectedCount, sample, probe.subject, probe.lastReason));
+      }
+    }
+    if (isMajority(unmatchedCount)) {
+      warnings.add("%s of %s have none of the declared fields".formatted(unmatchedCount, sample));
+    }
+    List<String> missingNames = listMissingColumns();
+    if (recordCount > 0 && !missingNames.isEmpty()) {
+      warnings.add(
+          "none of %s has a field for column%s %s"
+              .formatted(
+                  sample, missingNames.size() > 1 ? "s" : "", String.join(", ", missingNames)));
+    }
+    return warnings;
+  }
+
+  private List<String> listMissingColumns() {
+    List<SourceColumn> columns = plan.source().columns();
+    List<String> names = new ArrayList<>();
+    for (int column = matchedColumns.nextClearBit(0);
+        column < columns.size();
+        column = matchedColumns.nextClearBit(column + 1)) {
+      if (names.size() == MAX_LISTED_COLUMN_COUNT) {
+        names.add("and more");
+        break;
+      }
+      names.add(columns.get(column).name());
+    }
+    return names;
+  }
+
+  private boolean isMajority(int count) {
+    return 2 * count > recordCount;
+  }
+}

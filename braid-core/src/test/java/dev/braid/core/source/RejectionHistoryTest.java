@@ -1,0 +1,69 @@
+package dev.braid.core.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.connector.SampleRecords;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.job.TaskStatistics.RejectedRecord;
+import dev.braid.core.plan.InputRules;
+import dev.braid.core.plan.SamplePlans;
+import dev.braid.core.record.RecordEvaluator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RejectionHistoryTest {
+  private static final int FIRST_VIEW = 5;
+
+  @Test
+  void countsOfEachViewSurviveAppendingAndACheckpoint() {
+    RecordEvaluator evaluator = new RecordEvaluator(SamplePlans.createMainJob(), InputRules.V2);
+    RejectionHistory history = new RejectionHistory(0, 2);
+    List<String> records = List.of("invalid", SampleRecords.formatClick("s", "x".repeat(20_000)));
+    for (int offset = 0; offset < records.size(); offset++) {
+      byte[] value = records.get(offset).getBytes(UTF_8);
+      String reason =
+          evaluator.evaluateRecord(
+              value, 0, value.length, (view, key, start, length, delta, blobs) -> {});
+      RejectionHistory chunk = history.createEmptyCopy();
+      chunk.addOutcome(offset, reason, evaluator);
+      history.appendHistory(chunk);
+    }
+    ByteWriter metadata = new ByteWriter();
+    history.writeTo(metadata);
+
+    TaskStatistics statistics = restoreStatistics(metadata.toByteArray(), 3);
+
+    assertThat(statistics.values()).containsEntry(TaskMetric.REJECTED_RECORDS, 2L);
+    assertThat(statistics.rejectedCountsByView())
+        .isEqualTo(Map.of(FIRST_VIEW, 1L, FIRST_VIEW + 1, 2L));
+    assertThat(statistics.recentRejections())
+        .extracting(RejectedRecord::offset)
+        .containsExactly(0L, 1L);
+  }
+
+  @Test
+  void countInMetadataOfVersion2AppliesToEveryView() {
+    TaskStatistics statistics = restoreStatistics(HexFormat.of().parseHex("0701090178"), 2);
+
+    assertThat(statistics.rejectedCountsByView())
+        .isEqualTo(Map.of(FIRST_VIEW, 7L, FIRST_VIEW + 1, 7L));
+    assertThat(statistics.recentRejections()).containsExactly(new RejectedRecord(0, 9, "x"));
+  }
+
+  private static TaskStatistics restoreStatistics(byte[] metadata, int version) {
+    TaskStatistics statistics =
+        new TaskStatistics(1, TaskId.ofSource(0), 1, new HashMap<>(), List.of(), new ArrayList<>());
+    RejectionHistory.readFrom(new ByteReader(metadata, 0, metadata.length), version, 0, 2)
+        .collectStatistics(statistics, FIRST_VIEW);
+    return statistics;
+  }
+}

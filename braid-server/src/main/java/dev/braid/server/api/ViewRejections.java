@@ -1,0 +1,24 @@
+package dev.braid.server.api;
+
+import dev.braid.core.job.JobTopology;
+import dev.braid.server.api.RejectionLedger.PartitionRejections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The number of records that one view lacks because it has rejected them, in a {@link JobReport}.
+ */
+record ViewRejections(String view, long rejectedCount) {
+  static List<ViewRejections> describeViews(JobTopology job, List<PartitionRejections> partitions) {
+    List<String> names = Labels.listViewNames(job);
+    return IntStream.range(0, names.size())
+        .mapToObj(view -> new ViewRejections(names.get(view), sumCounts(partitions, view)))
+        .toList();
+  }
+
+  private static long sumCounts(List<PartitionRejections> partitions, int view) {
+    return partitions.stream()
+        .mapToLong(entry -> entry.countsByView().getOrDefault(view, 0L))
+        .sum();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.braid.server.node;
+
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.server.api.LocalTasks;
+import dev.braid.server.runtime.FatalErrors;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs a worker's {@link InputWarnings} on its own thread, so that no task waits for the log. */
+final class InputWarningLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(InputWarningLog.class);
+  private static final long POLL_INTERVAL_SECONDS = 3;
+
+  private final LocalTasks tasks;
+  private final Supplier<ClusterState> clusterState;
+  private final InputWarnings warnings = new InputWarnings();
+  private final ScheduledExecutorService thread;
+
+  InputWarningLog(String nodeId, LocalTasks tasks, Supplier<ClusterState> clusterState) {
+    this.tasks = tasks;
+    this.clusterState = clusterState;
+    thread =
+        Executors.newSingleThreadScheduledExecutor(
+            FatalErrors.createThreadFactory(nodeId + "-input-warnings"));
+    var unused =
+        thread.scheduleWithFixedDelay(
+            this::logWarnings, POLL_INTERVAL_SECONDS, POLL_INTERVAL_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+
+  private void logWarnings() {
+    List<JobTopology> jobs =
+        clusterState.get().listRunningJobs().stream().map(JobPlacement::getTopology).toList();
+    List<TaskStatistics> statistics =
+        tasks
+            .collectStatistics()
+            .completeOnTimeout(List.of(), POLL_INTERVAL_SECONDS, TimeUnit.SECONDS)
+            .join();
+    warnings.collectLines(jobs, statistics, System.nanoTime()).forEach(LOG::warn);
+  }
+}
