@@ -38,7 +38,7 @@ final class SoakFaults {
 
   private static final int MIN_FAULT_SECONDS = 5;
   private static final int MIN_GAP_SECONDS = 20;
-  private static final int MAX_GAP_SECONDS = 160;
+  private static final int MAX_GAP_SECONDS = 100;
 
   private final LocalCluster cluster;
   private final List<ProcessHandle> storeProcesses;
