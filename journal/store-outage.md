@@ -22,6 +22,8 @@ Compactions must go on during the outage, or a lookup would search hundreds of r
   unstored run into the next manifest, which stopped all checkpoints. `DeletionTest` caught that. Now only a delayed checkpoint counts.
 - Spilling alone did not keep the result topic moving: `StoreOutageIT` stopped at 199,304 of 200,000 keys. Rows that an owner has marked
   for a slow sink were found only after a confirmed checkpoint. `TaskStore.trySpillRows` makes them visible to a scan without one.
+- Spilled segments were uploaded at once. If only a task's *first* checkpoint hung and the task then failed, its successor found a segment
+  without any checkpoint, and stopped for good. One damage seed in 10,000 found it. They now wait for the delayed checkpoint.
 
 ## What it costs
 

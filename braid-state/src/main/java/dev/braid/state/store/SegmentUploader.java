@@ -140,8 +140,7 @@ final class SegmentUploader {
       if (segment.isRetired && !upload.isRequired) {
         upload.remoteCopy = RemoteCopy.CANCELLED;
         segment.isUploadPending = false;
-      } else if (runningCount < MAX_RUNNING_UPLOADS
-          && runningBytes <= context.memory.getShareBytes() / RUNNING_SHARE_DIVISOR) {
+      } else if (canStartUpload(upload)) {
         startUpload(upload);
       }
     }
@@ -167,6 +166,16 @@ final class SegmentUploader {
     if (onAccepted != null) {
       onAccepted.run();
     }
+  }
+
+  /**
+   * Segments that are newer than a delayed checkpoint wait for it. Most will be replaced, and a
+   * restore takes a segment without the checkpoint before it as proof that the checkpoint was lost.
+   */
+  private boolean canStartUpload(Upload upload) {
+    return (upload.isRequired || !isStalled)
+        && runningCount < MAX_RUNNING_UPLOADS
+        && runningBytes <= context.memory.getShareBytes() / RUNNING_SHARE_DIVISOR;
   }
 
   private void startUpload(Upload upload) {

@@ -92,6 +92,23 @@ class StoreOutageTest {
   }
 
   @Test
+  void spillsDuringTheFirstCheckpointDoNotMakeItLookLost() {
+    worker.objects.holdCondition = request -> request.name().endsWith(".checkpoint");
+    TestTask first = worker.openTask("other/");
+    first.awaitRestore();
+    first.beginCheckpoint();
+    first.mergeKeys(0, KEY_COUNT);
+    loop.runFor(5 * TestLoop.SECOND);
+    assertThat(first.store.isFull()).isFalse();
+    first.close();
+
+    TestTask successor = worker.openTask("other/");
+    successor.awaitRestore();
+
+    assertThat(successor.store.getRestoredCheckpoint()).isEmpty();
+  }
+
+  @Test
   void fullDiskStopsTheInputUntilTheObjectStoreReturns() {
     worker.disk.faultProbability = 1;
 
