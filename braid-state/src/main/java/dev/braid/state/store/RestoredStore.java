@@ -43,6 +43,9 @@ final class RestoredStore {
   /** Until the first checkpoint, a predecessor may own the objects (R6). */
   private boolean mayWrite;
 
+  /** Whether the evictor may find more rows to free. Input can add rows faster than it does. */
+  private boolean isEvicting;
+
   RestoredStore(StoreContext context, CheckpointLoader.Result loaded) {
     this.context = context;
     this.resident = loaded.resident();
@@ -146,12 +149,13 @@ final class RestoredStore {
   }
 
   /**
-   * Only memory that a checkpoint frees can stop the input. Pinned rows are released only after a
-   * catch-up, which itself needs input.
+   * Only memory that a checkpoint or the evictor frees can stop the input. Pinned rows are released
+   * only after a catch-up, which itself needs input.
    */
   boolean isFull() {
     reportMemory();
-    return context.memory.isOverBudget() && (hasManyDirtyRows() || table.hasOpenSnapshot());
+    return context.memory.isOverBudget()
+        && (hasManyDirtyRows() || table.hasOpenSnapshot() || isEvicting);
   }
 
   void close() {
@@ -171,6 +175,7 @@ final class RestoredStore {
       reportMemory();
     }
     long deadline = evictor.evictRows(nowNanos);
+    isEvicting = deadline <= nowNanos || table.hasOpenSnapshot();
     reportMemory();
     return memory.getUsedBytes() > memory.getShareBytes() / DIRTY_SHARE_DIVISOR
         ? Math.min(deadline, nowNanos + PRESSURE_POLL_NANOS)

@@ -133,6 +133,22 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void storeStaysFullUntilItsUnchangedRowsAreEvicted() {
+    TestTask task = worker.restoreTask();
+    int[] rows = IntStream.range(0, 50_000).map(task::mergeKey).toArray();
+    Arrays.stream(rows).forEach(task.store.getLazyTable()::pinRow);
+    task.completeCheckpoint();
+    Arrays.stream(rows).forEach(task.store.getLazyTable()::unpinRow);
+
+    task.store.step(loop.getNanos() + TestLoop.SECOND);
+    assertThat(task.store.isOverBudget()).isTrue();
+    assertThat(task.store.isFull()).isTrue();
+
+    loop.runFor(2 * TestLoop.SECOND);
+    assertThat(task.store.isFull()).isFalse();
+  }
+
+  @Test
   void rowNumbersStayDense() {
     TestTask task = worker.restoreTask();
     feedKeys(task, 0, KEY_COUNT);
