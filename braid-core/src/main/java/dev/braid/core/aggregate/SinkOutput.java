@@ -93,7 +93,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     sender.setMaxFrameBytes(computeMaxFrameBytes());
     this.spilledRows =
         new SpilledRows(
-            table, ownedRows, mark, sender, this::findEdgeIfReached, context.getServices().clock());
+            store, ownedRows, mark, sender, this::findEdgeIfReached, context.getServices().clock());
     int commitIntervalMillis =
         context.getTopology().plan().sinks().get(sink).commitIntervalMillis();
     this.stallTimeoutNanos =
@@ -149,12 +149,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
     int keyWeight = SpilledRows.computeKeyWeight(recentKeyBytes / KEY_SAMPLE_COUNT);
     int spillRowCount = Math.max(1, context.getSettings().spillRowCount() / keyWeight);
     // A round of wide rows can exceed a frame, so an edge that is still too full takes no more.
-    // Sending a spilled row loads and changes it, so that has to wait for memory like any input.
-    boolean lacksMemory = !rows.getSpilledEdges().isEmpty() && store.isFull();
     int maxRoundRows =
-        (lacksMemory || spillingEdges.intersects(readyEdges))
-            ? 0
-            : 1 + context.getSettings().spillRowCount() / 4;
+        spillingEdges.intersects(readyEdges) ? 0 : 1 + context.getSettings().spillRowCount() / 4;
     boolean isScanning = isPublishing && spilledRows.refillQueues(readyEdges, maxRoundRows);
     long deadline = isPublishing ? sender.sendRows(nowNanos, 0) : Clock.NEVER;
     if (isPublishing && fill != null) {

@@ -5,6 +5,7 @@ import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
 import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
+import dev.braid.state.TaskStore;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,6 +35,13 @@ final class SpilledRows {
 
   private static final int KEY_BYTES_PER_ROW = 16;
 
+  /**
+   * Sending a spilled row loads and changes it, so the scan waits for memory like any input. It
+   * waits only after this many rows, so that a small store needs no checkpoint for each row.
+   */
+  private static final int MAX_ROW_COUNT_WHILE_FULL = 1024;
+
+  private final TaskStore store;
   private final LazyTable table;
   private final OwnedRows ownedRows;
   private final int mark;
@@ -49,6 +57,7 @@ final class SpilledRows {
   private @Nullable KeyScan scan;
   private long roundNanos;
   private int roundRowCount;
+  private int rowCountWhileFull;
   private boolean isHeld;
 
   private record Candidate(int edge, int row, int weight) {}
@@ -84,13 +93,14 @@ final class SpilledRows {
   }
 
   SpilledRows(
-      LazyTable table,
+      TaskStore store,
       OwnedRows ownedRows,
       int mark,
       RowSender sender,
       ToIntFunction<byte[]> edgeFinder,
       Clock clock) {
-    this.table = table;
+    this.store = store;
+    this.table = store.getLazyTable();
     this.ownedRows = ownedRows;
     this.mark = mark;
     this.sender = sender;
@@ -297,9 +307,14 @@ final class SpilledRows {
       roundNanos = readyNanos;
       roundRowCount = candidates.stream().mapToInt(Candidate::weight).sum();
     }
+    boolean isFull = store.isFull();
+    rowCountWhileFull = isFull ? rowCountWhileFull : 0;
     for (byte[] key;
-        roundRowCount < maxRoundRows && (key = running.pollKey()) != null;
+        roundRowCount < maxRoundRows
+            && rowCountWhileFull < MAX_ROW_COUNT_WHILE_FULL
+            && (key = running.pollKey()) != null;
         roundRowCount += computeKeyWeight(key.length)) {
+      rowCountWhileFull += isFull ? computeKeyWeight(key.length) : 0;
       int edge = edgeFinder.applyAsInt(key);
       if (edge >= 0 && spills[edge].scanned != null) {
         int row = table.acquireRow(key, 0, key.length);
