@@ -3,26 +3,38 @@ package dev.braid.connectors.kafka;
 import static dev.braid.connectors.kafka.Backlog.produceBacklog;
 import static dev.braid.connectors.kafka.KafkaFixture.generateValues;
 import static dev.braid.connectors.kafka.KafkaFixture.sendValues;
-import static dev.braid.connectors.kafka.KafkaFixture.waitForResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.core.connector.InputPartition;
-import dev.braid.core.connector.ResultWriter;
-import dev.braid.core.job.JobTopology;
+import dev.braid.connectors.kafka.client.ClientThread;
+import dev.braid.connectors.kafka.fetch.PartitionFetcher;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.connectors.kafka.topic.TopicReference;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Input under the broker's quotas for the client id {@code braid}. */
 class InputQuotaIT extends ProxiedBrokerTestBase {
+  private static final int TIMEOUT_MILLIS = (int) KafkaFixture.TIMEOUT.toMillis();
   private static final ClientQuotaEntity CLIENT =
       new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "braid"));
 
@@ -32,31 +44,30 @@ class InputQuotaIT extends ProxiedBrokerTestBase {
     setQuota("consumer_byte_rate", null);
   }
 
-  /** The write earns a throttle of over ten minutes, which outlasts the test's timeout. */
+  /** A sink leaves its connection like this when its next request goes to another broker. */
   @Test
-  void throttledWriteDelaysNeitherRecordsNorOffsets() throws Exception {
+  void connectionThatAWriteLeftThrottledDelaysNeitherRecordsNorOffsets() throws Exception {
     String topic = fixture.createTopic(1);
-    InputPartition input = fixture.openPartition(topic, 0);
-    JobTopology resultJob = fixture.createResultJob(fixture.createTopic(1), 1, 1);
-    InputPartition results = fixture.openPartition(resultJob, 0);
-    ResultWriter writer = fixture.openWriter(resultJob, 0);
-    long startOffset = KafkaFixture.<long[]>retryUntilResult(writer::initialize)[0];
+    Uuid id = Uuid.fromString(fixture.createInputJob(topic).input().topicId());
     setQuota("producer_byte_rate", 100.0);
-    List<String> rows = new Random(3).longs(10_000).mapToObj(Long::toString).toList();
 
-    try (CheckedReader reader = new CheckedReader(input, 0);
-        KafkaProducer<String, String> producer = fixture.createProducer(Map.of())) {
-      Future<?> unused = threads.submit(() -> KafkaFixture.commitValues(writer, 0, rows));
+    try (ClientThread thread = ClientThread.startThread(Map.of())) {
+      TopicClient client =
+          TopicClient.createClient(
+              thread, new TopicReference(fixture.kafka.getBootstrapServers(), topic, id));
+      runOperation(thread, client.metadata()::refreshLeadersAndSettings);
       KafkaFixture.waitUntil(
-          () -> waitForResult(results::requestOffsets).endOffset() > startOffset);
+          () ->
+              runOperation(thread, () -> writeRecord(client)).throttleTimeMs()
+                  > 2 * KafkaFixture.TIMEOUT.toMillis());
 
-      for (int count = 1; count <= 20; count++) {
-        sendValues(producer, topic, List.of("event"));
-        assertThat(reader.readThrough(count)).hasSize(count);
-        assertThat(waitForResult(input::requestOffsets).endOffset()).isEqualTo(count);
+      for (int count = 0; count < 10; count++) {
+        PartitionFetcher fetcher =
+            new PartitionFetcher(client, 0, 0, PartitionFetcher.MissingOffsets.FAIL);
+        assertThat(runOperation(thread, () -> client.offsets().requestOffsets(0)).endOffset())
+            .isPositive();
+        assertThat(runOperation(thread, fetcher::fetchRecords).toOffset()).isPositive();
       }
-    } finally {
-      writer.close();
     }
   }
 
@@ -78,6 +89,31 @@ class InputQuotaIT extends ProxiedBrokerTestBase {
       }
       waitForAll(results);
     }
+  }
+
+  private static CompletableFuture<ProduceResponse> writeRecord(TopicClient client) {
+    MemoryRecords records =
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[200_000]));
+    ProduceRequestData data =
+        new ProduceRequestData().setAcks((short) 1).setTimeoutMs(TIMEOUT_MILLIS);
+    data.topicData()
+        .add(
+            new TopicProduceData()
+                .setName(client.getTopic().name())
+                .setTopicId(client.getTopic().id())
+                .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+    return client
+        .thread()
+        .sendRequest(
+            client.metadata().getLeader(0),
+            ProduceRequest.builder(data),
+            ProduceResponse.class,
+            TIMEOUT_MILLIS);
+  }
+
+  private static <T> T runOperation(ClientThread thread, Supplier<CompletableFuture<T>> operation)
+      throws Exception {
+    return thread.submitOperation(operation).get(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Removes the quota if {@code bytesPerSecond} is null. */
