@@ -499,7 +499,7 @@ components:
               row: { $ref: "#/components/schemas/Row" }
 
     JobState:
-      enum: [starting, running, recovering, failed, cancelling, cancelled, deleting]
+      enum: [starting, running, degraded, recovering, failed, cancelling, cancelled, deleting]
 
     TaskKind:
       enum: [source, partial, aggregate, sink]
@@ -519,6 +519,29 @@ components:
         name: { type: string }
         state: { $ref: "#/components/schemas/JobState" }
         views: { type: array, items: { type: string } }
+        problems:
+          description: One entry for each cause that keeps the job from delivering. `task` is the one affected longest.
+          type: array
+          items:
+            type: object
+            properties:
+              cause:
+                enum: [kafka_unreachable, kafka_refused, kafka_throttled, input_blocked, sink_blocked, store_stalled,
+                  lease_lapsed, result_topic_deletes_rows, source_stalled, sink_stalled]
+              task: { type: [string, "null"] }
+              task_count: { type: integer }
+              duration_ms: { $ref: "#/components/schemas/OptionalCount" }
+              message: { type: string }
+        sinks:
+          description: How far each result topic is behind. `lag_ms` is null while that is unknown.
+          type: array
+          items:
+            type: object
+            properties:
+              sink: { type: string }
+              topic: { type: string }
+              view: { type: string }
+              lag_ms: { $ref: "#/components/schemas/OptionalCount" }
         consumer_group: { type: string, description: The Kafka group that holds the checkpointed offsets. }
         task_count: { type: integer }
         running_task_count: { type: integer }

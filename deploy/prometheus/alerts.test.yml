@@ -26,6 +26,21 @@ tests:
         eval_time: 10m
         exp_samples: [{ labels: '{alertname="BraidResultsStale", job_name="sick"}', value: 1 }]
 
+  - name: delivery
+    interval: 1m
+    input_series:
+      - { series: 'braid_job_problem{job_name="sick", cause="sink_blocked"}', values: 1x10 }
+      - { series: 'braid_job_problem{job_name="sick", cause="store_stalled"}', values: 0x10 }
+      - { series: 'braid_job_problem{job_name="brief", cause="kafka_unreachable"}', values: 0x9 1 }
+      - { series: 'braid_sink_lag_millis{job_name="sick", topic="blocked"}', values: 0+60000x10 }
+      - { series: 'braid_sink_lag_millis{job_name="sick", topic="fresh"}', values: 300x10 }
+    promql_expr_test:
+      - expr: count by (alertname, job_name, cause, topic) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="BraidJobDegraded", job_name="sick", cause="sink_blocked"}', value: 1 }
+          - { labels: '{alertname="BraidResultTopicBehind", job_name="sick", topic="blocked"}', value: 1 }
+
   - name: retention margin
     interval: 1m
     input_series:

@@ -24,6 +24,20 @@ groups:
         annotations:
           summary: "Some rows of job {{ $labels.job_name }} are more than 30 s old."
 
+      - alert: BraidJobDegraded
+        expr: max by (job_name, cause) (braid_job_problem) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Job {{ $labels.job_name }} is degraded: {{ $labels.cause }}."
+
+      - alert: BraidResultTopicBehind
+        expr: max by (job_name, topic) (braid_sink_lag_millis) > 90 * 1000
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Result topic {{ $labels.topic }} of job {{ $labels.job_name }} is more than 90 s behind."
+
       - alert: BraidRetentionMarginShrinking
         # A young topic has a small margin too, but there it grows.
         expr: >

@@ -49,7 +49,7 @@ public final class JobClient {
           if (reply.filter(value -> value.status() == 400).isPresent()) {
             throw new IOException("Job '" + job.name() + "' was refused: " + reply.get().body());
           }
-          return hasState("starting", "running", "recovering");
+          return hasState("starting", "running", "recovering", "degraded");
         });
     if (!waitUntilRunning(SUBMIT_TIMEOUT)) {
       throw new IOException("Job '" + job.name() + "' does not run: " + getStatus());

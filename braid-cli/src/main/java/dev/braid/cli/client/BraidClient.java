@@ -97,7 +97,12 @@ public final class BraidClient {
       try {
         JsonNode status = getJob(job);
         String state = status.path("state").asText();
-        if (state.equals("running") && status.path("task_count").asInt() >= minTaskCount) {
+        int taskCount = status.path("task_count").asInt();
+        boolean isEveryTaskRunning =
+            state.equals("running")
+                || (state.equals("degraded")
+                    && status.path("running_task_count").asInt() == taskCount);
+        if (isEveryTaskRunning && taskCount >= minTaskCount) {
           return status;
         }
         if (state.equals("failed")) {
@@ -106,6 +111,9 @@ public final class BraidClient {
         progress =
             "its state is %s, and %s of %s tasks run"
                 .formatted(state, status.path("running_task_count"), status.path("task_count"));
+        if (!status.path("problems").isEmpty()) {
+          progress += ". " + status.at("/problems/0/message").asText();
+        }
       } catch (ApiException e) {
         // A node learns of a new job shortly after it is stored.
         if (e.getStatusCode() == ApiException.UNREACHABLE) {

@@ -62,10 +62,25 @@ public final class StatusCommand implements Runnable {
         .print(output);
     printSection("Coordinators", status.path("coordinators"), output, "address", "state");
     printSection("Jobs", status.path("jobs"), output, JOB_FIELDS);
+    status.path("jobs").forEach(job -> printProblems(job, output));
+  }
+
+  private static void printProblems(JsonNode status, PrintWriter output) {
+    printSection(
+        "Problems of " + status.path("name").asText(),
+        status.path("problems"),
+        output,
+        "cause",
+        "task_count",
+        "duration_ms",
+        "task",
+        "message");
   }
 
   private static void printJob(JsonNode status, PrintWriter output) {
     Table.ofObjects(List.of(status), JOB_FIELDS).print(output);
+    printProblems(status, output);
+    printSection("Result topics", status.path("sinks"), output, "topic", "sink", "view", "lag_ms");
     printSection(
         "View starts",
         status.path("view_starts"),

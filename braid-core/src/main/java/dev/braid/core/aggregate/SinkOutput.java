@@ -51,6 +51,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private final RowSender sender;
   private final UnconfirmedRows rows;
   private final SpilledRows spilledRows;
+  private final SinkProgress progress;
   private final @Nullable SinkFill fill;
   private final PoolAccount memory;
   private final long stallTimeoutNanos;
@@ -91,6 +92,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     this.rows = sender.getRows();
     this.memory = context.openMemoryAccount(MemoryArea.SINKS);
     sender.setMaxFrameBytes(computeMaxFrameBytes());
+    this.progress = new SinkProgress(context, sink, sender);
     this.spilledRows =
         new SpilledRows(
             store, ownedRows, mark, sender, this::findEdgeIfReached, context.getServices().clock());
@@ -172,6 +174,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
       readyEdges.set(edge, isReady);
     }
     maybeWriteMarksLocally(nowNanos);
+    progress.observeEdges(nowNanos, fill != null && !fill.isFinished());
     return isScanning
         ? Math.min(deadline, nowNanos + context.getSettings().retryIntervalNanos())
         : deadline;
@@ -205,6 +208,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   void collectStatistics(TaskStatistics statistics) {
+    progress.collectStatistics(statistics);
     statistics
         .values()
         .merge(TaskMetric.FILLING_SINKS, fill == null || fill.isFinished() ? 0L : 1L, Long::sum);

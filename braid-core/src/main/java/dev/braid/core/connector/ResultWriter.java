@@ -1,6 +1,8 @@
 package dev.braid.core.connector;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.job.DeliveryProblem;
+import java.util.Optional;
 
 /**
  * The transactional producer of one sink task (R10). Every offset array has one element for each of
@@ -48,6 +50,11 @@ public interface ResultWriter {
    * offset.
    */
   void findEpochEnds(int[] leaderEpochs, Callback<ResultPosition> callback);
+
+  /** Returns why the writer has been unable to commit for some time, if that is so. */
+  default Optional<DeliveryProblem> findProblem() {
+    return Optional.empty();
+  }
 
   void close();
 }

@@ -1,5 +1,6 @@
 package dev.braid.core.job;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
  * @param hotKeys for a source task, the keys that it has recently routed to partial tasks
  * @param recentRejections for a source task, the last rejected records of its partition
  * @param rejectedCountsByView for a source task, how many records each of its views has rejected
+ * @param sinkBacklogs for an aggregate task, one entry for each sink whose backlog has a known age
  */
 public record TaskStatistics(
     int jobId,
@@ -19,8 +21,10 @@ public record TaskStatistics(
     Map<TaskMetric, Long> values,
     List<HotKey> hotKeys,
     List<RejectedRecord> recentRejections,
-    Map<Integer, Long> rejectedCountsByView) {
-  /** Creates statistics with an empty, modifiable {@code rejectedCountsByView}. */
+    Map<Integer, Long> rejectedCountsByView,
+    List<DeliveryProblem> problems,
+    List<SinkBacklog> sinkBacklogs) {
+  /** Creates statistics whose other collections are empty and modifiable. */
   public TaskStatistics(
       int jobId,
       TaskId task,
@@ -28,8 +32,20 @@ public record TaskStatistics(
       Map<TaskMetric, Long> values,
       List<HotKey> hotKeys,
       List<RejectedRecord> recentRejections) {
-    this(jobId, task, epoch, values, hotKeys, recentRejections, new TreeMap<>());
+    this(
+        jobId,
+        task,
+        epoch,
+        values,
+        hotKeys,
+        recentRejections,
+        new TreeMap<>(),
+        new ArrayList<>(),
+        new ArrayList<>());
   }
+
+  /** The age of the oldest change that the sink with index {@code sink} has not confirmed. */
+  public record SinkBacklog(int sink, long ageMillis) {}
 
   /** An encoded key of the view with index {@code view}. */
   public record HotKey(int view, byte[] key) {}

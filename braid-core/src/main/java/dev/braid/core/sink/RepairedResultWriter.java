@@ -5,10 +5,12 @@ import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * Writes to a result topic that has replaced a deleted one. Its {@link JobOffsets} tell the owners
@@ -55,6 +57,11 @@ record RepairedResultWriter(ResultWriter writer, long baseOffset) implements Res
                     new ResultPosition(
                         shiftOffsets(ends.offsets(), baseOffset), ends.leaderEpochs())),
             callback::handleFailure));
+  }
+
+  @Override
+  public Optional<DeliveryProblem> findProblem() {
+    return writer.findProblem();
   }
 
   @Override

@@ -181,6 +181,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   public void collectStatistics(TaskStatistics statistics) {
     statistics.values().put(TaskMetric.ROWS_WRITTEN, writtenRowCount);
     statistics.values().put(TaskMetric.TRANSACTIONS, transactionCount);
+    writer.findProblem().ifPresent(statistics.problems()::add);
     statistics.values().put(TaskMetric.RESULT_LOSSES, lossCount);
   }
 

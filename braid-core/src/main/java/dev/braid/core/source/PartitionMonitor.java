@@ -40,7 +40,8 @@ final class PartitionMonitor {
   private @Nullable PartitionOffsets offsets;
   private @Nullable PermanentFailureException truncation;
   private boolean isRequesting;
-  private boolean isFailing;
+  private @Nullable Exception lastFailure;
+  private long unansweredSinceNanos;
   private long nextRequestNanos;
   private long offsetsRequestNanos;
 
@@ -57,6 +58,15 @@ final class PartitionMonitor {
 
   @Nullable PartitionOffsets getOffsets() {
     return offsets;
+  }
+
+  /** Returns the time since the first request after the last successful one, or zero. */
+  long measureUnansweredNanos(long nowNanos) {
+    return isRequesting || lastFailure != null ? nowNanos - unansweredSinceNanos : 0;
+  }
+
+  String describeLastFailure() {
+    return lastFailure == null ? "Kafka does not answer" : String.valueOf(lastFailure.getMessage());
   }
 
   /** Returns whether {@code position} has reached a stable offset that was requested recently. */
@@ -85,6 +95,7 @@ final class PartitionMonitor {
         throw truncation;
       }
       isRequesting = true;
+      unansweredSinceNanos = lastFailure == null ? nowNanos : unansweredSinceNanos;
       nextRequestNanos = nowNanos + context.getSettings().progressIntervalNanos();
       long wallMillis = Math.max(0, context.getServices().clock().getWallMillis());
       long[] eventMillis = clocks.advanceTimes(wallMillis);
@@ -121,7 +132,7 @@ final class PartitionMonitor {
       return;
     }
     isRequesting = false;
-    isFailing = false;
+    lastFailure = null;
     offsets = result;
     offsetsRequestNanos = mark.nanos();
     // A partition that the job does not list yet may hold earlier events.
@@ -138,14 +149,14 @@ final class PartitionMonitor {
     if (failure instanceof PermanentFailureException permanentFailure) {
       throw permanentFailure;
     }
-    if (!isFailing) {
+    if (lastFailure == null) {
       LOGGER.warn(
           "Task {} cannot get its partition's end offset, and will retry: {}",
           context.getName(),
           failure.toString());
     }
     isRequesting = false;
-    isFailing = true;
+    lastFailure = failure;
   }
 
   private void discardEverySecondMark() {

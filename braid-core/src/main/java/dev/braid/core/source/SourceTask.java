@@ -59,6 +59,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   private final LiveReader reader;
   private final Backfill backfill;
   private final PartitionMonitor monitor;
+  private final InputHealth health;
   private final long inheritedLimit;
 
   /** At least every offset that an earlier epoch has sent. */
@@ -123,6 +124,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     RecordReader records =
         input.openReader(position, leaderEpochs.findEpochBefore(position), context::requestStep);
     this.monitor = new PartitionMonitor(context, input, clocks, this::handleOffsets);
+    this.health = new InputHealth(context, monitor, records);
     this.buffer = new OutputBuffer(context.openMemoryAccount(MemoryArea.OUTPUT_BUFFERS));
     this.sender =
         new DeltaSender(context, receivers, buffer, this::describeProgress, trimOffset, position);
@@ -241,13 +243,12 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     values.put(TaskMetric.CHECKPOINTED_OFFSET, JobOffsets.toKafkaOffset(checkpointedOffset));
     PartitionOffsets offsets = monitor.getOffsets();
     if (offsets != null) {
-      values.put(
-          TaskMetric.LAG_OFFSETS, Math.max(0, offsets.stableOffset() - reader.getPosition()));
       values.put(TaskMetric.RETENTION_MARGIN_OFFSETS, checkpointedOffset - offsets.startOffset());
     }
     if (isPublishing()) {
       observer.collectStatistics(statistics, context.getFirstView());
     }
+    health.collectStatistics(statistics, reader.getPosition());
     checkpointer.collectStatistics(statistics);
   }
 
@@ -373,6 +374,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
       sender.requestNotices();
     }
     ruleSwitch.maybeProposeSwitch(offsets.endOffset(), reader.getPosition());
+    health.recordOffsets(offsets, reader.getPosition());
     reader.recordStableOffset(offsets.stableOffset(), isCurrent);
     long firstReplayableOffset = Math.max(sender.getTrimOffset(), offsets.startOffset());
     observer

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.state.TaskStore;
@@ -24,6 +25,7 @@ public final class Checkpointer {
   private static final int OLDEST_METADATA_VERSION = 1;
   private static final int METADATA_VERSION = 3;
   private static final long NOT_STORED = -1;
+  private static final long MAX_NORMAL_WRITE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   /** How much a task needs a checkpoint. */
   public enum Urgency {
@@ -139,6 +141,15 @@ public final class Checkpointer {
         .put(
             TaskMetric.CHECKPOINT_AGE_MILLIS,
             TimeUnit.NANOSECONDS.toMillis(context.getNanos() - confirmedNanos));
+    long writeNanos =
+        isUnconfirmed && storedNanos == NOT_STORED ? context.getNanos() - capturedNanos : 0;
+    if (writeNanos > MAX_NORMAL_WRITE_NANOS) {
+      DeliveryProblem.createIfLasting(
+              DeliveryProblem.Cause.STORE_STALLED,
+              writeNanos,
+              "The object store has not taken the task's checkpoint")
+          .ifPresent(statistics.problems()::add);
+    }
   }
 
   private void writeCheckpoint(long nowNanos) {

@@ -16,6 +16,7 @@ import dev.braid.server.http.Router;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +38,7 @@ public final class CoordinatorRoutes {
   private final JobDirectory directory;
   private final TopicAdministrator topics;
   private final Executor submissionExecutor;
+  private final DeliveryTracker deliveries;
   private final JobSubmitter submitter;
   private final JobRepairer repairer;
   private final RejectionLedger rejections = new RejectionLedger();
@@ -47,11 +49,13 @@ public final class CoordinatorRoutes {
       Supplier<ClusterState> clusterState,
       NodeClient client,
       TopicAdministrator topics,
+      DeliveryTracker deliveries,
       FunctionLibrary functions,
       Executor submissionExecutor) {
     this.access = access;
     this.clusterState = clusterState;
     this.client = client;
+    this.deliveries = deliveries;
     this.topics = topics;
     this.submissionExecutor = submissionExecutor;
     directory = new JobDirectory(client, clusterState);
@@ -96,7 +100,10 @@ public final class CoordinatorRoutes {
             job ->
                 new SubmitReply(
                     JobReport.describeJob(
-                        job, new JobStatistics(job.tasks(), List.of()), List.of()),
+                        job,
+                        new JobStatistics(job.tasks(), List.of()),
+                        List.of(),
+                        deliveries.getDelivery(job.status())),
                     SubmitReply.checkInputSample(job.getTopology(), topics)),
             submissionExecutor)
         .thenApply(report -> Response.ofJson(status, report));
@@ -105,7 +112,12 @@ public final class CoordinatorRoutes {
   private CompletableFuture<Response> listJobs() {
     return access
         .submitQuery(Coordinator::listJobs)
-        .thenApply(jobs -> new JobListing(jobs.stream().map(JobListing.Entry::ofStatus).toList()))
+        .thenApply(
+            jobs ->
+                new JobListing(
+                    jobs.stream()
+                        .map(job -> JobListing.Entry.ofStatus(job, deliveries.getDelivery(job)))
+                        .toList()))
         .thenApply(Response::ofJson);
   }
 
@@ -181,7 +193,14 @@ public final class CoordinatorRoutes {
 
   private CompletableFuture<JobReport> describeJob(JobSnapshot job, JobStatistics statistics) {
     return updateRejections(job.getTopology(), statistics)
-        .thenApply(entries -> JobReport.describeJob(job, statistics, entries));
+        .thenCombine(
+            access.submitQuery(Coordinator::getClusterStatus),
+            (entries, cluster) ->
+                JobReport.describeJob(
+                    job,
+                    statistics,
+                    entries,
+                    deliveries.updateDelivery(job, statistics, cluster.isStoreReachable())));
   }
 
   private CompletableFuture<Observation> observeJob(String name) {
@@ -216,8 +235,10 @@ public final class CoordinatorRoutes {
             access.submitQuery(Coordinator::listJobs),
             (replies, jobs) -> {
               replies.forEach(entries -> rejections.mergeEntries(job.id(), List.of(entries)));
-              rejections.retainJobs(
-                  jobs.stream().map(status -> status.topology().id()).collect(Collectors.toSet()));
+              Set<Integer> jobIds =
+                  jobs.stream().map(status -> status.topology().id()).collect(Collectors.toSet());
+              rejections.retainJobs(jobIds);
+              deliveries.retainJobs(jobIds);
               return rejections.listEntries(job.id());
             });
   }

@@ -6,10 +6,10 @@ import java.util.List;
 /** The reply of {@code GET /v1/jobs}. */
 record JobListing(List<Entry> jobs) {
   record Entry(String name, String state, List<String> views) {
-    static Entry ofStatus(JobStatus job) {
+    static Entry ofStatus(JobStatus job, Delivery delivery) {
       return new Entry(
           job.topology().name(),
-          Labels.formatEnum(job.state()),
+          delivery.formatState(job.state()),
           Labels.listViewNames(job.topology()));
     }
   }

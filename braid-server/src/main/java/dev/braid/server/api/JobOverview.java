@@ -1,6 +1,7 @@
 package dev.braid.server.api;
 
 import dev.braid.core.coordinator.TaskStatus;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -20,19 +21,23 @@ record JobOverview(
     List<BufferUse> buffers,
     int sampledAggregateCount,
     List<JobHistory.Sample> history) {
-  /** Beside the sources' workers, only this many are asked for their statistics. */
+  /** Beside the workers of sources and sinks, only this many are asked for their statistics. */
   static final int MAX_SAMPLED_WORKER_COUNT = 32;
 
-  /** Beside its sources, a worker reports on only this many aggregate tasks. */
+  /** Beside its sources and sinks, a worker reports on only this many aggregate tasks. */
   static final int MAX_SAMPLED_TASK_COUNT = 32;
 
   /** The output buffers of the job's sources on one worker, and that worker's budget. */
   record BufferUse(String worker, long usedBytes, long limitBytes) {}
 
+  static boolean isAlwaysSampled(TaskId task) {
+    return task.kind() == TaskKind.SOURCE || task.kind() == TaskKind.SINK;
+  }
+
   /** Returns the workers whose statistics an overview needs. */
   static List<NodeInfo> selectWorkers(JobSnapshot job) {
     return Stream.concat(
-            streamWorkers(job, TaskKind.SOURCE),
+            Stream.concat(streamWorkers(job, TaskKind.SOURCE), streamWorkers(job, TaskKind.SINK)),
             streamWorkers(job, TaskKind.AGGREGATE).limit(MAX_SAMPLED_WORKER_COUNT))
         .distinct()
         .toList();
@@ -41,7 +46,7 @@ record JobOverview(
   /** Returns those of one worker's statistics that an overview needs. */
   static List<TaskStatistics> selectTasks(List<TaskStatistics> tasks) {
     return Stream.concat(
-            tasks.stream().filter(each -> each.task().kind() == TaskKind.SOURCE),
+            tasks.stream().filter(each -> isAlwaysSampled(each.task())),
             tasks.stream()
                 .filter(each -> each.task().kind() == TaskKind.AGGREGATE)
                 .sorted(Comparator.comparingInt(each -> each.task().index()))

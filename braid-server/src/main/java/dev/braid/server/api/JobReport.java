@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 record JobReport(
     String name,
     String state,
+    List<Delivery.Problem> problems,
     List<String> views,
     List<ViewStart> viewStarts,
     String consumerGroup,
@@ -26,6 +27,7 @@ record JobReport(
     int runningTaskCount,
     @Nullable Long lagOffsets,
     @Nullable String completeThrough,
+    List<SinkLag> sinks,
     @Nullable Long recordsRead,
     long rejectedCount,
     boolean rejectedCountIsCurrent,
@@ -65,12 +67,16 @@ record JobReport(
       @Nullable Long runningAfterMs) {}
 
   static JobReport describeJob(
-      JobSnapshot snapshot, JobStatistics statistics, List<PartitionRejections> rejections) {
+      JobSnapshot snapshot,
+      JobStatistics statistics,
+      List<PartitionRejections> rejections,
+      Delivery delivery) {
     JobTopology job = snapshot.getTopology();
     List<ViewExpiry> expiry = ViewExpiry.describeViews(job, statistics);
     return new JobReport(
         job.name(),
-        Labels.formatEnum(snapshot.status().state()),
+        delivery.formatState(snapshot.status().state()),
+        delivery.problems(),
         Labels.listViewNames(job),
         ViewStart.describeViews(job),
         TopicAdministrator.formatGroupId(job),
@@ -82,6 +88,7 @@ record JobReport(
             .filter(times -> times.getMin() > 0)
             .map(times -> Labels.formatTime(times.getMin()))
             .orElse(null),
+        delivery.sinks(),
         statistics.sumOverSources(0, TaskMetric.RECORDS_READ),
         countRejections(rejections, 0),
         statistics.sumOverSources(TaskMetric.REJECTED_RECORDS) != null,

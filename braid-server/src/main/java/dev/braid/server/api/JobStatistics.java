@@ -22,10 +22,16 @@ import org.jspecify.annotations.Nullable;
 /** The statistics of the current epochs of a job's tasks, from the workers that answered. */
 final class JobStatistics {
   private final List<TaskStatus> tasks;
+  private final boolean isSample;
   private final Map<TaskId, TaskStatistics> statisticsByTask = new LinkedHashMap<>();
 
   JobStatistics(List<TaskStatus> tasks, List<TaskStatistics> reported) {
+    this(tasks, reported, /* isSample= */ false);
+  }
+
+  private JobStatistics(List<TaskStatus> tasks, List<TaskStatistics> reported, boolean isSample) {
     this.tasks = tasks;
+    this.isSample = isSample;
     Map<TaskId, Integer> epochs = new LinkedHashMap<>();
     tasks.forEach(task -> epochs.put(task.task(), task.epoch()));
     for (TaskStatistics statistics : reported) {
@@ -42,7 +48,9 @@ final class JobStatistics {
     return pollWorkers(client, job, workers, Routes.GET_LOCAL_STATISTICS);
   }
 
-  /** Gets the statistics of all sources, and of a bounded sample of the aggregate tasks. */
+  /**
+   * Gets the statistics of all sources and sinks, and of a bounded sample of the aggregate tasks.
+   */
   static CompletableFuture<JobStatistics> collectSample(NodeClient client, JobSnapshot job) {
     return pollWorkers(client, job, JobOverview.selectWorkers(job), Routes.GET_SAMPLED_STATISTICS);
   }
@@ -53,7 +61,19 @@ final class JobStatistics {
         .pollNodes(workers, route.createTarget(job.getTopology().id()), TaskStatistics[].class)
         .thenApply(
             replies ->
-                new JobStatistics(job.tasks(), replies.stream().flatMap(Arrays::stream).toList()));
+                new JobStatistics(
+                    job.tasks(),
+                    replies.stream().flatMap(Arrays::stream).toList(),
+                    route.equals(Routes.GET_SAMPLED_STATISTICS)));
+  }
+
+  /** Returns whether only some of the aggregate tasks were asked. */
+  boolean isSample() {
+    return isSample;
+  }
+
+  Optional<TaskStatistics> findTask(TaskId task) {
+    return Optional.ofNullable(statisticsByTask.get(task));
   }
 
   Map<TaskMetric, Long> getValues(TaskId task) {

@@ -53,7 +53,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
   /**
    * Returns the explanation if the last check found that Kafka deletes the topic's current rows.
    */
-  Optional<String> findRowLoss(ResultTopic topic) {
+  public Optional<String> findRowLoss(ResultTopic topic) {
     return Optional.ofNullable(lossesByTopicId.get(topic.topicId()));
   }
 

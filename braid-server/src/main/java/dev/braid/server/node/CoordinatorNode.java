@@ -5,6 +5,7 @@ import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.server.api.CoordinatorAccess;
 import dev.braid.server.api.CoordinatorRoutes;
+import dev.braid.server.api.DeliveryTracker;
 import dev.braid.server.api.ResultTopicMonitor;
 import dev.braid.server.http.Router;
 import dev.braid.server.metrics.ClusterMetrics;
@@ -66,12 +67,19 @@ public final class CoordinatorNode {
                 () -> new ClusterMetrics(coordinator.getClusterStatus(), coordinator.listJobs())));
     Router router = new Router();
     CoordinatorAccess access = new CoordinatorAccess(coordinator, loop, runtime.httpExecutor);
-    runtime.addResource(new ResultTopicMonitor(runtime.info.id(), access, runtime.topics));
+    ResultTopicMonitor resultTopics =
+        runtime.addResource(new ResultTopicMonitor(runtime.info.id(), access, runtime.topics));
+    DeliveryTracker deliveries = new DeliveryTracker(resultTopics::findRowLoss);
+    runtime.metrics.addSource(
+        () ->
+            loop.submitQuery(coordinator::listJobs)
+                .thenApply(jobs -> samples -> deliveries.addSamples(jobs, samples)));
     new CoordinatorRoutes(
             access,
             () -> clusterState,
             runtime.client,
             runtime.topics,
+            deliveries,
             runtime.functions,
             runtime.startPool("submission", SUBMISSION_THREAD_COUNT))
         .addRoutes(router);

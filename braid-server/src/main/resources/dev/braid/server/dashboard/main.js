@@ -4,7 +4,7 @@ import { ApiError, formatPath, getJson, pollForever, storeToken } from "./api.js
 import { getElement, setMessage, setOptions } from "./dom.js";
 import { renderKeys } from "./keys.js";
 import { renderRecoveries } from "./recoveries.js";
-import { renderFailures, renderRejections, renderSummary } from "./summary.js";
+import { renderFailures, renderRejections, renderSinks, renderSummary } from "./summary.js";
 import { renderTaskMap } from "./task-map.js";
 import { renderTrends } from "./trends.js";
 
@@ -82,6 +82,7 @@ async function showJob(jobName) {
     renderSummary(overview.job, overview.cluster);
     renderFailures(overview.job);
     renderTrends(overview);
+    renderSinks(overview.job);
     renderTaskMap(overview, settings.is_demo);
     renderKeys(overview);
     renderRecoveries(overview);

@@ -1,9 +1,9 @@
-// The header's state of the job and the cluster, failed tasks, and rejected records.
+// The header's state of the job and the cluster, failures and problems, result topics, and rejected records.
 
 import { createElement, createHint, createRow, createSpan, createTable, getElement, renderIfChanged } from "./dom.js";
-import { formatInteger } from "./format.js";
+import { formatCount, formatInteger, formatLabel, formatMillis } from "./format.js";
 
-const STATE_COLORS = { running: "healthy", failed: "critical", cancelled: "inactive" };
+const STATE_COLORS = { running: "healthy", degraded: "critical", failed: "critical", cancelled: "inactive" };
 const MAX_FAILURE_COUNT = 5;
 
 /** `job` is null if the cluster has none. */
@@ -23,17 +23,30 @@ export function renderSummary(job, cluster) {
   renderIfChanged(getElement("summary"), items, () => items.map(([style, text]) => createSpan(style, text)));
 }
 
-export function renderFailures({ failures, accepted_gaps: gaps }) {
+export function renderFailures({ failures, problems, accepted_gaps: gaps }) {
   const lines = failures.slice(0, MAX_FAILURE_COUNT).map(({ task, cause }) => `${task} has stopped: ${cause}`);
   if (failures.length > lines.length) {
     lines.push("More tasks have stopped. `braid status JOB` lists them.");
   }
+  lines.push(...problems.map(describeProblem));
   if (gaps.length > 0) {
     const { partition, loss } = gaps.at(-1);
     lines.push(`Rows may lack records. Accepted gaps: ${gaps.length}. The latest, in partition ${partition}: ${loss}.`);
   }
   renderIfChanged(getElement("failures"), lines, () =>
     lines.map((line) => createElement("p", { className: "banner" }, line)),
+  );
+}
+
+export function renderSinks({ sinks }) {
+  getElement("sink-panel").hidden = sinks.length === 0;
+  renderIfChanged(getElement("sinks"), sinks, () =>
+    createTable(
+      ["Topic", "Sink", "View", "Behind by"],
+      sinks.map(({ topic, sink, view, lag_ms: lagMillis }) =>
+        createRow(topic, sink, view, lagMillis === null ? "unknown" : formatMillis(lagMillis)),
+      ),
+    ),
   );
 }
 
@@ -49,6 +62,11 @@ export function renderRejections(job) {
           records.map(({ partition, offset, reason }) => createRow(partition, offset, createSpan("wrap", reason))),
         ),
   );
+}
+
+function describeProblem({ cause, task_count: taskCount, duration_ms: durationMillis, message }) {
+  const extent = taskCount === 0 ? "" : ` (${formatCount(taskCount, "task")}, for ${formatMillis(durationMillis)})`;
+  return `Degraded, ${formatLabel(cause)}${extent}. ${message}`;
 }
 
 function describeShare(count, total, noun) {

@@ -47,7 +47,7 @@ export function renderTrends(overview) {
     chart.setData({ samples, intervals, startMillis, endMillis });
   }
   throughput.footer.textContent = `From ${formatCount(countTasks(overview, "source"), "partition")}`;
-  lag.footer.textContent = job.lag_offsets === null ? "Unknown while a source is down" : "Not yet read from Kafka";
+  lag.footer.textContent = job.lag_offsets === null ? "Unknown: a source or Kafka is down" : "Not yet read from Kafka";
   freshness.footer.textContent = describeSample(overview.sampled_aggregate_count, countTasks(overview, "aggregate"));
   buffers.footer.replaceChildren(...describeFullestBuffer(overview.buffers));
 }

@@ -163,7 +163,7 @@ class OverviewCacheTest {
         new Observation(
             job,
             statistics,
-            JobReport.describeJob(job, statistics, List.of()),
+            JobReport.describeJob(job, statistics, List.of(), Delivery.UNKNOWN),
             new ClusterReport(List.of(), List.of(), true)));
   }
 

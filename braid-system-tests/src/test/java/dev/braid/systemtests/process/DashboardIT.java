@@ -62,6 +62,26 @@ class DashboardIT {
   }
 
   @Test
+  void pageNamesABlockedSinkAndShowsHowFarEachTopicIsBehind() throws Exception {
+    try (Load load = job.startSteadyLoad(7);
+        var producer = DegradedJobIT.openTransaction(CLUSTER, "seller-counters")) {
+      try {
+        BROWSER.openPage(getUrl("coordinator-0"));
+
+        BROWSER.waitForText(
+            "#failures .banner",
+            "Degraded, sink blocked \\(1 task, for .* partition 0 of topic 'seller-counters'");
+        BROWSER.waitForText("#summary", "^degraded ");
+        BROWSER.waitForText(
+            "#sinks tr", "^seller-counters seller_results sellers [0-9]{2,}[0-9.]* s$");
+        BROWSER.waitForText("#sinks tr", "^item-counters item_results items [0-9.]+ m?s$");
+      } finally {
+        producer.abortTransaction();
+      }
+    }
+  }
+
+  @Test
   void watchedKeyIsShownLiveAsTextWithExactNumbers() throws Exception {
     String key = "<img src=x onerror=alert(1)>/ &amp; \"é";
     String event =

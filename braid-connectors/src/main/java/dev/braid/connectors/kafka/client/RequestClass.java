@@ -16,6 +16,9 @@ public enum RequestClass {
 
   PRODUCE(8),
 
+  /** Fetches that wait for the markers of a committed transaction. */
+  MARKER_FETCH(4),
+
   /** Fetches of result partitions. */
   SCAN_FETCH(4),
 

@@ -14,11 +14,13 @@ import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.ResultTopic;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,7 @@ public final class KafkaResultWriter implements ResultWriter {
   private final TransactionProtocol protocol;
   private final TransactionLimit limit = new TransactionLimit();
   private final OtherWriterDetector otherWriters;
+  private final WriterHealth health;
   private final boolean hasOwner;
   private final int topicPartitionCount;
   private final int[] partitions;
@@ -71,6 +74,7 @@ public final class KafkaResultWriter implements ResultWriter {
     this.coordinator = new TransactionCoordinator(client, transactionalId);
     this.protocol = new TransactionProtocol(client, coordinator);
     this.otherWriters = new OtherWriterDetector(client);
+    this.health = new WriterHealth(client.getTopic().name());
     this.hasOwner = topic.ownerStorage() != null;
     this.topicPartitionCount = topic.startOffsets().size();
     this.partitions = topic.listPartitions(taskIndex);
@@ -88,12 +92,12 @@ public final class KafkaResultWriter implements ResultWriter {
 
   @Override
   public void initialize(Callback<long[]> callback) {
-    startRequest(this::fenceEarlierWriters, callback);
+    startWrite(this::fenceEarlierWriters, callback);
   }
 
   @Override
   public void commitBatch(ResultBatch batch, Callback<long[]> callback) {
-    startRequest(() -> writeBatch(batch), callback);
+    startWrite(() -> writeBatch(batch), callback);
   }
 
   @Override
@@ -125,10 +129,27 @@ public final class KafkaResultWriter implements ResultWriter {
     startRequest(() -> repeatWhileOpen(lookup::findEpochEnds), callback);
   }
 
+  @Override
+  public Optional<DeliveryProblem> findProblem() {
+    return health.findProblem(System.nanoTime());
+  }
+
   /** A transaction that has started is completed, so that it does not block consumers. */
   @Override
   public void close() {
     isClosed = true;
+  }
+
+  private void startWrite(Supplier<CompletableFuture<long[]>> request, Callback<long[]> callback) {
+    health.recordRequest(System.nanoTime());
+    startRequest(
+        request,
+        Callback.of(
+            callback::handleSuccess,
+            failure -> {
+              health.recordFailure(failure);
+              callback.handleFailure(failure);
+            }));
   }
 
   private <T> void startRequest(Supplier<CompletableFuture<T>> request, Callback<T> callback) {
@@ -154,6 +175,7 @@ public final class KafkaResultWriter implements ResultWriter {
         .thenApply(
             commit -> {
               checkPartitionCount();
+              health.recordInitialization(System.nanoTime());
               Arrays.fill(endOffsets, 0);
               recordEndOffsets(commit);
               return completeRequest(commit.nextProducer());
@@ -198,7 +220,7 @@ public final class KafkaResultWriter implements ResultWriter {
     }
     producer = null;
     if (batch.getRecordCount() == 0) {
-      return checkTopic().thenApply(ignored -> completeRequest(identity));
+      return checkTopic().thenApply(ignored -> completeBatch(identity));
     }
     CompletableFuture<long[]> result = new CompletableFuture<>();
     writeRemainingRecords(new UncommittedRecords(batch), identity, result);
@@ -208,7 +230,7 @@ public final class KafkaResultWriter implements ResultWriter {
   private void writeRemainingRecords(
       UncommittedRecords records, ProducerIdAndEpoch identity, CompletableFuture<long[]> result) {
     if (records.isEmpty()) {
-      result.complete(completeRequest(identity));
+      result.complete(completeBatch(identity));
       return;
     }
     long startNanos = System.nanoTime();
@@ -250,7 +272,10 @@ public final class KafkaResultWriter implements ResultWriter {
     TransactionUpload upload = new TransactionUpload(client, transactionalId, batches);
     return (limit.isActive() ? upload.appendWithOneRequest() : upload.appendBatches())
         .whenComplete(
-            (ignored, failure) -> limit.recordUpload(upload.getAppendedBytes(), upload.isDelayed()))
+            (ignored, failure) -> {
+              limit.recordUpload(upload.getAppendedBytes(), upload.isDelayed());
+              health.recordUpload(upload.wasThrottled(), limit.isActive());
+            })
         .thenApply(ignored -> upload);
   }
 
@@ -277,6 +302,11 @@ public final class KafkaResultWriter implements ResultWriter {
         .endOffsets()
         .forEach(
             (partition, offset) -> endOffsets[Arrays.binarySearch(partitions, partition)] = offset);
+  }
+
+  private long[] completeBatch(ProducerIdAndEpoch nextIdentity) {
+    health.recordCommit();
+    return completeRequest(nextIdentity);
   }
 
   private long[] completeRequest(ProducerIdAndEpoch nextIdentity) {

@@ -4,6 +4,7 @@ import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MIL
 import static java.util.Objects.requireNonNull;
 
 import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.client.RequestClass;
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import java.time.Duration;
@@ -112,7 +113,8 @@ final class MarkerReader {
             .isolationLevel(IsolationLevel.READ_UNCOMMITTED);
     return client
         .thread()
-        .sendRequest(leader, request, FetchResponse.class, REQUEST_TIMEOUT_MILLIS)
+        .sendRequest(
+            leader, RequestClass.MARKER_FETCH, request, FetchResponse.class, REQUEST_TIMEOUT_MILLIS)
         .thenAccept(
             response -> {
               Futures.checkErrorCode(response.data().errorCode(), client.getTopic());

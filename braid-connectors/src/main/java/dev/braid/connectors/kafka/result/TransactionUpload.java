@@ -97,6 +97,10 @@ final class TransactionUpload {
     return appendedBytes;
   }
 
+  boolean wasThrottled() {
+    return wasThrottled;
+  }
+
   boolean isDelayed() {
     return wasThrottled || System.nanoTime() - startNanos > MAX_DURATION.toNanos();
   }

@@ -1,0 +1,84 @@
+package dev.braid.core.aggregate;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.braid.core.edge.RowSender;
+import dev.braid.core.edge.UnconfirmedRows;
+import dev.braid.core.job.DeliveryProblem;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.task.TaskContext;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Measures how far one sink's result topic is behind an owner's rows. */
+final class SinkProgress {
+  /** A sink task that confirms no frame for this long, beyond its commit interval, is stalled. */
+  private static final long STALL_MILLIS = 20_000;
+
+  private final TaskContext context;
+  private final int sink;
+  private final RowSender sender;
+  private final UnconfirmedRows rows;
+  private final BacklogAge[] ages;
+
+  SinkProgress(TaskContext context, int sink, RowSender sender) {
+    this.context = context;
+    this.sink = sink;
+    this.sender = sender;
+    this.rows = sender.getRows();
+    this.ages = new BacklogAge[sender.getEdgeCount()];
+    Arrays.setAll(ages, edge -> new BacklogAge());
+  }
+
+  /** While {@code isFilling}, the topic also lacks existing rows that are not queued yet. */
+  void observeEdges(long nowNanos, boolean isFilling) {
+    for (int edge = 0; edge < ages.length && !isFilling; edge++) {
+      if (!hasUnconfirmedRows(edge)) {
+        ages[edge].recordEmpty(nowNanos);
+      } else if (ages[edge].isSampleDue(nowNanos)) {
+        ages[edge].addSample(
+            nowNanos, rows.getConfirmedOffsets(edge), rows.computeScanOffsets(edge));
+      }
+    }
+  }
+
+  void collectStatistics(TaskStatistics statistics) {
+    long nowNanos = context.getNanos();
+    long ageNanos =
+        Arrays.stream(ages)
+            .mapToLong(age -> age.findAgeNanos(nowNanos).orElse(Long.MAX_VALUE))
+            .max()
+            .orElse(0);
+    if (ageNanos != Long.MAX_VALUE) {
+      statistics
+          .sinkBacklogs()
+          .add(new TaskStatistics.SinkBacklog(sink, NANOSECONDS.toMillis(ageNanos)));
+    }
+    IntStream.range(0, ages.length)
+        .filter(this::hasUnconfirmedRows)
+        .boxed()
+        .min(Comparator.comparingLong(sender::getReadyNanos))
+        .flatMap(edge -> findStall(edge, nowNanos - sender.getReadyNanos(edge)))
+        .ifPresent(statistics.problems()::add);
+  }
+
+  private Optional<DeliveryProblem> findStall(int edge, long waitNanos) {
+    SinkPlan plan = context.getTopology().plan().sinks().get(sink);
+    if (waitNanos < MILLISECONDS.toNanos(STALL_MILLIS + plan.commitIntervalMillis())) {
+      return Optional.empty();
+    }
+    return DeliveryProblem.createIfLasting(
+        DeliveryProblem.Cause.SINK_STALLED,
+        waitNanos,
+        "Task %s has not confirmed this task's rows for topic '%s'"
+            .formatted(context.getTopology().getTaskName(sender.getReceiver(edge)), plan.topic()));
+  }
+
+  private boolean hasUnconfirmedRows(int edge) {
+    return rows.countRows(edge) > 0 || rows.getSpilledEdges().get(edge);
+  }
+}

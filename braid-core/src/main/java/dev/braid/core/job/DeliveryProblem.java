@@ -1,0 +1,58 @@
+package dev.braid.core.job;
+
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Why a task that has not failed does not deliver results, or cannot save them. It is only
+ * reported, and no rule of the protocol depends on it.
+ *
+ * @param message the details, for people
+ */
+public record DeliveryProblem(Cause cause, long durationMillis, String message) {
+  /** A shorter interruption, such as a change of leaders, is not reported. */
+  private static final long MIN_DURATION_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+  private static final int MAX_MESSAGE_LENGTH = 600;
+
+  /** The kind of a problem. docs/operations.md says what to do about each. */
+  public enum Cause {
+    /** A partition has no leader or too few replicas, or a broker does not answer. */
+    KAFKA_UNREACHABLE,
+    /** A broker rejects the credentials, the permissions or the request. */
+    KAFKA_REFUSED,
+    /** The workers exceed a quota. */
+    KAFKA_THROTTLED,
+    /** A producer's open transaction withholds the later records of an input partition. */
+    INPUT_BLOCKED,
+    /** An open transaction withholds the later rows of a result partition from consumers. */
+    SINK_BLOCKED,
+    /** The object store does not answer, or does not take checkpoints. */
+    STORE_STALLED,
+    /** A worker gets no lease from a majority of the coordinators, so it publishes nothing. */
+    LEASE_LAPSED,
+    /** A result topic's cleanup settings let Kafka delete current rows. */
+    RESULT_TOPIC_DELETES_ROWS,
+    /** A source has unread records and does not advance. */
+    SOURCE_STALLED,
+    /** A sink task does not confirm an owner's rows. */
+    SINK_STALLED;
+
+    /** Returns whether this is only an effect, which another cause or a recovery may explain. */
+    public boolean isSymptom() {
+      return this == SOURCE_STALLED || this == SINK_STALLED;
+    }
+  }
+
+  /** Returns the problem, or nothing if {@code durationNanos} is too short to report it. */
+  public static Optional<DeliveryProblem> createIfLasting(
+      Cause cause, long durationNanos, String message) {
+    return durationNanos < MIN_DURATION_NANOS
+        ? Optional.empty()
+        : Optional.of(
+            new DeliveryProblem(
+                cause,
+                TimeUnit.NANOSECONDS.toMillis(durationNanos),
+                message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH))));
+  }
+}

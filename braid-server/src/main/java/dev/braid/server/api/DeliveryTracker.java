@@ -1,0 +1,171 @@
+package dev.braid.server.api;
+
+import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.coordinator.TaskStatus;
+import dev.braid.core.job.DeliveryProblem;
+import dev.braid.core.job.DeliveryProblem.Cause;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.server.api.Delivery.Problem;
+import dev.braid.server.metrics.SampleSet;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * Derives each job's {@link Delivery} from its tasks' statistics. It keeps the newest for the job
+ * list and the metrics, which ask no worker. The overview's sampler refreshes it. It is
+ * thread-safe.
+ */
+public final class DeliveryTracker {
+  private record Entry(Delivery delivery, Map<TaskId, TaskStatistics> affectedTasks) {}
+
+  private static final Entry NO_ENTRY = new Entry(Delivery.UNKNOWN, Map.of());
+
+  private final Function<ResultTopic, Optional<String>> rowLosses;
+  private final Map<Integer, Entry> entriesByJobId = new ConcurrentHashMap<>();
+
+  /** {@code rowLosses} explains why Kafka deletes a topic's current rows, if it does. */
+  public DeliveryTracker(Function<ResultTopic, Optional<String>> rowLosses) {
+    this.rowLosses = rowLosses;
+  }
+
+  /** Adds the metrics of {@code jobs}, which are all jobs of the cluster. */
+  public void addSamples(List<JobStatus> jobs, SampleSet samples) {
+    for (JobStatus job : jobs) {
+      if (Delivery.isExpectedIn(job.state())) {
+        addJobSamples(job.topology().name(), getDelivery(job), samples);
+      }
+    }
+  }
+
+  Delivery getDelivery(JobStatus job) {
+    return entriesByJobId.getOrDefault(job.topology().id(), NO_ENTRY).delivery();
+  }
+
+  void retainJobs(Set<Integer> jobIds) {
+    entriesByJobId.keySet().retainAll(jobIds);
+  }
+
+  Delivery updateDelivery(JobSnapshot job, JobStatistics statistics, boolean isStoreReachable) {
+    Map<TaskId, TaskStatistics> affectedTasks = findAffectedTasks(job, statistics);
+    Map<Cause, Problem> problems = groupProblems(job.getTopology(), affectedTasks.values());
+    if (!isStoreReachable && job.status().state() != JobStatus.State.CANCELLED) {
+      addOwnProblem(
+          problems,
+          Cause.STORE_STALLED,
+          "The coordinator gets no answer from the object store, so no task can recover");
+    }
+    if (job.status().state() != JobStatus.State.RUNNING
+        || !problems.keySet().stream().allMatch(Cause::isSymptom)) {
+      problems.keySet().removeIf(Cause::isSymptom);
+    }
+    for (ResultTopic topic : job.getTopology().results()) {
+      rowLosses
+          .apply(topic)
+          .ifPresent(loss -> addOwnProblem(problems, Cause.RESULT_TOPIC_DELETES_ROWS, loss));
+    }
+    Delivery delivery =
+        new Delivery(
+            List.copyOf(problems.values()),
+            SinkLag.describeSinks(job, statistics, System.currentTimeMillis()));
+    entriesByJobId.put(job.getTopology().id(), new Entry(delivery, affectedTasks));
+    return delivery;
+  }
+
+  /** A task whose worker was asked and has not answered keeps the problems of its last answer. */
+  private Map<TaskId, TaskStatistics> findAffectedTasks(JobSnapshot job, JobStatistics statistics) {
+    Map<TaskId, TaskStatistics> previous =
+        entriesByJobId.getOrDefault(job.getTopology().id(), NO_ENTRY).affectedTasks();
+    Map<TaskId, TaskStatistics> affectedTasks = new HashMap<>();
+    for (TaskStatus task : job.tasks()) {
+      boolean wasAsked = !statistics.isSample() || JobOverview.isAlwaysSampled(task.task());
+      statistics
+          .findTask(task.task())
+          .or(
+              () ->
+                  Optional.ofNullable(previous.get(task.task()))
+                      .filter(
+                          last ->
+                              wasAsked
+                                  && last.epoch() == task.epoch()
+                                  && Delivery.isExpectedIn(job.status().state())))
+          .filter(reported -> !reported.problems().isEmpty())
+          .ifPresent(reported -> affectedTasks.put(task.task(), reported));
+    }
+    return affectedTasks;
+  }
+
+  private static Map<Cause, Problem> groupProblems(
+      JobTopology job, Iterable<TaskStatistics> tasks) {
+    Map<Cause, Problem> problems = new EnumMap<>(Cause.class);
+    for (TaskStatistics task : tasks) {
+      for (DeliveryProblem problem : task.problems()) {
+        problems.merge(
+            problem.cause(),
+            new Problem(
+                Labels.formatEnum(problem.cause()),
+                job.getTaskName(task.task()),
+                1,
+                problem.durationMillis(),
+                problem.message()),
+            DeliveryTracker::mergeProblems);
+      }
+    }
+    return problems;
+  }
+
+  private static Problem mergeProblems(Problem first, Problem second) {
+    Problem longest =
+        Objects.requireNonNull(first.durationMs()) >= Objects.requireNonNull(second.durationMs())
+            ? first
+            : second;
+    return new Problem(
+        longest.cause(),
+        longest.task(),
+        first.taskCount() + second.taskCount(),
+        longest.durationMs(),
+        longest.message());
+  }
+
+  private static void addOwnProblem(Map<Cause, Problem> problems, Cause cause, String message) {
+    problems.putIfAbsent(cause, new Problem(Labels.formatEnum(cause), null, 0, null, message));
+  }
+
+  private static void addJobSamples(String jobName, Delivery delivery, SampleSet samples) {
+    for (Cause cause : Cause.values()) {
+      String label = Labels.formatEnum(cause);
+      samples.addGauge(
+          "job_problem",
+          "Whether the job has a problem of this cause.",
+          delivery.problems().stream().filter(problem -> problem.cause().equals(label)).count(),
+          "job_name",
+          jobName,
+          "cause",
+          label);
+    }
+    for (SinkLag sink : delivery.sinks()) {
+      Long lagMillis = sink.lagMs();
+      if (lagMillis != null) {
+        samples.addGauge(
+            "sink_lag_millis",
+            "How far the sink's result topic is behind.",
+            lagMillis,
+            "job_name",
+            jobName,
+            "sink",
+            sink.sink(),
+            "topic",
+            sink.topic());
+      }
+    }
+  }
+}

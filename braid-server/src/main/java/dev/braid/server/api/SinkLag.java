@@ -1,0 +1,70 @@
+package dev.braid.server.api;
+
+import dev.braid.core.coordinator.TaskStatus;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.job.TaskStatistics.SinkBacklog;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SinkPlan;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a result topic is behind.
+ *
+ * @param lagMs the age of the oldest change of the view that the topic lacks, or the age of the
+ *     view's {@code complete_through} if that is higher. It is null while either is unknown.
+ */
+record SinkLag(String sink, String topic, String view, @Nullable Long lagMs) {
+  static List<SinkLag> describeSinks(JobSnapshot job, JobStatistics statistics, long wallMillis) {
+    JobPlan plan = job.getTopology().plan();
+    return IntStream.range(0, plan.sinks().size())
+        .mapToObj(
+            index -> {
+              SinkPlan sink = plan.sinks().get(index);
+              return new SinkLag(
+                  sink.name(),
+                  sink.topic(),
+                  plan.views().get(sink.view()).name(),
+                  measureLag(job, index, statistics, wallMillis));
+            })
+        .toList();
+  }
+
+  private static @Nullable Long measureLag(
+      JobSnapshot job, int sink, JobStatistics statistics, long wallMillis) {
+    int view = job.getTopology().plan().sinks().get(sink).view();
+    Long highestLag = null;
+    for (TaskStatus task : job.tasks()) {
+      if (task.task().kind() != TaskKind.AGGREGATE || task.task().stage() != view) {
+        continue;
+      }
+      Optional<TaskStatistics> owner = statistics.findTask(task.task());
+      if (owner.isEmpty() && statistics.isSample() && task.state() == TaskState.RUNNING) {
+        continue;
+      }
+      Optional<Long> lag = owner.flatMap(reported -> measureOwnerLag(reported, sink, wallMillis));
+      if (lag.isEmpty()) {
+        return null;
+      }
+      highestLag = Math.max(highestLag == null ? 0 : highestLag, lag.get());
+    }
+    return highestLag;
+  }
+
+  private static Optional<Long> measureOwnerLag(TaskStatistics owner, int sink, long wallMillis) {
+    Long completeMillis = owner.values().get(TaskMetric.COMPLETE_THROUGH_MILLIS);
+    if (completeMillis == null) {
+      return Optional.empty();
+    }
+    return owner.sinkBacklogs().stream()
+        .filter(backlog -> backlog.sink() == sink)
+        .map(SinkBacklog::ageMillis)
+        .map(ageMillis -> Math.max(ageMillis, wallMillis - completeMillis))
+        .findAny();
+  }
+}
