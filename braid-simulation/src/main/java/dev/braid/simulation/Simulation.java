@@ -9,6 +9,7 @@ import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.simulation.checker.MemoryChecker;
 import dev.braid.simulation.checker.Observation;
 import dev.braid.simulation.checker.PromiseCheckers;
 import dev.braid.simulation.cluster.CoordinatorProcess;
@@ -158,6 +159,7 @@ public final class Simulation {
    * @return false if a task has instead stopped for a cause that a fault permits
    */
   public boolean runUntilConverged() {
+    MemoryChecker.checkWorkers(cluster);
     return new Convergence(this).runUntilConverged(scenario.getConvergenceTimeoutNanos());
   }
 

@@ -41,8 +41,8 @@ public final class MemoryPool {
     addAccounts(jobId, -1);
   }
 
-  /** Returns the used bytes after the addition. */
-  long addBytes(long byteCount) {
+  /** Counts bytes that belong to no single job, and returns the used bytes after the addition. */
+  public long addBytes(long byteCount) {
     return usedBytes.addAndGet(byteCount);
   }
 

@@ -6,4 +6,12 @@ import java.util.concurrent.Callable;
 public interface BackgroundExecutor {
   /** Runs {@code work} on another thread. It must not touch state that the event loop mutates. */
   <T> void submit(Callable<T> work, Callback<T> callback);
+
+  /**
+   * Returns an executor whose work counts toward the job's share of the threads, if they are
+   * shared.
+   */
+  default BackgroundExecutor selectJob(int jobId) {
+    return this;
+  }
 }

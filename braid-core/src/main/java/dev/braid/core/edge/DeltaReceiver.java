@@ -2,6 +2,8 @@ package dev.braid.core.edge;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.memory.MemoryArea;
+import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
@@ -41,6 +43,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   /** While every source has a backlog, a longer replay delays nothing that is fresh. */
   private static final int BACKLOG_REPLAY_FACTOR = 20;
 
+  /** The credit shrinks with the task's share of the worker's memory, down to this. */
+  private static final int MIN_CREDIT_BYTES = 32 << 10;
+
   private final TaskContext context;
   private final TaskStore store;
   private final int group;
@@ -52,7 +57,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   /** Null unless the view has a retention. */
   private final @Nullable InputProgress inputProgress;
 
-  private final DeferredFrames deferredFrames = new DeferredFrames(this::applyFrame);
+  private final DeferredFrames deferredFrames;
+  private final PoolAccount frameMemory;
 
   /**
    * The partitions in which this task has not reached the head of a current source since its
@@ -83,6 +89,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       ToIntFunction<ByteReader> deltaApplier) {
     this.context = context;
     this.store = store;
+    this.frameMemory = context.openMemoryAccount(MemoryArea.DEFERRED_FRAMES);
+    this.deferredFrames = new DeferredFrames(this::applyFrame, store::isFull, frameMemory);
     this.group = context.getTopology().findGroup(context.getId().stage());
     this.deltaApplier = deltaApplier;
     ViewPlan view = context.getTopology().plan().views().get(context.getId().stage());
@@ -144,10 +152,18 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     if (!subscriptions.acceptMessage(partition, frame.subscription())) {
       return;
     }
-    if (!deferredFrames.isEmpty() || (!hasCaughtUp() && frame.deltas().hasRemaining())) {
-      deferredFrames.addFrame(partition, frame, progress);
-    } else {
-      applyFrame(partition, frame, progress);
+    boolean isNotice = !frame.deltas().hasRemaining();
+    if (!deferredFrames.offerFrame(partition, frame, progress, !hasCaughtUp() && !isNotice)) {
+      // The new subscription has no credit while the store is full. The notice that answers it is
+      // dropped without another one, and a later frame reveals the gap if that notice covered
+      // offsets.
+      if (!isNotice) {
+        subscriptions.subscribe(partition);
+      }
+    }
+    if (isNotice && deferredFrames.isBlocked()) {
+      // Without a status, the source would regard this task as down and stop pacing itself (R4).
+      subscriptions.sendStatus(partition);
     }
   }
 
@@ -166,6 +182,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   public long step(long nowNanos) {
     deferredFrames.applyFrames();
     long deadlineNanos = subscriptions.step(nowNanos);
+    if (deferredFrames.isBlocked()) {
+      return Math.min(deadlineNanos, nowNanos + context.getSettings().retryIntervalNanos());
+    }
     return deferredFrames.isEmpty() ? deadlineNanos : nowNanos;
   }
 
@@ -292,7 +311,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   }
 
   private int getWindowBytes() {
-    return Math.max(2, context.getSettings().creditBytes() / cursors.size());
+    long shareBytes = Math.max(MIN_CREDIT_BYTES, frameMemory.getShareBytes());
+    return (int)
+        Math.max(2, Math.min(context.getSettings().creditBytes(), shareBytes) / cursors.size());
   }
 
   private void skipAcceptedGap(ReplayRefusal refusal) {

@@ -53,9 +53,7 @@ public final class TaskHost {
   private final Long2ObjectLinkedOpenHashMap<TaskRunner> runners =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  /** The runners that have not been running yet. They yield to the others (P3). */
-  private final Long2ObjectLinkedOpenHashMap<TaskRunner> recoveringRunners =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final JobScheduler<JobRunners> scheduler;
 
   /**
    * The highest epoch of each task that has run here, so that no placement can start it again (R6).
@@ -67,11 +65,12 @@ public final class TaskHost {
       new Long2ObjectLinkedOpenHashMap<>();
 
   private @Nullable Lease lease;
-  private long recoverySliceEndNanos;
+
   private boolean hasReadMessages;
 
   public TaskHost(HostEnvironment environment) {
     this.environment = environment;
+    this.scheduler = new JobScheduler<>(environment.clock());
     this.outbox = new Outbox(environment.endpoint());
     this.services =
         new LoopServices(
@@ -102,7 +101,7 @@ public final class TaskHost {
         .forEach(task -> assignedEpochs.put(packKey(task.jobId(), task.task()), task.epoch()));
     for (long key : runners.keySet().toLongArray()) {
       if (runners.get(key).getEpoch() != assignedEpochs.get(key)) {
-        runners.remove(key).stop();
+        stopTask(key);
       }
     }
     for (TaskAssignment task : assignment.tasks()) {
@@ -115,7 +114,7 @@ public final class TaskHost {
             key,
             new TaskRunner(
                 environment, services, assignment.lease(), task, jobs.get(task.jobId())));
-        recoveringRunners.put(key, runners.get(key));
+        getJobRunners(key).addRunner(key, runners.get(key));
       }
     }
     applyPreloads(assignment.preloads());
@@ -148,15 +147,7 @@ public final class TaskHost {
             ? Clock.NEVER
             : clock.getNanos() + environment.settings().retryIntervalNanos();
     long nowNanos = clock.getNanos();
-    long taskDeadline =
-        TimeSlice.stepTasks(
-            runners,
-            clock,
-            nowNanos,
-            TimeSlice.LIMIT_NANOS,
-            runner -> !runner.isRecovering() && runner.isDue(nowNanos),
-            runner -> runner.isRecovering() ? Clock.NEVER : runner.step(nowNanos, hasLease));
-    deadline = Math.min(deadline, Math.min(taskDeadline, stepRecoveringTasks(hasLease)));
+    deadline = Math.min(deadline, scheduler.stepJobs(job -> job.stepTasks(hasLease)));
     for (TaskPreloader preloader : preloaders.values()) {
       deadline = Math.min(deadline, preloader.step(nowNanos));
     }
@@ -201,6 +192,11 @@ public final class TaskHost {
     return runner != null;
   }
 
+  /** Returns the number of tasks that run or are preloaded here. */
+  public int countTasks() {
+    return runners.size() + preloaders.size();
+  }
+
   public List<TaskStatistics> collectStatistics() {
     return runners.values().stream().map(TaskRunner::collectStatistics).toList();
   }
@@ -211,23 +207,14 @@ public final class TaskHost {
     pages.close();
   }
 
-  private long stepRecoveringTasks(boolean hasLease) {
-    recoveringRunners.values().removeIf(runner -> !runner.isRecovering());
-    if (recoveringRunners.isEmpty()) {
-      return Clock.NEVER;
-    }
-    Clock clock = environment.clock();
-    long nowNanos = clock.getNanos();
-    long deadline =
-        TimeSlice.stepTasks(
-            recoveringRunners,
-            clock,
-            nowNanos,
-            TimeSlice.computeRecoveryLimitNanos(nowNanos - recoverySliceEndNanos),
-            runner -> runner.isDue(nowNanos),
-            runner -> runner.step(nowNanos, hasLease));
-    recoverySliceEndNanos = clock.getNanos();
-    return deadline;
+  private JobRunners getJobRunners(long key) {
+    return scheduler.findOrAddJob((int) (key >>> 32), () -> new JobRunners(environment.clock()));
+  }
+
+  private void stopTask(long key) {
+    getJobRunners(key).removeRunner(key);
+    scheduler.removeJobs(JobRunners::isEmpty);
+    runners.remove(key).stop();
   }
 
   private void applyPreloads(List<PreloadAssignment> preloads) {
@@ -266,7 +253,7 @@ public final class TaskHost {
     } else if (type == MessageType.READ_QUERY && (runner == null || !runner.isRestored())) {
       ReadServer.answerQuery(outbox, message, key -> ReadResult.UNAVAILABLE);
     } else if (runner != null) {
-      runner.handleMessage(message);
+      scheduler.runAndCharge(message.header().jobId(), () -> runner.handleMessage(message));
     }
   }
 
@@ -286,7 +273,7 @@ public final class TaskHost {
   /** Also drops their unsent messages, which a later session's lease must not cover. */
   private void stopAllTasks() {
     while (!runners.isEmpty()) {
-      runners.removeFirst().stop();
+      stopTask(runners.firstLongKey());
     }
     applyPreloads(List.of());
     outbox.discardMessages();

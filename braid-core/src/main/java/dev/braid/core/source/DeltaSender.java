@@ -22,6 +22,9 @@ final class DeltaSender {
   private static final ByteReader NO_DELTAS = new ByteReader(new byte[0]);
   private static final int MAX_REPLAY_BATCHES_PER_STEP = 4096;
 
+  /** The outbox holds a step's frames, and the credits of all receivers together have no bound. */
+  private static final int MAX_REPLAY_BYTES_PER_STEP = 1 << 20;
+
   private final TaskContext context;
   private final Receivers receivers;
   private final OutputBuffer buffer;
@@ -30,7 +33,6 @@ final class DeltaSender {
   /** Cursors that an earlier epoch left beyond {@link #endOffset}. A batch should end at each. */
   private final LongRBTreeSet cutOffsets = new LongRBTreeSet();
 
-  private final ByteWriter replayBytes = new ByteWriter();
   private @Nullable MessageHeader header;
   private boolean isStarted;
   private long endOffset;
@@ -198,11 +200,12 @@ final class DeltaSender {
   /** Serves the receivers that are behind, and returns whether the step's bound stopped it. */
   private boolean replayBatches() {
     int remainingBatchCount = MAX_REPLAY_BATCHES_PER_STEP;
+    long byteLimit = replayedByteCount + MAX_REPLAY_BYTES_PER_STEP;
     for (int receiver = receivers.findNextBehind(0);
         receiver >= 0;
         receiver = receivers.findNextBehind(receiver + 1)) {
       while (receivers.isBehind(receiver) && receivers.hasCredit(receiver)) {
-        if (remainingBatchCount == 0) {
+        if (remainingBatchCount == 0 || replayedByteCount >= byteLimit) {
           return true;
         }
         int batchCount = replayFrame(receiver, remainingBatchCount);
@@ -224,7 +227,7 @@ final class DeltaSender {
             context.getSettings().maxFrameBytes(), receivers.getRemainingCreditBytes(receiver));
     long toOffset = receivers.getCursor(receiver);
     int batchCount = 0;
-    replayBytes.clear();
+    ByteWriter replayBytes = new ByteWriter(0);
     while (batchCount < maxBatchCount && replayBytes.size() < maxBytes) {
       DeltaBatch batch = buffer.findBatch(receiver, toOffset);
       if (batch == null) {

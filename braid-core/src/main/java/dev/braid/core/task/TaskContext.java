@@ -159,6 +159,7 @@ public final class TaskContext {
   public <T> void computeInBackground(Callable<T> computation, Consumer<T> onResult) {
     services
         .background()
+        .selectJob(topology.id())
         .submit(
             computation,
             createCallback(

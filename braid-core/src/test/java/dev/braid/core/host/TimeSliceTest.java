@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class TimeSliceTest {
   private static final long DEADLINE_NANOS = 1_000 * TimeSlice.LIMIT_NANOS;
 
-  private static final class ManualClock implements Clock {
+  static final class ManualClock implements Clock {
     long nanos;
 
     @Override

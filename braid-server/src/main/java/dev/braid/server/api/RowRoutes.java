@@ -10,6 +10,7 @@ import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.server.http.HttpException;
+import dev.braid.server.http.HttpServer;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
@@ -73,7 +74,7 @@ final class RowRoutes {
   private final LocalTasks tasks;
   private final Supplier<ClusterState> clusterState;
   private final JobDirectory directory;
-  private final ReadLimiter limiter = new ReadLimiter(Runtime.getRuntime().maxMemory() / 8);
+  private final ReadLimiter limiter = new ReadLimiter(HttpServer.REQUEST_MEMORY_BYTES);
   private final List<IdentityHashMap<ViewPlan, ViewCodec>> codecsByLoop = new ArrayList<>();
 
   RowRoutes(LocalTasks tasks, Supplier<ClusterState> clusterState, JobDirectory directory) {

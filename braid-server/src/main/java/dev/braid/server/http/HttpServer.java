@@ -1,5 +1,7 @@
 package dev.braid.server.http;
 
+import dev.braid.base.memory.MemoryArea;
+import dev.braid.base.memory.MemoryBudget;
 import dev.braid.server.runtime.ByteBudget;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SocketAcceptor;
@@ -23,9 +25,13 @@ public final class HttpServer {
   private static final int IDLE_TIMEOUT_SECONDS = 300;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+  /** The limit of the reads in progress, whose estimates include their bodies and replies. */
+  public static final long REQUEST_MEMORY_BYTES =
+      MemoryBudget.forHeap(HEAP_BYTES).getLimitBytes(MemoryArea.REQUESTS);
+
   /** For requests, and again for replies. Handling them takes several times their size. */
   private static final long BUDGET_BYTES =
-      Math.max(MAX_BODY_BYTES, Math.min(4L * MAX_BODY_BYTES, HEAP_BYTES / 16));
+      Math.max(MAX_BODY_BYTES, Math.min(4L * MAX_BODY_BYTES, REQUEST_MEMORY_BYTES / 2));
 
   /** One connection's buffers can take 256 KiB, of direct memory that the heap's size limits. */
   private static final int MAX_CONNECTION_COUNT =

@@ -2,6 +2,7 @@ package dev.braid.server.node;
 
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.MemoryBudget;
+import dev.braid.base.memory.MemoryPool;
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
 import dev.braid.core.control.ExternalService;
@@ -41,6 +42,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -125,6 +127,7 @@ public final class WorkerNode {
 
   private HostLoop startHost(int loopIndex, NodeResources resources) {
     EventLoop loop = runtime.startLoop("tasks-" + loopIndex);
+    loop.setInboxPool(memory.getPool(MemoryArea.PACKETS));
     TaskHost host =
         new TaskHost(
             new HostEnvironment(
@@ -201,6 +204,22 @@ public final class WorkerNode {
     ViewMetrics.addSamples(tasks, agent.getClusterState(), samples);
     samples.addGauge(
         "state_memory_bytes", "Heap that task state uses.", storeResources.getUsedMemoryBytes());
+    for (MemoryArea area : MemoryArea.values()) {
+      String label = area.name().toLowerCase(Locale.ROOT);
+      MemoryPool pool = memory.getPool(area);
+      samples.addGauge(
+          "memory_used_bytes",
+          "Heap that an area of the budget uses.",
+          pool.getUsedBytes(),
+          "area",
+          label);
+      samples.addGauge(
+          "memory_limit_bytes",
+          "Heap that an area of the budget may use.",
+          pool.getLimitBytes(),
+          "area",
+          label);
+    }
   }
 
   private final class ReportForwarder implements HostListener {
@@ -240,6 +259,11 @@ public final class WorkerNode {
     @Override
     public boolean deliverPacket(int stream, byte[] packet) {
       return taskLoops.deliverPacket(stream, packet);
+    }
+
+    @Override
+    public MemoryPool getQueuePool() {
+      return memory.getPool(MemoryArea.PACKETS);
     }
 
     @Override

@@ -15,7 +15,10 @@ import java.util.concurrent.TimeUnit;
 public final class BackgroundPool implements Executor, AutoCloseable {
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
+  private static final int NO_JOB = -1;
+
   private final ThreadPoolExecutor threads;
+  private final FairQueue queue = new FairQueue();
 
   public BackgroundPool(String name, int threadCount) {
     threads =
@@ -32,22 +35,38 @@ public final class BackgroundPool implements Executor, AutoCloseable {
 
   /** Returns a view of the pool whose callbacks run on {@code loop}. */
   public BackgroundExecutor bindToLoop(Executor loop) {
-    return new BackgroundExecutor() {
-      @Override
-      public <T> void submit(Callable<T> work, Callback<T> callback) {
-        threads.execute(() -> loop.execute(runWork(work, callback)));
-      }
-    };
+    return bindToJob(loop, NO_JOB);
   }
 
   @Override
   public void execute(Runnable work) {
-    threads.execute(work);
+    executeForJob(NO_JOB, work);
   }
 
   @Override
   public void close() {
     threads.shutdownNow();
+  }
+
+  private BackgroundExecutor bindToJob(Executor loop, int jobId) {
+    return new BackgroundExecutor() {
+      @Override
+      public <T> void submit(Callable<T> work, Callback<T> callback) {
+        executeForJob(jobId, () -> loop.execute(runWork(work, callback)));
+      }
+
+      @Override
+      public BackgroundExecutor selectJob(int selectedJobId) {
+        return bindToJob(loop, selectedJobId);
+      }
+    };
+  }
+
+  private void executeForJob(int jobId, Runnable work) {
+    if (!threads.isShutdown()) {
+      queue.addWork(jobId, work);
+      threads.execute(queue::runNextWork);
+    }
   }
 
   /** Runs {@code work} and returns the notification of its outcome. */

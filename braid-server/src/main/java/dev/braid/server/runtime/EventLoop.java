@@ -1,5 +1,6 @@
 package dev.braid.server.runtime;
 
+import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.runtime.Clock;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
@@ -47,7 +48,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
-  private final ByteBudget inboxBudget = new ByteBudget(INBOX_LIMIT_BYTES);
+  private volatile ByteBudget inboxBudget = new ByteBudget(INBOX_LIMIT_BYTES);
   private StateMachine stateMachine = () -> Clock.NEVER;
   private volatile boolean isClosed;
 
@@ -97,15 +98,21 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
   }
 
+  /** Makes the messages that are offered from now on count toward {@code pool}. */
+  public void setInboxPool(MemoryPool pool) {
+    inboxBudget = new ByteBudget(INBOX_LIMIT_BYTES, pool);
+  }
+
   /** Queues the delivery of a message of {@code sizeBytes}, or returns false if too many wait. */
   public boolean offerMessage(int sizeBytes, Runnable delivery) {
     long costBytes = (long) sizeBytes + ENTRY_OVERHEAD_BYTES;
-    if (!inboxBudget.tryReserve(costBytes)) {
+    ByteBudget budget = inboxBudget;
+    if (!budget.tryReserve(costBytes)) {
       return false;
     }
     execute(
         () -> {
-          inboxBudget.release(costBytes);
+          budget.release(costBytes);
           delivery.run();
         });
     return true;

@@ -37,7 +37,7 @@ final class PeerLink {
   private final Transport transport;
   private final String address;
   private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
-  private final ByteBudget queueBudget = new ByteBudget(QUEUE_LIMIT_BYTES);
+  private final ByteBudget queueBudget;
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
   private final List<Connection> connections = new ArrayList<>();
 
@@ -58,6 +58,7 @@ final class PeerLink {
   PeerLink(Transport transport, String address) {
     this.transport = transport;
     this.address = address;
+    queueBudget = new ByteBudget(QUEUE_LIMIT_BYTES, transport.getOwner().getQueuePool());
     nextReportNanos = SystemClock.INSTANCE.getNanos() + FIRST_REPORT_DELAY_NANOS;
   }
 

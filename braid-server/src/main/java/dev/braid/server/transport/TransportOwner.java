@@ -1,5 +1,8 @@
 package dev.braid.server.transport;
 
+import dev.braid.base.memory.MemoryPool;
+import org.jspecify.annotations.Nullable;
+
 /** What a {@link Transport} needs from its node. Every call is on the transport's loop. */
 public interface TransportOwner {
   /** Returns the handshake for a new connection. */
@@ -18,4 +21,9 @@ public interface TransportOwner {
 
   /** Is repeated about twice a second while packets are sent to a peer that does not answer. */
   default void handleBrokenLink(String address) {}
+
+  /** Returns the memory that the send queues share, or null if only their own limits apply. */
+  default @Nullable MemoryPool getQueuePool() {
+    return null;
+  }
 }

@@ -7,15 +7,44 @@ import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.store.StoreSettings;
 
-/** The settings and budgets that every node of a run starts with. */
+/**
+ * The settings and budgets that every node of a run starts with.
+ *
+ * @param heapBytes the heap that a worker divides as in production, or zero
+ */
 public record NodeLimits(
     ControlSettings control,
     CoordinatorSettings coordinator,
     TaskSettings task,
     StoreSettings store,
-    long bufferBudgetBytes) {
-  /** The areas that have no limit of their own are as large as the state's. */
+    long bufferBudgetBytes,
+    long heapBytes) {
+  public NodeLimits(
+      ControlSettings control,
+      CoordinatorSettings coordinator,
+      TaskSettings task,
+      StoreSettings store,
+      long bufferBudgetBytes) {
+    this(control, coordinator, task, store, bufferBudgetBytes, 0);
+  }
+
+  /** Returns the production settings for workers with {@code heapBytes}. */
+  public static NodeLimits forHeap(long heapBytes) {
+    MemoryBudget memory = MemoryBudget.forHeap(heapBytes);
+    return new NodeLimits(
+        ControlSettings.DEFAULT,
+        CoordinatorSettings.DEFAULT,
+        TaskSettings.forHeap(heapBytes),
+        StoreSettings.forMemoryBudget(memory.getLimitBytes(MemoryArea.STATE)),
+        memory.getLimitBytes(MemoryArea.OUTPUT_BUFFERS),
+        heapBytes);
+  }
+
+  /** Without a heap size, the areas that have no limit of their own are as large as the state's. */
   MemoryBudget createMemoryBudget() {
+    if (heapBytes > 0) {
+      return MemoryBudget.forHeap(heapBytes);
+    }
     return new MemoryBudget(
         area -> area == MemoryArea.OUTPUT_BUFFERS ? bufferBudgetBytes : store.memoryBudgetBytes());
   }

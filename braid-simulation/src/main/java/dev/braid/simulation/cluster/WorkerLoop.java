@@ -92,6 +92,11 @@ public final class WorkerLoop {
     return worker;
   }
 
+  /** Returns the host for inspection. {@link #callHost} is the way to change it. */
+  public TaskHost getHost() {
+    return host;
+  }
+
   public SimulatedThread getThread() {
     return thread;
   }

@@ -108,7 +108,10 @@ final class StoreContext {
 
   /** Runs {@code work} off the event loop. If it throws, the store fails. */
   <T> void runInBackground(Callable<T> work, Consumer<T> onResult) {
-    environment.background().submit(work, guardCallback(onResult, this::recordFailure));
+    environment
+        .background()
+        .selectJob(specification.jobId())
+        .submit(work, guardCallback(onResult, this::recordFailure));
   }
 
   /** Like {@link #runInBackground}, but corrupt input goes to {@code onCorrupt}. */
@@ -122,7 +125,10 @@ final class StoreContext {
             recordFailure(exception);
           }
         };
-    environment.background().submit(work, guardCallback(onResult, onFailure));
+    environment
+        .background()
+        .selectJob(specification.jobId())
+        .submit(work, guardCallback(onResult, onFailure));
   }
 
   void getObject(ObjectName name, Consumer<Optional<StoredObject>> onResult) {
