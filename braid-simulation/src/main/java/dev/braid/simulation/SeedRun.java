@@ -5,6 +5,7 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.FaultSchedule;
 import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.Coverage;
 import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.runtime.SimulationContext;
@@ -31,6 +32,7 @@ public record SeedRun(
   private static final int SEEDS_PER_RUN_WITH_ALL_AGGREGATES = 4;
   private static final int SEEDS_PER_RUN_WITH_WINDOWS = 5;
   private static final int SEEDS_PER_RUN_WITH_LIFE_CYCLE = 3;
+  private static final int SEEDS_PER_RUN_WITH_UPGRADE = 7;
   private static final double SINGLE_FAULT_SHARE = 0.2;
   private static final long MAX_DAMAGE_DELAY_NANOS = 8 * SECOND;
 
@@ -50,7 +52,8 @@ public record SeedRun(
           seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0,
           seed % SEEDS_PER_RUN_WITH_WINDOWS == 2,
           seed < 0,
-          seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0);
+          seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0,
+          Math.floorMod(seed, SEEDS_PER_RUN_WITH_UPGRADE) == 3);
     } catch (Violation found) {
       violation = found;
     }
@@ -63,9 +66,10 @@ public record SeedRun(
       boolean hasAllAggregates,
       boolean hasWindows,
       boolean hasDamage,
-      boolean hasLifeCycle) {
+      boolean hasLifeCycle,
+      boolean hasUpgrade) {
     SeededRandom random = context.random().split();
-    boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE) && !hasDamage;
+    boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE) && !hasDamage && !hasUpgrade;
     Scenario scenario = Scenario.drawScenario(random, hasSingleFault, hasAllAggregates, hasWindows);
     Simulation simulation = new Simulation(scenario, context);
     RandomWorkload workload =
@@ -75,6 +79,15 @@ public record SeedRun(
             simulation.getProducer(),
             scenario.job().viewCount(),
             hasWindows);
+    ReleaseUpgrade upgrade = hasUpgrade ? new ReleaseUpgrade(simulation) : null;
+    if (hasUpgrade) {
+      simulation.getKafka().getInputLogs().forEach(InputLog::enableSlowPhases);
+      // The checkers know one validity for each event, and an added view's sources switch
+      // elsewhere. After a repair, job offsets differ from Kafka's.
+      simulation
+          .getProducer()
+          .setNeedsNewRules(() -> !hasLifeCycle && !hasDamage && random.drawChance(0.3));
+    }
     workload.produceRecords(random.chooseInt(0, 0, 20, 300));
     JobLifeCycle lifeCycle = hasLifeCycle ? new JobLifeCycle(simulation, scenario.job()) : null;
     boolean mayDeleteInput = lifeCycle == null || !lifeCycle.needsAllInput();
@@ -92,6 +105,11 @@ public record SeedRun(
     if (hasWindows) {
       // Faults then also meet tasks that have expired windows.
       simulation.runFor(random.nextLong(10 * SECOND));
+    }
+    if (upgrade != null) {
+      simulation.runFor(random.nextLong(4 * SECOND));
+      upgrade.upgradeCluster();
+      upgrade.delayProposals(random);
     }
     FaultSchedule schedule = new FaultSchedule(simulation, workload);
     if (hasSingleFault) {

@@ -10,6 +10,7 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.PartitionRules;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
@@ -99,9 +100,11 @@ public final class TaskMonitor implements TaskObserver {
   public void handleAssignment(WorkerLoop loop, HostAssignment assignment) {
     for (JobPlacement job : assignment.jobs()) {
       if (topology == null
+          || countSwitchChanges(job.getTopology()) > countSwitchChanges(topology)
           || job.getTopology().countTasks() > topology.countTasks()
           || job.getTopology().repairs().countChanges() > topology.repairs().countChanges()) {
         topology = job.getTopology();
+        simulation.getProducer().applySwitches(topology.ruleSwitches());
       }
     }
     for (TaskAssignment task : assignment.tasks()) {
@@ -179,6 +182,13 @@ public final class TaskMonitor implements TaskObserver {
       }
     }
     context.scheduler().schedule(POLL_INTERVAL_NANOS, this::startPolling);
+  }
+
+  /** Returns a number that rises with an upgrade, and with each stored switch. */
+  private static long countSwitchChanges(JobTopology job) {
+    return job.ruleSwitches().offsets().values().stream()
+        .mapToLong(offset -> offset == PartitionRules.PENDING_OFFSET ? 1 : 2)
+        .sum();
   }
 
   private void countMove(WorkerLoop loop, TaskAssignment task) {

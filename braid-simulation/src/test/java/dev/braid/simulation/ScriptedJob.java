@@ -65,6 +65,7 @@ final class ScriptedJob {
     int maxHotSetCount = TaskSettings.DEFAULT.maxHotSetCount();
     double maxClockDrift;
     boolean startsWithoutSink;
+    Consumer<Simulation> beforeSubmission = simulation -> {};
     WindowShape window;
 
     /** With windows, the owner, sink and partial tasks are those of the key in this one. */
@@ -95,6 +96,7 @@ final class ScriptedJob {
             createScenario(options),
             SimulationContext.createContext(1, System.out::println, false));
     faults = simulation.getFaults();
+    options.beforeSubmission.accept(simulation);
     JobPlan plan = simulation.getPlan();
     simulation.submitJob(
         options.startsWithoutSink ? new JobPlan(plan.source(), plan.views(), List.of()) : plan);

@@ -36,6 +36,8 @@ class SeedRunTest {
           "metric REPLAYED_BUFFER_BYTES",
           "metric SPILLED_EDGES",
           "split key",
+          "number with a decimal place under V1",
+          "number with a decimal place under V2",
           "view added",
           "sink added to an existing view",
           "restart while filling a sink",

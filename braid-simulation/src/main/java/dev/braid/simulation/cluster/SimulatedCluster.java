@@ -36,6 +36,7 @@ public final class SimulatedCluster {
   private final Set<String> contestedMachines = new HashSet<>();
   private long maxWallErrorMillis;
   private int identityTokenCount;
+  private boolean runsLastRelease;
 
   public SimulatedCluster(
       Infrastructure infrastructure, ClusterShape shape, NodeLimits limits, TaskObserver observer) {
@@ -44,6 +45,15 @@ public final class SimulatedCluster {
     this.shape = shape;
     this.limits = limits;
     this.jobs = new JobDispatcher(observer, infrastructure.kafka());
+  }
+
+  /** Returns whether workers behave as those of the last release, which switch no input rules. */
+  boolean runsLastRelease() {
+    return runsLastRelease;
+  }
+
+  public void setRunsLastRelease(boolean runsLastRelease) {
+    this.runsLastRelease = runsLastRelease;
   }
 
   public Infrastructure getInfrastructure() {

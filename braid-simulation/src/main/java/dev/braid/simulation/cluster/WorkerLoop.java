@@ -9,6 +9,7 @@ import dev.braid.core.host.HostListener;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.Lease;
@@ -28,6 +29,7 @@ import dev.braid.state.object.ObjectStore;
 import dev.braid.state.store.DiskCache;
 import dev.braid.state.store.LogStructuredStores;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -130,9 +132,12 @@ public final class WorkerLoop {
           }
           Lease lease = sessionLease;
           cluster.getJobs().handleAssignment(this, assignment);
+          List<JobPlacement> jobs =
+              cluster.runsLastRelease()
+                  ? assignment.jobs().stream().map(ReleasedPlacement::of).toList()
+                  : assignment.jobs();
           host.applyAssignment(
-              new HostAssignment(
-                  lease, assignment.jobs(), assignment.tasks(), assignment.preloads()));
+              new HostAssignment(lease, jobs, assignment.tasks(), assignment.preloads()));
         });
   }
 

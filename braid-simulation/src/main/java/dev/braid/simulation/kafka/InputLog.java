@@ -4,6 +4,7 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.RecordBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * producers may lie between its records.
  */
 public final class InputLog {
+  private static final int PHASE_OFFSET_COUNT = 37;
+
   /** The value at each offset; null for a transaction marker or an aborted record. */
   private final List<byte @Nullable []> values = new ArrayList<>();
 
@@ -25,6 +28,7 @@ public final class InputLog {
   private final BitSet unreadableOffsets = new BitSet();
   private long startOffset;
   private int leaderEpoch;
+  private boolean hasSlowPhases;
 
   /** Creates a log whose records before {@code startOffset} were deleted. */
   InputLog(int startOffset) {
@@ -83,6 +87,14 @@ public final class InputLog {
   /** Makes readers fail in {@code [fromOffset, toOffset)}, as at a malformed batch. */
   public void makeUnreadable(int fromOffset, int toOffset) {
     unreadableOffsets.set(fromOffset, toOffset);
+  }
+
+  /**
+   * Makes the timestamps of every second range of offsets a second apart, which is too slow for a
+   * key to be hot. Otherwise all are equal. Must be called before the first read.
+   */
+  public void enableSlowPhases() {
+    hasSlowPhases = true;
   }
 
   /** Writes later records in a new leader epoch. */
@@ -150,10 +162,15 @@ public final class InputLog {
         batchEpoch,
         recordCount,
         offsets,
-        /* timestamps= */ new long[capacity],
+        Arrays.stream(offsets).map(this::computeTimestamp).toArray(),
         arrays,
         new int[capacity],
         lengths);
+  }
+
+  private long computeTimestamp(long offset) {
+    long phase = hasSlowPhases ? offset / PHASE_OFFSET_COUNT : 0;
+    return 1000 * (phase % 2 == 1 ? offset : phase * PHASE_OFFSET_COUNT);
   }
 
   private void appendValue(byte @Nullable [] value) {

@@ -63,10 +63,15 @@ final class SimulatedInputPartition implements InputPartition {
   @Override
   public void requestOffsets(Callback<PartitionOffsets> callback) {
     Consumer<PartitionOffsets> onSuccess =
-        offsets -> {
-          reportedStartOffset = offsets.startOffset();
-          callback.handleSuccess(offsets);
-        };
+        offsets ->
+            kafka
+                .getOffsetReplies()
+                .passItem(
+                    taskName,
+                    () -> {
+                      reportedStartOffset = offsets.startOffset();
+                      callback.handleSuccess(offsets);
+                    });
     kafka
         .getService()
         .sendRequest(

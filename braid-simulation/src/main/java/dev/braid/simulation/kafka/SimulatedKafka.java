@@ -13,6 +13,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.repair.RepairPlanner;
 import dev.braid.core.repair.TopicSnapshot;
+import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.InterruptionPoint;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SimulatedProcess;
@@ -39,6 +40,7 @@ public final class SimulatedKafka {
 
   private final SimulationContext context;
   private final RemoteService service;
+  private final Interceptor<String> offsetReplies = new Interceptor<>();
   private final int maxFetchOffsetCount;
   private final ResultListener resultListener;
   private final List<InputLog> inputLogs = new ArrayList<>();
@@ -67,6 +69,11 @@ public final class SimulatedKafka {
    * initialize}, {@code produce}, {@code commit}, {@code scan} and {@code findEpochEnds}, and its
    * targets are task names. A worker's {@code probe} has an empty target.
    */
+  /** Lets a script delay the answers to a source's offset requests, by the task's name. */
+  public Interceptor<String> getOffsetReplies() {
+    return offsetReplies;
+  }
+
   public RemoteService getService() {
     return service;
   }

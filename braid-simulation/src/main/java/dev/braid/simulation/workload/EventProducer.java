@@ -3,15 +3,21 @@ package dev.braid.simulation.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.job.PartitionRules;
+import dev.braid.core.job.RuleSwitches;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.plan.InputRules;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.kafka.SimulatedKafka;
 import dev.braid.simulation.runtime.SimulationContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /** Writes records to the input topic, and remembers what a correct job makes of them. */
 public final class EventProducer {
@@ -32,6 +38,14 @@ public final class EventProducer {
   private final List<Map<String, KeyHistory>> keysByViewAndName = new ArrayList<>();
   private final Map<Integer, BlockedEvents> blockedByPartition = new HashMap<>();
   private final Map<Integer, Long> invalidCountByPartition = new HashMap<>();
+
+  /**
+   * The events that only the new input rules accept, with their times, until the rules are known.
+   */
+  private final Map<InputEvent, Long> undecidedEvents = new LinkedHashMap<>();
+
+  private BooleanSupplier needsNewRules = () -> false;
+  private RuleSwitches switches = RuleSwitches.NONE;
 
   public EventProducer(SimulationContext context, SimulatedKafka kafka, IdentityJob job) {
     this.context = context;
@@ -102,9 +116,18 @@ public final class EventProducer {
     }
     InputLog log = kafka.getInputLogs().get(partition);
     InputEvent event = new InputEvent(partition, log.getEndOffset());
-    log.appendRecord(job.formatRecord(eventKeys, timeMillis), isTransactional);
+    boolean isUndecided =
+        !isTransactional && !log.hasOpenTransaction() && needsNewRules.getAsBoolean();
+    byte[] record = job.formatRecord(eventKeys, timeMillis);
+    log.appendRecord(isUndecided ? appendDecimalPlace(record) : record, isTransactional);
     eventKeys.forEach(key -> recordEvent(key, event, timeMillis));
     context.trace().recordDetail("producer", partition, () -> event + ": " + eventKeys);
+    if (isUndecided) {
+      invalidCountByPartition.merge(partition, 1L, Long::sum);
+      undecidedEvents.put(event, context.getNanos());
+      applySwitches(switches);
+      return;
+    }
     if (isTransactional) {
       getBlockedEvents(partition).transactional.add(event);
       return;
@@ -114,6 +137,34 @@ public final class EventProducer {
       getBlockedEvents(partition).acknowledged.add(event);
     } else {
       event.markReadable(context.getNanos());
+    }
+  }
+
+  /** Whenever {@code condition} is true, an event gets a record that the released rules reject. */
+  public void setNeedsNewRules(BooleanSupplier condition) {
+    needsNewRules = condition;
+  }
+
+  /** Counts such events as valid if they lie after their partition's switch. */
+  public void applySwitches(RuleSwitches newSwitches) {
+    switches = newSwitches;
+    if (switches.equals(RuleSwitches.NONE)) {
+      return;
+    }
+    for (InputEvent event : List.copyOf(undecidedEvents.keySet())) {
+      PartitionRules rules = switches.getRules(TaskId.ofSource(event.getPartition()));
+      if (rules.isSwitchPending()) {
+        continue;
+      }
+      long appendNanos = Objects.requireNonNull(undecidedEvents.remove(event));
+      context
+          .coverage()
+          .countPath("number with a decimal place under " + rules.getRules(event.getOffset()));
+      if (rules.getRules(event.getOffset()) == InputRules.V2) {
+        invalidCountByPartition.merge(event.getPartition(), -1L, Long::sum);
+        event.markAcknowledged(appendNanos);
+        event.markReadable(appendNanos);
+      }
     }
   }
 
@@ -153,6 +204,10 @@ public final class EventProducer {
         getWindowKey(eventKey, startMillis).addEvent(index, event);
       }
     }
+  }
+
+  private static byte[] appendDecimalPlace(byte[] record) {
+    return new String(record, UTF_8).replaceFirst(":[0-9]+", "$0.0").getBytes(UTF_8);
   }
 
   private BlockedEvents getBlockedEvents(int partition) {

@@ -1,0 +1,185 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.PartitionRules;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.plan.InputRules;
+import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.runtime.Interceptor;
+import dev.braid.simulation.runtime.SimulatedNetwork;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A job of the last release takes the new input rules. Every second event has a record that only
+ * those accept, so the checkers notice any offset that is read under the wrong rules.
+ */
+class RuleSwitchScheduleTest {
+  private static final int BLOCK_SIZE = ScriptedJob.BLOCK_SIZE;
+  private static final TaskId SOURCE = ScriptedJob.SOURCE;
+
+  private ScriptedJob job;
+  private ReleaseUpgrade upgrade;
+  private int eventCount;
+
+  @Test
+  void sourceWaitsAtItsProposalUntilTheSwitchIsStored() {
+    startReleasedJob(options -> {});
+    var proposals = upgradeAndHoldProposals();
+
+    job.produceKeyEvents(4 * BLOCK_SIZE);
+    job.simulation.runFor(2 * SECOND);
+    assertThat(job.getMetric(SOURCE, TaskMetric.POSITION)).isEqualTo(3L * BLOCK_SIZE);
+    proposals.releaseItems();
+
+    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+  }
+
+  @Test
+  void recordsThatNoCheckpointCoversAreReplayedUnderTheOldRules() {
+    startReleasedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    upgrade.upgradeCluster();
+    runUntilSwitchIsStored();
+
+    job.produceKeyEvents(2 * BLOCK_SIZE);
+    fetches.releaseItems();
+
+    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+  }
+
+  @Test
+  void proposalOfAnEarlierEpochIsNotStored() {
+    startReleasedJob(options -> {});
+    var proposals = upgradeAndHoldProposals();
+    var offsetRequests = job.holdKafkaRequests(SOURCE, "listOffsets");
+    job.restartTasks(SOURCE);
+    job.produceKeyEvents(4 * BLOCK_SIZE);
+    job.simulation.runFor(SECOND);
+
+    proposals.releaseItems();
+    job.simulation.runFor(SECOND);
+    offsetRequests.releaseItems();
+    runUntilSwitchIsStored();
+    job.produceKeyEvents(2 * BLOCK_SIZE);
+
+    assertConvergesWithSwitchAt(7 * BLOCK_SIZE);
+  }
+
+  @Test
+  void proposalLiesAboveWhatWasReadWhileTheEndOffsetWasOnItsWay() {
+    startReleasedJob(options -> {});
+    var offsetRequests = job.holdKafkaRequests(SOURCE, "listOffsets");
+    int epoch = job.getEpoch(SOURCE);
+    upgrade.upgradeCluster();
+    job.runUntilEpoch(SOURCE, epoch + 1);
+    job.simulation.runUntil(
+        "the source starts", () -> job.getState(SOURCE) == TaskState.CATCHING_UP);
+    var replies = job.simulation.getKafka().getOffsetReplies().holdItems("source-0"::equals);
+    offsetRequests.releaseItems();
+    job.runUntilHeld(replies);
+    job.produceKeyEvents(4 * BLOCK_SIZE);
+    job.simulation.runFor(SECOND);
+
+    replies.releaseItems();
+    runUntilSwitchIsStored();
+    job.produceKeyEvents(2 * BLOCK_SIZE);
+
+    assertConvergesWithSwitchAt(7 * BLOCK_SIZE);
+  }
+
+  @Test
+  void backfillOfTheSwitchingEpochCrossesTheSwitch() {
+    startReleasedJob(options -> options.bufferBudgetBytes = 1);
+    var proposals = upgradeAndHoldProposals();
+    job.partials.forEach(partial -> job.faults.restartTask(partial, 5 * SECOND));
+    job.faults.restartTask(job.owner, 5 * SECOND);
+
+    proposals.releaseItems();
+    job.runWithLoad(3 * SECOND);
+
+    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+    assertThat(job.getMetric(SOURCE, TaskMetric.BACKFILLED_RECORDS)).isPositive();
+  }
+
+  @Test
+  void sourceFallsBackToACheckpointOfTheLastRelease() {
+    startReleasedJob(options -> {});
+    var puts = job.holdStoreRequests(SOURCE, "put", "");
+    upgradeAndPassSwitch();
+
+    assertThat(job.faults.corruptNewestCheckpoint(SOURCE)).isTrue();
+    job.restartTasks(SOURCE, job.owner);
+    puts.dropItems();
+
+    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+    assertThat(job.countPath("fallback to an older checkpoint")).isPositive();
+  }
+
+  @Test
+  void rebuiltSourceAndOwnerReplayBothSidesOfTheSwitch() {
+    startReleasedJob(options -> {});
+    upgradeAndPassSwitch();
+
+    for (TaskId task : List.of(SOURCE, job.owner)) {
+      Damage.loseState(job.simulation, task, /* deletesObjects= */ false);
+      job.simulation.runUntil(task + " fails", () -> job.getState(task) == TaskState.FAILED);
+    }
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), false)
+        .startRepairing();
+
+    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+    assertThat(job.countPath("REBUILD of SOURCE after STATE_LOST")).isOne();
+  }
+
+  /** Leaves partition 0 in the middle of its third block. */
+  private void startReleasedJob(Consumer<ScriptedJob.Options> configuration) {
+    job =
+        new ScriptedJob(
+            configuration.andThen(
+                options ->
+                    options.beforeSubmission =
+                        simulation -> upgrade = new ReleaseUpgrade(simulation)));
+    job.simulation.getProducer().setNeedsNewRules(() -> eventCount++ % 2 == 1);
+    job.produceKeyEvents(2 * BLOCK_SIZE + BLOCK_SIZE / 2);
+    job.simulation.runFor(5 * SECOND);
+  }
+
+  private Interceptor<SimulatedNetwork.Message>.Hold upgradeAndHoldProposals() {
+    var proposals = upgrade.holdProposals(proposal -> proposal.source().equals(SOURCE));
+    upgrade.upgradeCluster();
+    job.runUntilHeld(proposals);
+    job.simulation.runUntilAllTasksRun();
+    return proposals;
+  }
+
+  private void upgradeAndPassSwitch() {
+    upgrade.upgradeCluster();
+    runUntilSwitchIsStored();
+    job.runWithLoad(4 * SECOND);
+  }
+
+  private void runUntilSwitchIsStored() {
+    job.simulation.runUntil(
+        "the switch is stored",
+        () -> getRules().switchOffset() > 0 && !getRules().isSwitchPending());
+  }
+
+  private void assertConvergesWithSwitchAt(int expectedOffset) {
+    job.assertConverges();
+    assertThat(getRules().switchOffset()).isEqualTo(expectedOffset);
+    for (InputRules rules : InputRules.values()) {
+      assertThat(job.countPath("number with a decimal place under " + rules)).isPositive();
+    }
+  }
+
+  private PartitionRules getRules() {
+    return job.simulation.getTopology().ruleSwitches().getRules(SOURCE);
+  }
+}
