@@ -608,6 +608,16 @@ components:
             type: object
             properties: { task: { type: string }, cause: { type: [string, "null"] } }
         accepted_gaps: { type: array, items: { $ref: "#/components/schemas/Gap" }, description: Oldest first. }
+        rule_switches:
+          description: Where each source of a job from an earlier release takes the current input rules.
+          type: array
+          items:
+            type: object
+            properties:
+              task: { type: string }
+              partition: { type: integer }
+              offset: { type: [integer, "null"], description: "The first offset under the current rules, or null while it is pending." }
+              state: { type: string, enum: [pending, scheduled, reached] }
 
     Gap:
       description: Records of one partition that an operator has accepted to lose.

@@ -107,6 +107,7 @@ public record SeedRun(
       simulation.runFor(random.nextLong(10 * SECOND));
     }
     if (upgrade != null) {
+      simulation.getCheckers().getScope().removeBound();
       simulation.runFor(random.nextLong(4 * SECOND));
       upgrade.upgradeCluster();
       upgrade.delayProposals(random);

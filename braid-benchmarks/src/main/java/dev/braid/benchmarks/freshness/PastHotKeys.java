@@ -11,12 +11,12 @@ import java.util.stream.IntStream;
  * Clicks that make each of the first {@code sellerCount} sellers hot once, and one of its items.
  * They must be the first records of their partitions.
  *
- * <p>Each block of a partition has 25 new sellers with 4% each, which makes them hot in the next
+ * <p>Each block of a partition has 4 new sellers with 25% each, which makes them hot in the next
  * block. That one starts with one more click for each, which goes to a partial task.
  */
 record PastHotKeys(int sellerCount, int partitionCount) {
   private static final int BLOCK_SIZE = HotKeyPolicy.DEFAULT.blockSize();
-  private static final int SELLERS_PER_BLOCK = 25;
+  private static final int SELLERS_PER_BLOCK = 4;
   private static final int SAMPLE_SIZE = 200;
 
   long countEvents() {

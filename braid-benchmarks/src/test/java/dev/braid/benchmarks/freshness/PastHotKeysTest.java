@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class PastHotKeysTest {
   @Test
   void everySellerHasAShareOfOneBlockAndAnEventInTheNextBlockOfThatPartition() {
-    PastHotKeys keys = new PastHotKeys(300, 4);
+    PastHotKeys keys = new PastHotKeys(320, 4);
     int blockSize = HotKeyPolicy.DEFAULT.blockSize();
 
     Map<Integer, List<Long>> indexesBySeller =
@@ -20,11 +20,11 @@ class PastHotKeysTest {
             .boxed()
             .collect(Collectors.groupingBy(index -> keys.generateEvent(index).seller()));
 
-    assertThat(indexesBySeller).hasSize(300);
+    assertThat(indexesBySeller).hasSize(320);
     for (List<Long> indexes : indexesBySeller.values()) {
       long firstBlock = indexes.get(0) / 4 / blockSize;
       assertThat(indexes)
-          .hasSizeGreaterThan(blockSize * 3 / 100)
+          .hasSizeGreaterThan(blockSize / 5)
           .allMatch(index -> index % 4 == indexes.get(0) % 4);
       assertThat(indexes).filteredOn(index -> index / 4 / blockSize == firstBlock + 1).hasSize(1);
     }

@@ -99,6 +99,8 @@ public final class StatusCommand implements Runnable {
     printSection("Failures", status.path("failures"), output, "task", "cause");
     printGaps(status.path("accepted_gaps"), output);
     printSection("Expiry", status.path("expiry"), output, "view", "horizon", "expired_count");
+    printSection(
+        "Input rule switches", status.path("rule_switches"), output, "task", "offset", "state");
     printSection("Hot keys", status.path("hot_keys"), output, "view", "key");
     printSection(
         "Recent recoveries",

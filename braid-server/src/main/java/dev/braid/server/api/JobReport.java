@@ -38,6 +38,7 @@ record JobReport(
     List<ViewExpiry> expiry,
     List<AddedViews> addedViews,
     List<HotKey> hotKeys,
+    List<RuleSwitchReport> ruleSwitches,
     List<RecoveryReport> recoveries,
     List<Failure> failures,
     List<GapReport> acceptedGaps) {
@@ -113,6 +114,7 @@ record JobReport(
             .distinct()
             .limit(MAX_LIST_LENGTH)
             .toList(),
+        RuleSwitchReport.describeSwitches(job, statistics),
         snapshot.recoveries().stream().map(recovery -> describeRecovery(job, recovery)).toList(),
         snapshot.tasks().stream()
             .filter(task -> task.state() == TaskState.FAILED)

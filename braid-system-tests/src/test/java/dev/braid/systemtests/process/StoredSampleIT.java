@@ -18,9 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -33,7 +36,12 @@ class StoredSampleIT {
   /** Every checkpoint that a sample retains is past this offset. */
   private static final long DELETED_OFFSET_COUNT = 1000;
 
+  /** The released input rules reject this amount, and the current ones accept it. */
+  private static final String DECIMAL_PAYMENT =
+      "{\"type\":\"payment\",\"seller_id\":\"hot\",\"item_id\":\"i-0\",\"amount_cents\":2.0}";
+
   private final List<JsonNode> events = new ArrayList<>();
+  private long rejectedPaymentCount;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -54,12 +62,21 @@ class StoredSampleIT {
       values.forEach(value -> events.add(parseJson(value)));
       // Without these records, a task that ignored its checkpoint could not become exact.
       topics.deleteRecords("events", Map.of(0, DELETED_OFFSET_COUNT, 1, DELETED_OFFSET_COUNT));
+      sendDecimalPayments(topics, 10, Long.MAX_VALUE);
 
       braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
 
       BraidClient client = LocalCluster.openCluster(clusterDirectory).openClient();
       assertExactResults(client, topics);
       assertThat(client.getPath(NAME, "sellers", "hot").partials()).isNotEmpty();
+
+      long switchOffset = waitForSwitch(client, NAME, "scheduled");
+      if (hasExtendedJob) {
+        assertThat(waitForSwitch(client, "extended", "scheduled")).isEqualTo(switchOffset);
+      }
+      sendDecimalPayments(topics, 5000, switchOffset);
+      assertThat(rejectedPaymentCount).isBetween(11L, 2058L);
+      assertThat(waitForSwitch(client, NAME, "reached")).isEqualTo(switchOffset);
 
       topics.sendValues("events", 0, values);
       values.forEach(value -> events.add(parseJson(value)));
@@ -83,11 +100,45 @@ class StoredSampleIT {
     }
   }
 
+  /** Sends to partition 1, where only the payments from {@code switchOffset} on count. */
+  private void sendDecimalPayments(Topics topics, int paymentCount, long switchOffset)
+      throws Exception {
+    for (long offset :
+        topics.sendValues("events", 1, Collections.nCopies(paymentCount, DECIMAL_PAYMENT))) {
+      if (offset < switchOffset) {
+        rejectedPaymentCount++;
+      } else {
+        events.add(parseJson(DECIMAL_PAYMENT));
+      }
+    }
+  }
+
+  /**
+   * Waits until no switch is pending and those of partition 1 have {@code state}, and returns their
+   * offset.
+   */
+  private static long waitForSwitch(BraidClient client, String job, String state) {
+    Set<Long> offsets = new HashSet<>();
+    Polling.waitUntilAsserted(
+        () -> {
+          for (JsonNode ruleSwitch : client.getJob(job).get("rule_switches")) {
+            assertThat(ruleSwitch.get("state").asText()).isNotEqualTo("pending");
+            if (ruleSwitch.get("partition").asInt() == 1) {
+              assertThat(ruleSwitch.get("state").asText()).isEqualTo(state);
+              offsets.add(ruleSwitch.get("offset").asLong());
+            }
+          }
+        });
+    assertThat(offsets).hasSize(1);
+    return offsets.iterator().next();
+  }
+
   private void assertExactResults(BraidClient client, Topics topics) {
     client.waitUntilRunning(NAME, Polling.TIMEOUT);
     assertExactView(client, topics, "seller");
     assertExactView(client, topics, "item");
-    long rejectedCount = events.stream().filter(event -> !event.has("item_id")).count();
+    long rejectedCount =
+        rejectedPaymentCount + events.stream().filter(event -> !event.has("item_id")).count();
     Polling.waitUntilAsserted(
         () ->
             assertThat(client.getJob(NAME).get("rejected_count").asLong())
