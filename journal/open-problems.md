@@ -6,6 +6,15 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Input rules and hot keys
 
+- If the object store fails between an upgrade and the write of a source's rule switch, that source waits at its proposed offset until
+  the store returns ([the switch](input-rule-switch.md)).
+- With a retention, a task keeps about 100 bytes for each unexpired window that has a split key, outside the memory budget, and writes
+  those counters into each checkpoint. They grow with windows, not with keys.
+- While an owner cannot load one split key's row, because both its disk cache and the object store fail, the other rows from that
+  partial task wait too.
+- An owner whose checkpoint is older than a partial task's last 1,024 changed keys waits for a scan of that task's whole table.
+- The resident table's code for writing large tables serves only tests, since tasks now empty that table when they start.
+
 ## Jobs and clusters
 
 ## Sinks
