@@ -25,7 +25,8 @@ This page lists every known fault and unexplained failure until it is fixed.
   each other. Until then both write, so a key's versions can fall, and its last row can be an old one ([copied stores](copied-stores.md)).
 - A sink cannot end a transaction of another producer id: a foreign one, or its own after Kafka has expired the transactional id. That
   takes `kafka-transactions.sh abort`.
-- Rows that a result topic's retention has already deleted are not written again until the topic is deleted and repaired.
+- Rows that a result topic's retention has deleted are written again only if one coordinator process sees both the wrong settings and
+  their correction. Otherwise the topic must be deleted and repaired.
 
 ## Windows, repairs and the simulation
 

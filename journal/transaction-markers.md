@@ -52,3 +52,13 @@ The first idea was to let the sink task choose smaller transactions. But one fra
 connector sees throttles. Since the repair had already made batches non-atomic, the writer splits them itself. It commits after the
 first throttled response, or after 5 s. From then on a transaction is one request, so it begins only when the throttle has ended, and
 its timeout cannot expire in a queue. Its size halves with each throttle, down to 16 KB, and grows by a quarter without one.
+
+## Single runs on real processes
+
+Each had one worker of 512 MiB, on a busy machine.
+
+| Run | Second release | Now |
+| --- | --- | --- |
+| Two brokers and 1M events. The results' only replica is paused for 35 s in mid-transaction. | The topic stayed at 411,601, and the job said `running`. | 1,000,000, with strictly rising versions |
+| A quota of 200 KB/s, and 2M events | Three transactions failed, and a job without a sink was up to 9 s stale. | None failed, and that job was under 2 s stale. The topic was exact after about 70 s. |
+| Kafka 4.0.0, with one sink task starting at epoch 32,700 | Not run | The producer id changed without a failure, and the topic was exact. |

@@ -41,6 +41,16 @@ tests:
           - { labels: '{alertname="BraidJobDegraded", job_name="sick", cause="sink_blocked"}', value: 1 }
           - { labels: '{alertname="BraidResultTopicBehind", job_name="sick", topic="blocked"}', value: 1 }
 
+  - name: lost result records
+    interval: 1m
+    input_series:
+      - { series: 'braid_task_result_losses_total{job_name="sick"}', values: 0x5 4x5 }
+      - { series: 'braid_task_result_losses_total{job_name="earlier"}', values: 4x10 }
+    promql_expr_test:
+      - expr: count by (alertname, job_name) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BraidResultRecordsLost", job_name="sick"}', value: 1 }]
+
   - name: retention margin
     interval: 1m
     input_series:

@@ -38,6 +38,12 @@ groups:
         annotations:
           summary: "Result topic {{ $labels.topic }} of job {{ $labels.job_name }} is more than 90 s behind."
 
+      - alert: BraidResultRecordsLost
+        expr: sum by (job_name) (increase(braid_task_result_losses_total[15m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Kafka has lost committed result records of job {{ $labels.job_name }}."
+
       - alert: BraidRetentionMarginShrinking
         # A young topic has a small margin too, but there it grows.
         expr: >

@@ -146,12 +146,22 @@ public final class TopicAdministrator {
     }
   }
 
+  /** Returns whether Kafka has deleted the first records of a partition of the sink's topic. */
+  public boolean hasDeletedRecords(SinkPlan sink) throws TopicException {
+    return listResultOffsets(sink, OffsetSpec.earliest()).stream().anyMatch(offset -> offset > 0);
+  }
+
   /** Returns the end offset of each partition of the sink's topic, or none if it was deleted. */
   public List<Long> listEndOffsets(SinkPlan sink) throws TopicException {
+    return listResultOffsets(sink, OffsetSpec.latest());
+  }
+
+  private List<Long> listResultOffsets(SinkPlan sink, OffsetSpec specification)
+      throws TopicException {
     try (AdminSession session =
         new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
       TopicDescription topic = session.findTopic().orElse(null);
-      return topic == null ? List.of() : session.listOffsets(topic, OffsetSpec.latest());
+      return topic == null ? List.of() : session.listOffsets(topic, specification);
     }
   }
 

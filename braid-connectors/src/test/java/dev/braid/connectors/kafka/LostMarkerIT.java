@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Kafka drops a transaction's marker if the partition has no leader at that moment (KAFKA-20734).
  * Broker 0 is the controller and the transaction coordinator. Brokers 1 and 2 have the only
- * replicas of the result partitions 0 and 1.
+ * replicas of the result partitions 0 and 1. Other cases that need such brokers share them.
  */
 class LostMarkerIT {
   @TempDir static Path directory;
@@ -129,6 +129,26 @@ class LostMarkerIT {
     List<String> scannedValues =
         scanValues(writer, new long[2], new long[] {retryUntilResult(writer::initialize)[0], 0});
     assertThat(fixture.consumeValues(topic, 0)).isEqualTo(scannedValues);
+  }
+
+  @Test
+  void batchForTwoThrottledLeadersIsSplitWithoutLossOrRepetition() throws Exception {
+    ResultWriterLimitsIT.setProducerByteRate(fixture, 400_000.0);
+    List<String> values = KafkaFixture.generateValues("x".repeat(100), 36_000);
+    ResultBatch batch = addRecords(addRecords(new ResultBatch(), 0, values), 1, values);
+    long[] endOffsets;
+    try {
+      ResultWriter writer = fixture.openWriter(job, 0);
+      retryUntilResult(writer::initialize);
+      endOffsets = KafkaFixture.waitForResult(callback -> writer.commitBatch(batch, callback));
+    } finally {
+      ResultWriterLimitsIT.setProducerByteRate(fixture, null);
+    }
+
+    for (int partition = 0; partition < 2; partition++) {
+      assertThat(endOffsets[partition] - values.size()).as("marker count").isGreaterThan(1);
+      assertThat(fixture.consumeValues(topic, partition)).isEqualTo(values);
+    }
   }
 
   @Test

@@ -69,7 +69,7 @@ class ResultWriterLimitsIT extends SingleBrokerTestBase {
     ResultBatch batch = addRecords(addRecords(new ResultBatch(), 0, values), 1, values);
     CompletableFuture<long[]> commit = new CompletableFuture<>();
 
-    setProducerByteRate(200_000.0);
+    setProducerByteRate(fixture, 200_000.0);
     try {
       writer.commitBatch(batch, Callback.of(commit::complete, commit::completeExceptionally));
       waitUntil(() -> !fixture.consumeValues(topic, 0).isEmpty() || commit.isDone());
@@ -82,7 +82,7 @@ class ResultWriterLimitsIT extends SingleBrokerTestBase {
       assertThat(commit).isNotDone();
       waitUntil(commit::isDone);
     } finally {
-      setProducerByteRate(null);
+      setProducerByteRate(fixture, null);
     }
 
     assertThat(commit).isCompleted();
@@ -91,11 +91,11 @@ class ResultWriterLimitsIT extends SingleBrokerTestBase {
   }
 
   /** A null {@code bytesPerSecond} removes the quota. */
-  private static void setProducerByteRate(Double bytesPerSecond) throws Exception {
+  static void setProducerByteRate(KafkaFixture kafka, Double bytesPerSecond) throws Exception {
     ClientQuotaAlteration change =
         new ClientQuotaAlteration(
             new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "braid")),
             List.of(new ClientQuotaAlteration.Op("producer_byte_rate", bytesPerSecond)));
-    fixture.admin.alterClientQuotas(List.of(change)).all().get();
+    kafka.admin.alterClientQuotas(List.of(change)).all().get();
   }
 }
