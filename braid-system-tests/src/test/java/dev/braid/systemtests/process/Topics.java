@@ -81,6 +81,33 @@ record Topics(String kafka) {
     }
   }
 
+  /** Sends one record for each key, and returns once all are acknowledged. */
+  void sendRecords(String topic, List<String> keys, Function<String, String> values)
+      throws ExecutionException, InterruptedException {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", kafka), new StringSerializer(), new StringSerializer())) {
+      for (Future<RecordMetadata> result :
+          keys.stream()
+              .map(key -> producer.send(new ProducerRecord<>(topic, key, values.apply(key))))
+              .toList()) {
+        result.get();
+      }
+    }
+  }
+
+  /** Returns the end offset of the topic's first partition. */
+  long readEndOffset(String topic) {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", kafka),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      return consumer.endOffsets(List.of(partition)).get(partition);
+    }
+  }
+
   /** Sends the values to the partitions in turn, without holding all of them in memory. */
   void sendCompressedValues(
       String topic, int partitionCount, int valueCount, IntFunction<String> values)
