@@ -135,6 +135,20 @@ class ResultTruncationTest {
   }
 
   @Test
+  void rowsThatWereWrittenAgainCanBeLostAgainAfterARestart() {
+    writeAndCheckpointRows();
+    truncatePartition(Long.MAX_VALUE);
+    job.assertConverges();
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+    job.restartTasks(job.owner, otherOwner);
+
+    truncatePartition(Long.MAX_VALUE);
+
+    job.assertConverges();
+  }
+
+  @Test
   void cleanElectionsMakeNoOwnerSendItsRowsAgain() {
     writeAndCheckpointRows();
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.state.store.StoreSettings;
 import org.junit.jupiter.api.Test;
 
 /** The sink path works with queues and buffers that hold only a few of the changed keys (R10). */
@@ -20,6 +21,7 @@ class SinkMemoryTest {
           options -> {
             options.spillRowCount = SPILL_ROW_COUNT;
             options.maxFrameBytes = 40;
+            options.store = new StoreSettings(8 << 10, 2048, 128, 100 * MILLISECOND);
           });
 
   @Test

@@ -34,10 +34,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private static final int KEY_SAMPLE_COUNT = 64;
 
   /**
-   * A queue of this many times {@code spillRowCount} spills even if its sink takes rows and memory
-   * is free. That bounds the keys that each checkpoint lists.
+   * A queue of this size spills even if its sink takes rows and memory is free. That bounds the
+   * keys that each checkpoint copies.
    */
-  private static final int MAX_QUEUE_FACTOR = 4;
+  private static final long MAX_QUEUE_BYTES = 8 << 20;
 
   /** The frames that a sink task holds of all its owners take at most this many size limits. */
   private static final int MAX_FRAME_COUNT_PER_SINK = 8;
@@ -153,7 +153,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
     // A round of wide rows can exceed a frame, so an edge that is still too full takes no more.
     int maxRoundRows =
         spillingEdges.intersects(readyEdges) ? 0 : 1 + context.getSettings().spillRowCount() / 4;
-    boolean isScanning = isPublishing && spilledRows.refillQueues(readyEdges, maxRoundRows);
+    SpilledRows.Progress scanProgress =
+        isPublishing
+            ? spilledRows.refillQueues(readyEdges, maxRoundRows)
+            : SpilledRows.Progress.IDLE;
     long deadline = isPublishing ? sender.sendRows(nowNanos, 0) : Clock.NEVER;
     if (isPublishing && fill != null) {
       deadline = Math.min(deadline, advanceFill(fill, nowNanos, 1 + spillRowCount / 4));
@@ -167,7 +170,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
       // Each checkpoint copies all unconfirmed keys, so long ones spill before the sink stalls.
       spillingEdges.set(
           edge,
-          isQueueFull(edge, spillRowCount)
+          isQueueFull(edge)
               || (store.isOverBudget()
                   ? hasManyRows || !isReady
                   : hasManyRows && (isStalled || keyWeight > 1)));
@@ -175,9 +178,11 @@ final class SinkOutput implements UnconfirmedRows.Table {
     }
     maybeWriteMarksLocally(nowNanos);
     progress.observeEdges(nowNanos, fill != null && !fill.isFinished());
-    return isScanning
-        ? Math.min(deadline, nowNanos + context.getSettings().retryIntervalNanos())
-        : deadline;
+    return switch (scanProgress) {
+      case IDLE -> deadline;
+      case WAITING -> Math.min(deadline, nowNanos + context.getSettings().retryIntervalNanos());
+      case ADVANCED -> nowNanos;
+    };
   }
 
   boolean needsCheckpoint() {
@@ -291,11 +296,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
     return rowCount;
   }
 
-  private boolean isQueueFull(int edge, int spillRowCount) {
-    long rowCount = rows.countRows(edge);
-    return rowCount >= (long) MAX_QUEUE_FACTOR * spillRowCount
-        || (memory.isExceeded()
-            && computeQueueBytes(rowCount) > memory.getShareBytes() / sender.getEdgeCount());
+  private boolean isQueueFull(int edge) {
+    long queueBytes = computeQueueBytes(rows.countRows(edge));
+    return queueBytes >= MAX_QUEUE_BYTES
+        || (memory.isExceeded() && queueBytes > memory.getShareBytes() / sender.getEdgeCount());
   }
 
   /** The store counts the rows themselves. A checkpoint holds two copies of each one's key. */

@@ -60,6 +60,16 @@ final class SpilledRows {
   private int rowCountWhileFull;
   private boolean isHeld;
 
+  /** What a call of {@link #refillQueues} did. */
+  enum Progress {
+    /** No scan is running. */
+    IDLE,
+    /** The scan waits for the store or for the sink. */
+    WAITING,
+    /** The scan has taken keys. Their marks may all be cleared, so no frame need follow. */
+    ADVANCED
+  }
+
   private record Candidate(int edge, int row, int weight) {}
 
   /**
@@ -229,15 +239,15 @@ final class SpilledRows {
 
   /**
    * Queues spilled rows of {@code readyEdges}, at most {@code maxRoundRows} until each of them can
-   * take another frame. Returns whether it needs another call soon.
+   * take another frame.
    */
-  boolean refillQueues(BitSet readyEdges, int maxRoundRows) {
+  Progress refillQueues(BitSet readyEdges, int maxRoundRows) {
     if (rows.getSpilledEdges().isEmpty()) {
-      return false;
+      return Progress.IDLE;
     }
     if (scan == null) {
       if (readyEdges.stream().noneMatch(edge -> spills[edge].stored != null)) {
-        return false;
+        return Progress.IDLE;
       }
       scan = startScan();
     }
@@ -248,14 +258,14 @@ final class SpilledRows {
         spill.scanned = null;
       }
     }
-    addCandidates(scan, maxRoundRows);
+    boolean hasAdvanced = addCandidates(scan, maxRoundRows);
     resolveCandidates();
     if (candidates.isEmpty() && (streamScannedEdges().findAny().isEmpty() || scan.isFinished())) {
       scan.close();
       scan = null;
       finishScan();
     }
-    return true;
+    return hasAdvanced ? Progress.ADVANCED : Progress.WAITING;
   }
 
   private KeyScan startScan() {
@@ -300,13 +310,15 @@ final class SpilledRows {
     return IntStream.range(0, spills.length).filter(edge -> spills[edge].scanned != null);
   }
 
-  private void addCandidates(KeyScan running, int maxRoundRows) {
+  /** Returns whether the scan had a key. */
+  private boolean addCandidates(KeyScan running, int maxRoundRows) {
     long readyNanos =
         streamScannedEdges().mapToLong(sender::getReadyNanos).min().orElse(roundNanos);
     if (readyNanos > roundNanos) {
       roundNanos = readyNanos;
       roundRowCount = candidates.stream().mapToInt(Candidate::weight).sum();
     }
+    int previousRowCount = roundRowCount;
     boolean isFull = store.isFull();
     rowCountWhileFull = isFull ? rowCountWhileFull : 0;
     for (byte[] key;
@@ -322,6 +334,7 @@ final class SpilledRows {
         candidates.add(new Candidate(edge, row, computeKeyWeight(key.length)));
       }
     }
+    return roundRowCount > previousRowCount;
   }
 
   private void resolveCandidates() {

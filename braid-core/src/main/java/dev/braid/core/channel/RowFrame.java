@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param needsImmediateConfirmation more rows wait than the frame holds, so the receiver should not
  *     delay the confirmation
  * @param isCurrent the sender is current, its snapshot was confirmed, and no row waits for this
- *     edge except those that are being loaded
+ *     edge except those that are being loaded, or were spilled after the snapshot
  * @param mayDecrease the sender's input has an accepted gap, so a row may cover less than an
  *     earlier one
  * @param completeThroughMillis the rows sent so far include every event before this time; zero if

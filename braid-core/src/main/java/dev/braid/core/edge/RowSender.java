@@ -276,12 +276,13 @@ public final class RowSender {
         taken.isTruncated()
             ? roundRowCounts[edge] - queuedRowCount + rows.countQueuedRows(edge)
             : 0;
-    boolean hasMoreRows = isFilling || roundRowCounts[edge] > 0 || rows.getSpilledEdges().get(edge);
+    boolean isRoundOpen = isFilling || roundRowCounts[edge] > 0;
+    boolean hasMoreRows = isRoundOpen || rows.getSpilledEdges().get(edge);
     send(
         edge,
         false,
         hasMoreRows,
-        isAfterSnapshot && !hasMoreRows,
+        isAfterSnapshot && !isRoundOpen,
         completeThroughMillis,
         scanOffsets,
         entries);
@@ -289,10 +290,7 @@ public final class RowSender {
   }
 
   private void sendNotice(int edge, long completeThroughMillis) {
-    boolean isDrained =
-        !edgesAwaitingConfirmation.get(edge)
-            && isSnapshotSent(edge)
-            && !rows.getSpilledEdges().get(edge);
+    boolean isDrained = !edgesAwaitingConfirmation.get(edge) && isSnapshotSent(edge);
     send(edge, true, false, isDrained, completeThroughMillis, NO_OFFSETS, new ByteWriter(0));
   }
 
