@@ -19,6 +19,11 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Sinks
 
+- When a result partition loses the last row of a window that has since expired, that row is not written again. Losses from before an upgrade
+  to checkpoint version 3 are not found either ([result truncation](result-truncation.md)).
+- A sink whose local disk has failed or is too small catches up in quadratic time ([sink memory](sink-memory.md)).
+- Any producer failure discards a sink's scan, so a sink that fails more often than a long scan takes makes no progress.
+
 ## Result topics and status
 
 - A copy of a store under the same URI, or of an earlier release's store whose original is idle, is detected only once the sinks fence

@@ -29,7 +29,7 @@ tries the disk again after 30 s.
 
 - The queue is a list of chunks, so a frame costs its own rows. It looks past at most 8,192 rows that are not loaded, except in a
   periodic full poll.
-- A queue spills at 262,144 rows, or at its share of the budget, even if the sink takes rows. That bounds what a checkpoint lists.
+- A queue spills at 8 MiB (about 350,000 short keys), or at its share of the budget, even if the sink takes rows. That bounds what a checkpoint lists.
 - An edge that kept spilling never raised its scan offsets. After an hour of overload, a restart would have read an hour of the topic.
   Now each finished scan of the store raises them to those of its checkpoint, and ends the snapshot. `specs/spill.pml` checks that.
 - Marks became scannable only with a confirmed checkpoint, so spilled rows waited for the end of a store outage. A write to the local
@@ -46,10 +46,15 @@ full until its evictor has caught up.
 Stopping the scan whenever the store is full made each row wait for a checkpoint under the simulation's smallest budget, and 2 of 600
 seeds timed out. It now stops after 1,024 rows.
 
+The queue's limit was first four times `spillRowCount`. The simulation sets that to as little as 1, so healthy edges spilled, and 6 of
+20,000 seeds broke P3: a spilled row waits for a checkpoint and a scan. That cost is real, so the limit is now one of bytes, which is what
+it is meant to bound. Twelve more seeds timed out, partly because the scan paused for a retry interval after keys whose marks were already
+cleared.
+
 ## Numbers
 
 Three workers of 512 MiB, the broker and the producer shared three cores of a busy machine. Each key had one event, and one worker was
-killed when 80% of the rows were written. These are single runs. Every run that finished had exactly one record for each key.
+killed when 80% of the rows were written. These are single runs, with the earlier limit of 262,144 rows. Every run that finished had exactly one record for each key.
 
 | Case | f62751a | Now |
 | --- | --- | --- |
