@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.Json;
 import dev.braid.systemtests.process.MainJob.Load;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +44,11 @@ class DashboardIT {
       BROWSER.waitForText("#trends .panel", "Lag [0-9.K]+ ?offsets");
       BROWSER.waitForText("#trends .panel", "Freshness [0-9.]+ m?s ?median [0-9.]+ m?s ?worst");
       JsonNode tasks = job.openClient().getTasks(NAME);
-      long limitMegabytes = Math.round(tasks.findValue("buffer_limit_bytes").asLong() / 1e6);
+      String limitMegabytes =
+          BigDecimal.valueOf(tasks.findValue("buffer_limit_bytes").asLong(), 6)
+              .round(new MathContext(3))
+              .stripTrailingZeros()
+              .toPlainString();
       BROWSER.waitForText(
           "#trends .panel",
           "Output buffers [0-9.]+ [kM]B.* of " + limitMegabytes + " MB on worker-");
