@@ -57,7 +57,10 @@ public record NodeJvmOptions(ClusterSettings settings, int coreCount, long memor
   private static List<String> readCommonOptions() throws IOException {
     try (InputStream input = NodeJvmOptions.class.getResourceAsStream("node-jvm.options")) {
       String text = new String(input.readAllBytes(), StandardCharsets.UTF_8);
-      return text.lines().filter(line -> line.startsWith("-")).toList();
+      return text.lines()
+          .filter(line -> line.startsWith("-"))
+          .map(line -> line.replace("\"", ""))
+          .toList();
     }
   }
 }

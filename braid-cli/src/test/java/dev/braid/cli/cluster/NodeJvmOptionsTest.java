@@ -28,7 +28,7 @@ class NodeJvmOptionsTest {
             .withJvmOptions(List.of("-XX:MaxGCPauseMillis=5"));
 
     assertThat(new NodeJvmOptions(settings, 8, 16_384).listOptions(NodeRole.WORKER))
-        .contains("-Xmx300m", "-XX:+ExitOnOutOfMemoryError")
+        .contains("-Xmx300m", "-XX:OnOutOfMemoryError=kill %p")
         .endsWith("-XX:MaxGCPauseMillis=5");
   }
 }

@@ -2,6 +2,7 @@ package dev.braid.core.control;
 
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.SwitchProposal;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.WorkerRegistration;
@@ -57,6 +58,10 @@ public sealed interface ControlMessage {
 
   /** A worker has just refreshed the preloads of the tasks with these placement keys. */
   record PreloadedTasks(int session, List<Long> taskKeys) implements ControlMessage {}
+
+  /** A worker says that this epoch of a task is ending its process, or is about to. */
+  record CrashReport(int session, int jobId, TaskId task, int epoch, String cause)
+      implements ControlMessage {}
 
   /** A worker cannot deliver packets to the workers at {@code peerAddresses}. */
   record BrokenLinks(int session, List<String> peerAddresses) implements ControlMessage {}

@@ -5,6 +5,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.control.ControlMessage.BrokenLinks;
+import dev.braid.core.control.ControlMessage.CrashReport;
 import dev.braid.core.control.ControlMessage.Grant;
 import dev.braid.core.control.ControlMessage.Heartbeat;
 import dev.braid.core.control.ControlMessage.JoinRequest;
@@ -95,6 +96,7 @@ public final class MessageCodec {
                 writer.writeString(stored.tag());
               },
               reader -> new StoredChange(StateCodec.readChange(reader), reader.readString())),
+          new Format<>(CrashReport.class, MessageCodec::writeCrash, MessageCodec::readCrash),
           new Format<>(PeerStatus.class, MessageCodec::writeStatus, MessageCodec::readStatus),
           new Format<>(
               UnreachableServices.class,
@@ -243,6 +245,23 @@ public final class MessageCodec {
         reader.readBoolean() ? reader.readString() : null,
         state == TaskState.FAILED ? Diagnosis.readFrom(reader) : Diagnosis.EXTERNAL,
         FieldCodec.readEnum(reader, FinalCheckpoint.class));
+  }
+
+  private static void writeCrash(ByteWriter writer, CrashReport report) {
+    writer.writeVarLong(report.session());
+    writer.writeVarLong(report.jobId());
+    writer.writeVarLong(report.task().pack());
+    writer.writeVarLong(report.epoch());
+    writer.writeString(report.cause());
+  }
+
+  private static CrashReport readCrash(ByteReader reader) {
+    return new CrashReport(
+        reader.readVarInt(),
+        reader.readVarInt(),
+        TaskId.unpack(reader.readVarInt()),
+        reader.readVarInt(),
+        reader.readString());
   }
 
   private static void writeService(ByteWriter writer, ExternalService service) {

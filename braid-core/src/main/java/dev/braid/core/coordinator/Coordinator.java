@@ -174,6 +174,8 @@ public final class Coordinator {
       planner.recordPartitionCount(count, getClusterState());
     } else if (message instanceof ControlMessage.RuleSwitchRequest request) {
       planner.recordSwitchProposal(request, getClusterState());
+    } else if (message instanceof ControlMessage.CrashReport report) {
+      planner.recordCrash(report);
     } else if (message instanceof BrokenLinks links) {
       planner.recordBrokenLinks(links);
     } else if (message instanceof UnreachableServices report) {

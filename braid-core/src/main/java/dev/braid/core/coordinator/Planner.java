@@ -22,6 +22,7 @@ final class Planner {
   private final RuleSwitchPlanner ruleSwitches = new RuleSwitchPlanner();
   private final MovePlanner moves;
   private final CancelPlanner cancellations;
+  private final CrashPlanner crashes;
   private final JobCleaner cleaner;
   private final WriteScheduler scheduler;
 
@@ -43,6 +44,7 @@ final class Planner {
     tasks = new TaskPlanner(clock, settings, detector, brokenLinks, services, reports);
     moves = new MovePlanner(clock, coordinatorSettings, detector, reports, preloads);
     cancellations = new CancelPlanner(reports);
+    crashes = new CrashPlanner(clock);
     cleaner = new JobCleaner(store, clock, onProgress);
     scheduler = new WriteScheduler(clock, settings);
   }
@@ -50,6 +52,7 @@ final class Planner {
   /** Call it before the failure detector forgets the sessions that {@code change} revokes. */
   void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
     brokenLinks.handleChange(change);
+    crashes.handleChange(change);
     sessions.handleStateChange(previous, current, change);
     tasks.handleStateChange(previous, current);
     moves.handleStateChange(previous, current, change);
@@ -72,6 +75,10 @@ final class Planner {
     services.recordReport(report);
   }
 
+  void recordCrash(ControlMessage.CrashReport report) {
+    crashes.recordReport(report);
+  }
+
   void recordBrokenLinks(ControlMessage.BrokenLinks report) {
     brokenLinks.recordReport(report);
   }
@@ -92,7 +99,8 @@ final class Planner {
     cleaner.editDraft(draft);
     cancellations.editDraft(draft);
     sessions.editDraft(draft, state);
-    tasks.editDraft(draft, state);
+    crashes.editDraft(draft, state);
+    tasks.editDraft(draft, state, crashes::isAwaitingReport);
     ruleSwitches.editDraft(draft, state);
     if (rank == 0) {
       // Moves are not urgent, and a single planner cannot disagree with another.

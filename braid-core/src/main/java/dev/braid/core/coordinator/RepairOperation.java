@@ -58,7 +58,10 @@ final class RepairOperation implements Operation<JobTopology> {
     for (TaskReport failure : plan.failures()) {
       TaskPlacement placement = job.getPlacement(failure.task());
       draft.putTask(
-          placement.withSuccessor(null).startNextEpoch(placement.session(), placement.loop()));
+          placement
+              .permitAttempt()
+              .withSuccessor(null)
+              .startNextEpoch(placement.session(), placement.loop()));
     }
     return null;
   }

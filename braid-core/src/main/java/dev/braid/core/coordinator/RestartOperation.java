@@ -48,7 +48,7 @@ final class RestartOperation implements Operation<JobTopology> {
           job.getTopology().getTaskName(task) + " is not a failed task of a running job");
     }
     failedPlacement = placement;
-    draft.putTask(placement.startNextEpoch(placement.session(), placement.loop()));
+    draft.putTask(placement.permitAttempt().startNextEpoch(placement.session(), placement.loop()));
     return null;
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,11 +75,14 @@ final class TaskPlanner {
     }
   }
 
-  /** Adds what is due to {@code draft}, whose base is {@code state}. */
-  void editDraft(StateDraft draft, ClusterState state) {
+  /**
+   * Adds what is due to {@code draft}, whose base is {@code state}. A task that {@code isDeferred}
+   * gets no worker.
+   */
+  void editDraft(StateDraft draft, ClusterState state, Predicate<TaskPlacement> isDeferred) {
     addPartitions(draft);
     replaceEndedEpochs(draft, reports.listEndReports(state));
-    placeTasks(draft);
+    placeTasks(draft, isDeferred);
   }
 
   private static boolean isGrowth(ClusterState state, int jobId, int partitionCount) {
@@ -112,7 +116,7 @@ final class TaskPlanner {
         continue;
       }
       if (!job.isRunning()) {
-        draft.putTask(placement.unassignStopped());
+        draft.putTask(placement.permitAttempt().unassignStopped());
       } else if (report.state() == TaskState.STOPPED) {
         draft.putTask(createNextEpoch(placement));
       }
@@ -130,7 +134,7 @@ final class TaskPlanner {
         : stopped.withSuccessor(null).startNextEpoch(stopped.session(), stopped.loop());
   }
 
-  private void placeTasks(StateDraft draft) {
+  private void placeTasks(StateDraft draft, Predicate<TaskPlacement> isDeferred) {
     ClusterState state = draft.getState();
     if (!detector.hasObservedAllWorkers()
         || state.getJobs().stream().noneMatch(JobState::needsPlacement)) {
@@ -153,7 +157,9 @@ final class TaskPlanner {
     if (isColdStart) {
       candidates.forEach(draft::settleSession);
     }
-    placer.placeTasks(MAX_TASKS_PER_CHANGE).forEach(draft::putTask);
+    placer
+        .placeTasks(task -> !task.isAssigned() && !isDeferred.test(task), MAX_TASKS_PER_CHANGE)
+        .forEach(draft::putTask);
   }
 
   /** Returns the sessions that may get tasks. */

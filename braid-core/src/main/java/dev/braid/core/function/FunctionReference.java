@@ -52,6 +52,10 @@ public final class FunctionReference {
 
   /** Returns the failure that stops a task because {@code method} has thrown {@code cause}. */
   public PermanentFailureException createFailure(String method, Throwable cause) {
+    if (cause instanceof OutOfMemoryError exhaustion) {
+      // Another task may have filled the heap. The worker finds out which, and ends.
+      throw exhaustion;
+    }
     return new PermanentFailureException(
         "%s has failed in %s: %.300s".formatted(this, method, cause),
         Diagnosis.ofKind(Diagnosis.Kind.FUNCTION_FAILED),

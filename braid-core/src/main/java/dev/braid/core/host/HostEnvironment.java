@@ -29,4 +29,5 @@ public record HostEnvironment(
     HostListener listener,
     MemoryBudget memory,
     ChunkBudget chunkBudget,
-    TaskSettings settings) {}
+    TaskSettings settings,
+    TaskExecutors taskExecutors) {}

@@ -33,6 +33,7 @@ final class TaskRunner {
   private final HostEnvironment environment;
   private final LoopServices services;
   private final Lease lease;
+  private final TaskExecutors.TaskExecutor executor;
   private TaskAssignment assignment;
   private JobPlacement placement;
   private TaskState state = TaskState.RESTORING;
@@ -58,6 +59,7 @@ final class TaskRunner {
     this.environment = environment;
     this.services = services;
     this.lease = lease;
+    this.executor = environment.taskExecutors().createExecutor(assignment);
     this.assignment = assignment;
     this.placement = placement;
 
@@ -277,7 +279,7 @@ final class TaskRunner {
 
   private void runGuarded(Runnable action) {
     try {
-      action.run();
+      executor.execute(action);
     } catch (PermanentFailureException failure) {
       if (state == TaskState.RESTORING && !isLoadedAfterFence) {
         // The predecessor may have replaced what this load was reading.

@@ -4,6 +4,7 @@ import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,8 @@ public final class JobState implements JobPlacement {
         tasks.getSession(task),
         tasks.getLoop(task),
         tasks.getUnfencedSessions(task),
-        tasks.getSuccessor(task));
+        tasks.getSuccessor(task),
+        tasks.getCrashes().get(task.pack()));
   }
 
   /** Returns the placements of all tasks, in the order of {@link JobTopology#listTasks}. */
@@ -88,6 +90,11 @@ public final class JobState implements JobPlacement {
   /** Returns whether the job has a planned move that has not ended. */
   public boolean hasMoves() {
     return tasks.getMovingCount() > 0;
+  }
+
+  /** Returns the record of each task that has ever ended a worker. */
+  public Collection<CrashRecord> listCrashes() {
+    return tasks.getCrashes().values();
   }
 
   public int countStandbys() {

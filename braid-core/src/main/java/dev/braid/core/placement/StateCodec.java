@@ -43,7 +43,7 @@ public final class StateCodec {
         FieldCodec.readIntegers(reader),
         FieldCodec.readList(reader, StateCodec::readJob),
         FieldCodec.readIntegers(reader),
-        FieldCodec.readList(reader, StateCodec::readTask));
+        FieldCodec.readList(reader, item -> readTask(item, formatVersion)));
   }
 
   public static void writeRegistration(ByteWriter writer, WorkerRegistration registration) {
@@ -153,9 +153,17 @@ public final class StateCodec {
       writer.writeVarLong(successor.loop());
       FieldCodec.writeEnum(writer, successor.phase());
     }
+    CrashRecord crash = placement.crash();
+    writer.writeBoolean(crash != null);
+    if (crash != null) {
+      writer.writeVarLong(crash.epoch());
+      writer.writeVarLong(crash.crashCount());
+      writer.writeLong(crash.wallMillis());
+      writer.writeString(crash.cause());
+    }
   }
 
-  private static TaskPlacement readTask(ByteReader reader) {
+  private static TaskPlacement readTask(ByteReader reader, int formatVersion) {
     return new TaskPlacement(
         reader.readVarInt(),
         TaskId.unpack(reader.readVarInt()),
@@ -163,7 +171,13 @@ public final class StateCodec {
         reader.readVarInt(),
         reader.readVarInt(),
         FieldCodec.readIntegers(reader),
-        readSuccessor(reader));
+        readSuccessor(reader),
+        formatVersion >= 3 && reader.readBoolean() ? readCrash(reader) : null);
+  }
+
+  private static CrashRecord readCrash(ByteReader reader) {
+    return new CrashRecord(
+        reader.readVarInt(), reader.readVarInt(), reader.readLong(), reader.readString());
   }
 
   private static @Nullable Successor readSuccessor(ByteReader reader) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     has no next epoch yet
  * @param unfencedSessions the revoked sessions that may still run an earlier epoch (R6)
  * @param successor never a revoked or draining session
+ * @param crash null unless an epoch of the task has ended a worker
  */
 public record TaskPlacement(
     int jobId,
@@ -20,7 +21,8 @@ public record TaskPlacement(
     int session,
     int loop,
     List<Integer> unfencedSessions,
-    @Nullable Successor successor) {
+    @Nullable Successor successor,
+    @Nullable CrashRecord crash) {
 
   /** Returns a key that is unique among the tasks of all jobs. */
   public static long packKey(int jobId, TaskId task) {
@@ -53,23 +55,36 @@ public record TaskPlacement(
   }
 
   public TaskPlacement withSuccessor(@Nullable Successor newSuccessor) {
-    return new TaskPlacement(jobId, task, epoch, session, loop, unfencedSessions, newSuccessor);
+    return new TaskPlacement(
+        jobId, task, epoch, session, loop, unfencedSessions, newSuccessor, crash);
+  }
+
+  public TaskPlacement withCrash(CrashRecord newCrash) {
+    return new TaskPlacement(
+        jobId, task, epoch, session, loop, unfencedSessions, successor, newCrash);
+  }
+
+  /** Lets a task that has ended workers run again, until it ends one more. */
+  public TaskPlacement permitAttempt() {
+    return crash == null ? this : withCrash(crash.permitAttempt());
   }
 
   /** Returns the next epoch. The current one must have stopped, or have been unassigned. */
   public TaskPlacement startNextEpoch(int newSession, int newLoop) {
     Successor next = newSession == session ? successor : null;
-    return new TaskPlacement(jobId, task, epoch + 1, newSession, newLoop, unfencedSessions, next);
+    return new TaskPlacement(
+        jobId, task, epoch + 1, newSession, newLoop, unfencedSessions, next, crash);
   }
 
   /** Returns this task without a worker, after its worker has reported that the epoch ended. */
   public TaskPlacement unassignStopped() {
-    return new TaskPlacement(jobId, task, epoch, WorkerSession.NONE, 0, unfencedSessions, null);
+    return new TaskPlacement(
+        jobId, task, epoch, WorkerSession.NONE, 0, unfencedSessions, null, crash);
   }
 
   /** Returns this task without a worker, after its session has been revoked. */
   public TaskPlacement unassignRevoked() {
     List<Integer> sessions = Stream.concat(unfencedSessions.stream(), Stream.of(session)).toList();
-    return new TaskPlacement(jobId, task, epoch, WorkerSession.NONE, 0, sessions, successor);
+    return new TaskPlacement(jobId, task, epoch, WorkerSession.NONE, 0, sessions, successor, crash);
   }
 }

@@ -2,6 +2,7 @@ package dev.braid.core.placement;
 
 import dev.braid.core.job.TaskId;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * chunks that it touches, so its cost does not grow with the job.
  */
 final class TaskTable {
-  static final TaskTable EMPTY = new TaskTable(new TaskChunk[0][], new HashMap<>(), new Counts());
+  static final TaskTable EMPTY =
+      new TaskTable(new TaskChunk[0][], new HashMap<>(), Map.of(), new Counts());
 
   private static final int EPOCH = 0;
   private static final int SESSION = 1;
@@ -31,6 +33,9 @@ final class TaskTable {
 
   /** Has an entry only for a packed task id with unfenced sessions. */
   private final Map<Integer, List<Integer>> unfencedSessions;
+
+  /** By packed task id. */
+  private final Map<Integer, CrashRecord> crashes;
 
   private final Counts counts;
 
@@ -65,9 +70,13 @@ final class TaskTable {
   }
 
   private TaskTable(
-      TaskChunk[][] stages, Map<Integer, List<Integer>> unfencedSessions, Counts counts) {
+      TaskChunk[][] stages,
+      Map<Integer, List<Integer>> unfencedSessions,
+      Map<Integer, CrashRecord> crashes,
+      Counts counts) {
     this.stages = stages;
     this.unfencedSessions = unfencedSessions;
+    this.crashes = crashes;
     this.counts = counts;
   }
 
@@ -100,6 +109,10 @@ final class TaskTable {
             session, getField(task, SUCCESSOR_LOOP), PHASES[getField(task, SUCCESSOR_PHASE)]);
   }
 
+  Map<Integer, CrashRecord> getCrashes() {
+    return crashes;
+  }
+
   int getAssignedCount() {
     return counts.assignedCount;
   }
@@ -123,6 +136,7 @@ final class TaskTable {
     }
     TaskChunk[][] newStages = stages.clone();
     Map<Integer, List<Integer>> newUnfenced = new HashMap<>(unfencedSessions);
+    Map<Integer, CrashRecord> newCrashes = new HashMap<>(crashes);
     Counts newCounts = counts.createCopy();
     for (TaskPlacement update : updates) {
       int stageKey = getStageKey(update.task());
@@ -133,6 +147,9 @@ final class TaskTable {
       newCounts.countTask(chunk, offset, -1);
       writeFields(chunk, offset, update);
       newCounts.countTask(chunk, offset, 1);
+      if (update.crash() != null) {
+        newCrashes.put(update.task().pack(), update.crash());
+      }
       if (update.isFenced()) {
         newUnfenced.remove(update.task().pack());
       } else {
@@ -144,7 +161,8 @@ final class TaskTable {
           (task, ids) -> ids.stream().filter(id -> !fencedSessions.contains(id)).toList());
       newUnfenced.values().removeIf(List::isEmpty);
     }
-    return new TaskTable(newStages, newUnfenced, newCounts);
+    return new TaskTable(
+        newStages, newUnfenced, Collections.unmodifiableMap(newCrashes), newCounts);
   }
 
   @SuppressWarnings("EnumOrdinal")

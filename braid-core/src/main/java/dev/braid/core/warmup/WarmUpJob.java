@@ -7,6 +7,7 @@ import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
 import dev.braid.core.host.HostListener;
 import dev.braid.core.host.TaskAssignment;
+import dev.braid.core.host.TaskExecutors;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
@@ -134,7 +135,8 @@ public final class WarmUpJob {
                 new StateRecorder(),
                 new MemoryBudget(area -> environment.memoryBytes()),
                 new ChunkBudget(1, 1),
-                TaskSettings.DEFAULT));
+                TaskSettings.DEFAULT,
+                TaskExecutors.UNTRACKED));
     startRound();
   }
 

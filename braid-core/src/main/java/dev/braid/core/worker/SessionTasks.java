@@ -5,8 +5,10 @@ import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.CrashRecord;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
@@ -86,6 +88,11 @@ final class SessionTasks {
         withdrawTask(task);
       } else if (!task.isWithdrawn) {
         TaskPlacement current = job.getPlacement(task.placement.task());
+        CrashRecord crash = current.crash();
+        if (crash != null && crash.failsTask() && !task.isStarted) {
+          refuseStart(task, current, crash, job.getTopology());
+          continue;
+        }
         task.isStarted = true;
         loops
             .get(current.loop())
@@ -153,6 +160,21 @@ final class SessionTasks {
 
   private static <T> List<List<T>> createLoopLists(int loopCount) {
     return Stream.<List<T>>generate(ArrayList::new).limit(loopCount).toList();
+  }
+
+  /** Reports the epoch as failed, without running any of its code. */
+  private void refuseStart(
+      LocalTask task, TaskPlacement placement, CrashRecord crash, JobTopology job) {
+    if (placement.isHandingOver()) {
+      withdrawTask(task);
+    } else if (task.reportSequence == 0) {
+      String cause =
+          "the job keeps ending worker processes, and this task ended %s. Remove the cause, then run `braid restart %s %s`"
+              .formatted(crash.cause(), job.name(), job.getTaskName(placement.task()));
+      recordReport(
+          new TaskReport(
+              placement.jobId(), placement.task(), placement.epoch(), TaskState.FAILED, 0, cause));
+    }
   }
 
   private void withdrawTask(LocalTask task) {

@@ -175,6 +175,18 @@ public final class WorkerAgent {
         current == null ? 0 : current.tasks().countFinalCheckpoints(), (int) clusterTaskCount);
   }
 
+  /** Tells the coordinators that {@code task} is ending this process, and how. */
+  public void reportCrash(TaskAssignment task, String cause) {
+    Session current = session;
+    broadcastMessage(
+        new ControlMessage.CrashReport(
+            current == null ? WorkerSession.NONE : current.id(),
+            task.jobId(),
+            task.task(),
+            task.epoch(),
+            "%s: %.400s".formatted(registration.node().id(), cause)));
+  }
+
   /** Hands out new assignments, sends what is due, and returns the next deadline on the clock. */
   public long step() {
     if (environment.clock().getNanos() >= shutdownDeadlineNanos) {

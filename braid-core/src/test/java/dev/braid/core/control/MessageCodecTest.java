@@ -16,6 +16,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.placement.ClusterHeader;
 import dev.braid.core.placement.CoordinatorRecord;
+import dev.braid.core.placement.CrashRecord;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.StateChange;
@@ -46,9 +47,24 @@ class MessageCodecTest {
             List.of(JobDefinition.of(topology, JobDefinition.Phase.CANCELLED)),
             List.of(2),
             List.of(
-                new TaskPlacement(1, task, 3, 8, 7, List.of(5, 9), null),
                 new TaskPlacement(
-                    2, task, 3, 8, 7, List.of(), new Successor(9, 4, Successor.Phase.HANDOVER))));
+                    1,
+                    task,
+                    3,
+                    8,
+                    7,
+                    List.of(5, 9),
+                    null,
+                    new CrashRecord(2, 1, 1_800_000_000_000L, "cause")),
+                new TaskPlacement(
+                    2,
+                    task,
+                    3,
+                    8,
+                    7,
+                    List.of(),
+                    new Successor(9, 4, Successor.Phase.HANDOVER),
+                    null)));
     ControlMessage.Heartbeat heartbeat =
         new ControlMessage.Heartbeat(9, new SendTime(1, -2), 3, 1L << 40);
     return List.of(
@@ -69,6 +85,7 @@ class MessageCodecTest {
         new ControlMessage.PartitionCount(1, 12),
         new ControlMessage.RuleSwitchRequest(new SwitchProposal(1, task, 3, 1L << 50)),
         new ControlMessage.PreloadedTasks(9, List.of(1L << 40, 3L)),
+        new ControlMessage.CrashReport(9, 1, task, 3, "cause"),
         new ControlMessage.BrokenLinks(9, List.of("host:3")),
         new ControlMessage.UnreachableServices(
             9,

@@ -3,6 +3,7 @@ package dev.braid.server.node;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.MemoryBudget;
 import dev.braid.base.memory.MemoryPool;
+import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
 import dev.braid.core.control.ExternalService;
@@ -31,6 +32,7 @@ import dev.braid.server.node.TaskLoops.HostLoop;
 import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SystemClock;
+import dev.braid.server.runtime.TaskAttribution;
 import dev.braid.server.transport.Handshake;
 import dev.braid.server.transport.Transport;
 import dev.braid.server.transport.TransportOwner;
@@ -70,6 +72,7 @@ public final class WorkerNode {
   private final WorkerWarmUp warmUp;
   private final EventLoop heartbeatLoop;
   private final WorkerAgent agent;
+  private final TaskAttribution attribution = new TaskAttribution(HEAP_BYTES / 4);
 
   private WorkerNode(WorkerOptions options, NodeResources resources) throws IOException {
     runtime = new NodeRuntime(options.node(), options.rack(), resources);
@@ -122,12 +125,15 @@ public final class WorkerNode {
 
   /** Returns once both ports are bound, without waiting for the store or for other nodes. */
   public static Node start(WorkerOptions options) throws IOException {
-    return NodeResources.startNode(resources -> new WorkerNode(options, resources).startServing());
+    return NodeResources.startNode(
+        resources -> new WorkerNode(options, resources).startServing(resources));
   }
 
   private HostLoop startHost(int loopIndex, NodeResources resources) {
     EventLoop loop = runtime.startLoop("tasks-" + loopIndex);
     loop.setInboxPool(memory.getPool(MemoryArea.PACKETS));
+    BackgroundExecutor trackedBackground =
+        attribution.trackBackgroundWork(background.bindToLoop(loop));
     TaskHost host =
         new TaskHost(
             new HostEnvironment(
@@ -139,20 +145,21 @@ public final class WorkerNode {
                     runtime.objectStore.bindToLoop(loop),
                     SystemClock.INSTANCE,
                     CoreWiring.createRandom(),
-                    background.bindToLoop(loop),
+                    trackedBackground,
                     storeResources),
-                background.bindToLoop(loop),
+                trackedBackground,
                 new ResultTopicGuard(kafka.createConnectors(loop), runtime.formatStorage()),
                 new ReportForwarder(),
                 memory,
                 chunkBudget,
-                TaskSettings.forHeap(HEAP_BYTES)));
+                TaskSettings.forHeap(HEAP_BYTES),
+                attribution));
     loop.setStateMachine(host::step);
     resources.addResource(() -> loop.requestClose(host::close));
     return new HostLoop(loop, host);
   }
 
-  private Node startServing() {
+  private Node startServing(NodeResources resources) {
     runtime.objectStore.compileReads();
     taskTransport.acceptConnections(runtime.nodeAcceptor);
     heartbeatLoop.setStateMachine(agent::step);
@@ -167,7 +174,17 @@ public final class WorkerNode {
     WorkerRoutes.addShutdownRoute(router, () -> heartbeatLoop.submitQuery(agent::prepareShutdown));
     List<EventLoop> loops = taskLoops.hostLoops().stream().map(HostLoop::loop).toList();
     SelfDrain drain = new SelfDrain(runtime.info.id(), runtime.client, agent::getClusterState);
-    return runtime.startServing(router, loops, agent::isReady, drain::drainTasks);
+    CrashReporter crashes = new CrashReporter(attribution, heartbeatLoop, agent);
+    crashes.startReporting(runtime.networkLoop, resources);
+    return runtime.startServing(
+        router,
+        loops,
+        agent::isReady,
+        timeout -> {
+          if (!crashes.reportExitingTask()) {
+            drain.drainTasks(timeout);
+          }
+        });
   }
 
   private void applyAssignment(int loopIndex, HostAssignment assignment) {

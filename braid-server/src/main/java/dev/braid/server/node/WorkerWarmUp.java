@@ -9,6 +9,7 @@ import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
 import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.warmup.WarmUpEnvironment;
 import dev.braid.core.warmup.WarmUpJob;
@@ -94,7 +95,8 @@ final class WorkerWarmUp {
     loop.execute(
         () -> {
           workerCount = state.getSessions().size();
-          if (assignment.tasks().stream().anyMatch(task -> task.epoch() > 1)) {
+          if (assignment.tasks().stream().anyMatch(task -> task.epoch() > 1)
+              || hasEndedWorkers(state)) {
             endWarmUp();
           } else if (assignment.jobs().isEmpty()) {
             hasJoinedBeforeJob = true;
@@ -114,6 +116,14 @@ final class WorkerWarmUp {
   /** Returns whether a handover would end a new worker's warm-up, and run on uncompiled code. */
   boolean isDelayingHandovers() {
     return environment.clock().getNanos() < handoverDelayEndNanos;
+  }
+
+  /** A copy of such a job could end this worker too, even after its task was failed. */
+  private static boolean hasEndedWorkers(ClusterState state) {
+    return state.getJobs().stream()
+        .filter(JobState::isRunning)
+        .limit(1)
+        .anyMatch(job -> !job.listCrashes().isEmpty());
   }
 
   private long step() {

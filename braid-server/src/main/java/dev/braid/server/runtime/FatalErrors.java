@@ -2,6 +2,11 @@ package dev.braid.server.runtime;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,7 +20,34 @@ public final class FatalErrors {
 
   private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
 
+  /** At least one region of the heap, since the collector frees nothing smaller. */
+  private static final int RESERVE_BYTES =
+      (int) Math.min(32 << 20, Math.max(1_000_000, Runtime.getRuntime().maxMemory() / 1024));
+
+  /**
+   * Each failed thread releases one, so that a full heap has room for the log line and the report.
+   * A thread that is still allocating may take the first.
+   */
+  private static final AtomicReferenceArray<byte @Nullable []> HEAP_RESERVES =
+      new AtomicReferenceArray<>(3);
+
+  private static final long REPORT_TIMEOUT_MILLIS = 10_000;
+  private static final AtomicInteger FAILED_THREAD_COUNT = new AtomicInteger();
+
+  private static volatile Consumer<Throwable> haltListener = failure -> {};
+
+  /** Starts with the class, since a full heap would have no room for a new thread. */
+  private static final Thread HALT_TIMER = startHaltTimer();
+
   private FatalErrors() {}
+
+  /** Makes {@code listener} run on each thread that fails, before the process ends. */
+  public static void setHaltListener(Consumer<Throwable> listener) {
+    for (int index = 0; index < HEAP_RESERVES.length(); index++) {
+      HEAP_RESERVES.set(index, new byte[RESERVE_BYTES]);
+    }
+    haltListener = listener;
+  }
 
   /** Returns a factory of daemon threads whose uncaught exceptions end the process. */
   public static ThreadFactory createThreadFactory(String namePrefix) {
@@ -47,10 +79,39 @@ public final class FatalErrors {
     Runtime.getRuntime().halt(EXIT_CODE);
   }
 
-  /** Logs {@code failure} and ends the process. */
+  /** Logs {@code failure} and ends the process, once no other failed thread is still reporting. */
   public static void haltProcess(Throwable failure) {
+    HEAP_RESERVES.set(FAILED_THREAD_COUNT.getAndIncrement() % HEAP_RESERVES.length(), null);
+    LockSupport.unpark(HALT_TIMER);
     try {
       LOG.error("Thread {} failed, so the process ends", Thread.currentThread().getName(), failure);
+      haltListener.accept(failure);
+    } finally {
+      haltAfterDelay(FAILED_THREAD_COUNT.decrementAndGet() > 0 ? REPORT_TIMEOUT_MILLIS : 0);
+    }
+  }
+
+  /** Bounds the time for logging and reporting, which a full heap can stretch without limit. */
+  private static Thread startHaltTimer() {
+    Thread timer =
+        new Thread(
+            () -> {
+              while (FAILED_THREAD_COUNT.get() == 0) {
+                LockSupport.park();
+              }
+              haltAfterDelay(REPORT_TIMEOUT_MILLIS);
+            },
+            "braid-halt-timer");
+    timer.setDaemon(true);
+    timer.start();
+    return timer;
+  }
+
+  private static void haltAfterDelay(long delayMillis) {
+    try {
+      Thread.sleep(delayMillis);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
     } finally {
       // Shutdown hooks would wait for the failed thread.
       Runtime.getRuntime().halt(EXIT_CODE);

@@ -46,12 +46,8 @@ public final class Watchdog implements AutoCloseable {
     if (missedCount == 0) {
       loop.execute(() -> missedChecks.set(0));
     } else if (missedCount == maxMissedChecks) {
-      Throwable hang =
-          new IllegalStateException(
-              "event loop %s has not run its inbox for %d ms"
-                  .formatted(loop.getThread().getName(), checkInterval.toMillis() * missedCount));
-      hang.setStackTrace(loop.getThread().getStackTrace());
-      onHang.accept(hang);
+      onHang.accept(
+          new HungLoopException(loop.getThread(), checkInterval.toMillis() * missedCount));
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
 import dev.braid.core.host.HostListener;
+import dev.braid.core.host.TaskExecutors;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.Endpoint;
@@ -86,7 +87,8 @@ public final class WorkerLoop {
                 new ReportForwarder(),
                 worker.getMemory(),
                 worker.getChunkBudget(),
-                cluster.getLimits().task()));
+                cluster.getLimits().task(),
+                TaskExecutors.UNTRACKED));
     thread.startStepping(host::step);
   }
 

@@ -3,7 +3,6 @@ package dev.braid.systemtests.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.api.UserFunction;
 import dev.braid.cli.client.TaskInfo;
 import dev.braid.cli.cluster.NodeEntry;
 import dev.braid.cli.cluster.NodeRole;
@@ -17,8 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.spi.ToolProvider;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -85,7 +82,7 @@ class UserFunctionIT {
     Path sources = Files.createDirectory(braid.directory().resolve("failing"));
     Files.writeString(sources.resolve("Failing.java"), FAILING_CLASS);
     Files.writeString(braid.directory().resolve("failing.sql"), FAILING_JOB);
-    buildJar(sources, functionDirectory.resolve("failing.jar"));
+    FunctionJars.buildJar(sources, functionDirectory.resolve("failing.jar"), braid.directory());
     topics.createTopic("numbers", 1);
     braid.runCommand("submit", "failing.sql").expectSuccess();
 
@@ -102,22 +99,8 @@ class UserFunctionIT {
     braid.runCommand("cancel", "failing", "--delete-state").expectSuccess();
   }
 
-  private void buildJar(Path sources, Path target) throws Exception {
-    Path classes = Files.createTempDirectory(braid.directory(), "classes");
-    String api =
-        Path.of(UserFunction.class.getProtectionDomain().getCodeSource().getLocation().toURI())
-            .toString();
-    List<String> arguments = new ArrayList<>(List.of("-cp", api, "-d", classes.toString()));
-    try (Stream<Path> files = Files.list(sources)) {
-      files.map(Path::toString).filter(name -> name.endsWith(".java")).forEach(arguments::add);
-    }
-    runTool("javac", arguments.toArray(String[]::new));
-    Files.createDirectories(functionDirectory);
-    runTool("jar", "--create", "--file", target.toString(), "-C", classes.toString(), ".");
-  }
-
   private byte[] buildAndCheckExamples() throws Exception {
-    buildJar(EXAMPLES.resolve("functions"), jar);
+    FunctionJars.buildJar(EXAMPLES.resolve("functions"), jar, braid.directory());
     try (URLClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()})) {
       loader
           .loadClass("example.CheckFunctions")
@@ -209,10 +192,5 @@ class UserFunctionIT {
         .lines()
         .map(row -> row.replaceFirst("\"view\":\"\\w+\",", ""))
         .toList();
-  }
-
-  private static void runTool(String name, String... arguments) {
-    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
-        .isZero();
   }
 }

@@ -1,0 +1,110 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlMessage.CrashReport;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.CrashRecord;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.TaskPlacement;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Stores which tasks have ended a worker. Only a dying worker's own report counts, so a task is
+ * never failed for sharing a worker or for losing machines. See journal/tasks-that-kill-workers.md.
+ */
+final class CrashPlanner {
+  /** How long before or after the revocation of its session a report is expected. */
+  private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private record PendingReport(CrashReport report, long expiryNanos) {}
+
+  private record AwaitedReport(int epoch, long deadlineNanos) {}
+
+  private final Clock clock;
+  private final Map<Long, PendingReport> reportsByTaskKey = new LinkedHashMap<>();
+
+  private final Map<Long, AwaitedReport> awaitedByTaskKey = new HashMap<>();
+
+  CrashPlanner(Clock clock) {
+    this.clock = clock;
+  }
+
+  void recordReport(CrashReport report) {
+    reportsByTaskKey.put(
+        TaskPlacement.packKey(report.jobId(), report.task()),
+        new PendingReport(report, clock.getNanos() + REPORT_LIFETIME_NANOS));
+  }
+
+  /**
+   * Returns whether a task that has lost its worker should get no other yet. A worker with a full
+   * heap is revoked seconds before it can report, so a task with a recent crash waits for that.
+   */
+  boolean isAwaitingReport(TaskPlacement task) {
+    CrashRecord crash = task.crash();
+    if (crash == null
+        || crash.failsTask()
+        || crash.epoch() == task.epoch()
+        || !crash.isRecent(clock.getWallMillis())) {
+      return false;
+    }
+    maybeStartWait(task);
+    AwaitedReport awaited = awaitedByTaskKey.get(task.getKey());
+    return awaited != null && clock.getNanos() < awaited.deadlineNanos();
+  }
+
+  /** Starts the same waits as the coordinator that has stored {@code change}. */
+  void handleChange(StateChange change) {
+    change.tasks().stream()
+        .filter(task -> task.crash() != null && !task.isAssigned())
+        .forEach(this::maybeStartWait);
+  }
+
+  private void maybeStartWait(TaskPlacement task) {
+    AwaitedReport awaited = awaitedByTaskKey.get(task.getKey());
+    if (!task.isFenced() && (awaited == null || awaited.epoch() != task.epoch())) {
+      awaitedByTaskKey.put(
+          task.getKey(), new AwaitedReport(task.epoch(), clock.getNanos() + REPORT_LIFETIME_NANOS));
+    }
+  }
+
+  /** Adds the reports of revoked sessions to {@code draft}, whose base is {@code state}. */
+  void editDraft(StateDraft draft, ClusterState state) {
+    reportsByTaskKey.values().removeIf(pending -> isObsolete(pending, state));
+    awaitedByTaskKey.keySet().removeIf(key -> state.findPlacement(key) == null);
+    for (PendingReport pending : reportsByTaskKey.values()) {
+      CrashReport report = pending.report();
+      JobState job = draft.getState().findJob(report.jobId());
+      if (job != null && !draft.getState().isSessionActive(report.session())) {
+        CrashRecord crash =
+            new CrashRecord(
+                report.epoch(), countRecentCrashes(job) + 1, clock.getWallMillis(), report.cause());
+        draft.putTask(job.getPlacement(report.task()).withCrash(crash));
+      }
+    }
+  }
+
+  /** A job's tasks run the same code, so each does not get two attempts of its own. */
+  private int countRecentCrashes(JobState job) {
+    return job.listCrashes().stream()
+        .filter(crash -> crash.isRecent(clock.getWallMillis()))
+        .mapToInt(CrashRecord::crashCount)
+        .max()
+        .orElse(0);
+  }
+
+  private boolean isObsolete(PendingReport pending, ClusterState state) {
+    CrashReport report = pending.report();
+    JobState job = state.findJob(report.jobId());
+    if (job == null
+        || (state.isSessionActive(report.session()) && clock.getNanos() >= pending.expiryNanos())) {
+      return true;
+    }
+    CrashRecord stored = job.getPlacement(report.task()).crash();
+    return stored != null && stored.epoch() >= report.epoch();
+  }
+}

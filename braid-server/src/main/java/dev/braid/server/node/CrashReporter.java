@@ -1,0 +1,132 @@
+package dev.braid.server.node;
+
+import dev.braid.core.host.TaskAssignment;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.worker.WorkerAgent;
+import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.TaskAttribution;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import javax.management.NotificationEmitter;
+import javax.management.NotificationListener;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the coordinators which task is ending this process, in the moment before it ends. */
+final class CrashReporter {
+  private static final Logger LOG = LoggerFactory.getLogger(CrashReporter.class);
+
+  /** A hung or failed heartbeat loop must not keep the process alive. */
+  private static final long SEND_TIMEOUT_SECONDS = 2;
+
+  /** The time in which the heartbeat loop writes the queued report to its sockets. */
+  private static final long FLUSH_DELAY_MILLIS = 100;
+
+  private final TaskAttribution attribution;
+  private final EventLoop heartbeatLoop;
+  private final WorkerAgent agent;
+  private Optional<TaskAssignment> failedTask = Optional.empty();
+
+  CrashReporter(TaskAttribution attribution, EventLoop heartbeatLoop, WorkerAgent agent) {
+    this.attribution = attribution;
+    this.heartbeatLoop = heartbeatLoop;
+    this.agent = agent;
+  }
+
+  /** Samples on {@code samplingLoop}, and reports until {@code resources} are closed. */
+  void startReporting(EventLoop samplingLoop, NodeResources resources) {
+    var unused =
+        samplingLoop
+            .getIoLoop()
+            .scheduleWithFixedDelay(
+                () -> samplingLoop.execute(attribution::takeSample), 0, 1, TimeUnit.SECONDS);
+    FatalErrors.setHaltListener(
+        failure ->
+            findFailedTask(failure).ifPresent(task -> sendReport(task, describeFailure(failure))));
+    resources.addResource(() -> FatalErrors.setHaltListener(failure -> {}));
+    NotificationListener listener = (notification, handback) -> reportRunawayCall();
+    for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+      if (collector instanceof NotificationEmitter emitter) {
+        emitter.addNotificationListener(listener, null, null);
+        resources.addResource(() -> emitter.removeNotificationListener(listener));
+      }
+    }
+  }
+
+  /**
+   * On a full heap the JVM collects for seconds before it throws an error, and by then the task has
+   * moved to the next worker. This early report counts only if the worker is lost soon after.
+   */
+  private void reportRunawayCall() {
+    attribution
+        .findRunawayCall()
+        .filter(task -> isHeapNearlyFull())
+        .ifPresent(
+            task ->
+                heartbeatLoop.execute(
+                    () ->
+                        agent.reportCrash(
+                            task, "one call was filling the heap (OutOfMemoryError)")));
+  }
+
+  private static boolean isHeapNearlyFull() {
+    Runtime runtime = Runtime.getRuntime();
+    return runtime.totalMemory() - runtime.freeMemory() >= runtime.maxMemory() / 4 * 3;
+  }
+
+  /** Returns whether the process is shutting down because a task has told it to. */
+  boolean reportExitingTask() {
+    Optional<TaskAssignment> task = attribution.findExitingTask();
+    task.ifPresent(found -> sendReport(found, "it called System.exit"));
+    return task.isPresent();
+  }
+
+  /** Later failures follow from the first, so the first task that is found stays the cause. */
+  private synchronized Optional<TaskAssignment> findFailedTask(Throwable failure) {
+    if (failedTask.isEmpty()) {
+      failedTask = attribution.findFailedTask(failure);
+    }
+    return failedTask;
+  }
+
+  private void sendReport(TaskAssignment task, String cause) {
+    CountDownLatch queued = new CountDownLatch(1);
+    if (heartbeatLoop.getIoLoop().inEventLoop()) {
+      // The loop has failed on a full heap, so nothing else would run its inbox.
+      agent.reportCrash(task, cause);
+      heartbeatLoop.runInbox(TimeUnit.MILLISECONDS.toNanos(FLUSH_DELAY_MILLIS));
+      return;
+    }
+    heartbeatLoop.execute(
+        () -> {
+          agent.reportCrash(task, cause);
+          queued.countDown();
+        });
+    JobState job = agent.getClusterState().findJob(task.jobId());
+    if (job != null) {
+      LOG.error(
+          "Task {}/{} has caused the end of this process",
+          job.getTopology().name(),
+          job.getTopology().getTaskName(task.task()));
+    }
+    try {
+      if (queued.await(SEND_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        Thread.sleep(FLUSH_DELAY_MILLIS);
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Any thread may be the first to find the heap full, so the location of that says nothing. */
+  private static String describeFailure(Throwable failure) {
+    StackTraceElement[] frames = failure.getStackTrace();
+    return failure instanceof OutOfMemoryError || frames.length == 0
+        ? failure.toString()
+        : failure + " at " + frames[0];
+  }
+}

@@ -1,0 +1,50 @@
+# Tasks that kill workers
+
+## The problem
+
+A task that exhausts its worker's heap is recovered on another worker and does it again. One record could so end every worker, and every other
+job with them. That task should fail instead. But a worker has about 20 tasks, and a machine is lost every few minutes, so the difficulty is to blame
+no other.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Count each task's lost workers | On three workers, every task of the first victim follows the faulty one with a chance of a half. It also cannot tell `kill -9` from a crash. |
+| Isolate suspects on workers of their own, or bisect them | Needs about log2(20) more deaths, and spare workers that a small cluster lacks. |
+| Record the running task in a memory-mapped file, and read it after the restart | Survives any death, but a busy innocent task is running in half of all kills, and a worker that never restarts tells nothing. |
+| **The dying worker names the task, on evidence** | Chosen. A kill from outside produces no report. A lost report only costs one more worker. |
+
+These were compared by reasoning, and only the last was built.
+
+## Evidence for an exhausted heap
+
+The thread that gets the `OutOfMemoryError` is a poor guide: beside a leak, it belongs to whichever task makes the most garbage. The bytes that a task has
+allocated have the same fault. But over any interval, a task still holds at least what it has allocated, less all that the collector has
+freed. The JVM counts allocations for each thread, so the worker charges them to the running task and keeps the best such bound, with one sample
+a second. A task is named if its bound is a quarter of the heap after the last full collection. The other tasks' garbage lowers the bound, so a slow
+leak in a busy worker is not attributed.
+
+## Sending the report
+
+`-XX:+ExitOnOutOfMemoryError` ends the JVM before any Java code runs, so it had to go. It also covered errors that a `CompletableFuture` or Netty
+catches, which could leave a fetcher stuck in a live worker. A soft reference as a detector was rejected, because the collector may clear it in a worker that
+would have survived. `-XX:OnOutOfMemoryError` now sends the process SIGTERM, and fires for the same errors as the old flag.
+
+Each failing thread releases a heap reserve. There are three, because the leaking thread may still be running when another fails first. If
+the heartbeat loop is the one that has failed, it runs its own inbox to send the report.
+
+The first version reported only after the error. That passed on idle workers of 256 MiB. On three workers of 512 MiB with 5,000 events/s, on busy cores, the
+JVM collected for up to 8 s before the report left. The worker was revoked after 1.8 s, so the task had reached the third worker before the first two
+reports arrived, and all three died. A worker now also reports early: after a collection that leaves the heap three quarters full, if one call has allocated half the
+heap and its task holds a quarter. Coordinators count a report only if its session is revoked within 15 s.
+
+A leak of 20 KB for each record spans many calls, and still ended all three workers. So a task with a recent crash that loses another worker now waits up to 15 s
+for that worker's report before it is placed again.
+
+Tracking costs 90 ns for each step, message or callback of a task, measured in a loop on a busy machine.
+
+## Counting
+
+The limit is two workers, so that a cluster of three keeps one. The count is shared by a job's tasks: otherwise a bad function on 8 partitions
+would end 16 workers, where it now ends 9. The warm-up copies a running job on every new worker, so it is skipped for a job that has ended one.
