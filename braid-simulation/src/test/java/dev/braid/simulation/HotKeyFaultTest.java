@@ -67,6 +67,26 @@ class HotKeyFaultTest {
   }
 
   @Test
+  void slowKeyStaysUnsplitWhenItsSourceRestartsInsideABlock() {
+    ScriptedJob job = new ScriptedJob();
+    job.getInputLog().enableSlowPhases();
+    job.produceColdEvents(0, 5 * BLOCK_SIZE);
+    job.produceKeyEvents(BLOCK_SIZE - 1);
+    job.simulation.runFor(5 * SECOND);
+    TaskId[] restartedTasks = {ScriptedJob.SOURCE, job.partials.get(0), job.partials.get(1)};
+    var puts =
+        Arrays.stream(restartedTasks).map(task -> job.holdStoreRequests(task, "put", "")).toList();
+    job.produceKeyEvents(BLOCK_SIZE);
+    job.readUntilKeyIsCurrent();
+
+    job.restartTasks(restartedTasks);
+    puts.forEach(hold -> hold.dropItems());
+
+    job.assertConverges();
+    assertThat(job.readKey(job.getLoop(job.owner)).result().candidateMask()).isZero();
+  }
+
+  @Test
   void splitKeyKeepsAdvancingWhileOnePartialTaskIsDown() {
     ScriptedJob job = new ScriptedJob();
     job.runWithLoad(2 * SECOND);

@@ -109,6 +109,22 @@ class RuleSwitchScheduleTest {
   }
 
   @Test
+  void chunksOfTheSwitchingEpochUseTheNewRules() {
+    startReleasedJob(
+        options -> {
+          options.backfillRecords = 2 * BLOCK_SIZE;
+          options.maxFetchOffsetCount = 500;
+        });
+    var proposals = upgradeAndHoldProposals();
+    job.produceKeyEvents(20 * BLOCK_SIZE);
+
+    proposals.releaseItems();
+
+    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+    assertThat(job.getMetric(SOURCE, TaskMetric.RECORDS_READ_IN_PARALLEL)).isPositive();
+  }
+
+  @Test
   void sourceFallsBackToACheckpointOfTheLastRelease() {
     startReleasedJob(options -> {});
     var puts = job.holdStoreRequests(SOURCE, "put", "");

@@ -58,6 +58,7 @@ final class ScriptedJob {
     int creditBytes = TaskSettings.DEFAULT.creditBytes();
     long bufferBudgetBytes = 64 << 20;
     int maxFetchOffsetCount = 30;
+    int backfillRecords = TaskSettings.DEFAULT.backfillRecords();
     int sinkTaskCount = 2;
     int resultPartitionCount = 2;
     int maxFrameBytes = TaskSettings.DEFAULT.maxFrameBytes();
@@ -363,7 +364,7 @@ final class ScriptedJob {
                 task.minCheckpointIntervalNanos(),
                 task.replayBudget(),
                 options.backlogThresholdOffsets,
-                task.backfillRecords(),
+                options.backfillRecords,
                 task.refillDelayNanos(),
                 task.crashHoldNanos(),
                 options.spillRowCount,

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
  * How often a key must occur in a block's sample to be hot in the next block (R8). The constants
- * decide routing, so they are part of the stored format. journal/hot-keys.md derives them.
+ * decide routing, so they are part of the stored format. journal/cold-split-keys.md derives them.
  */
 public record HotKeyThreshold(HotKeyPolicy policy, int aggregateCount) {
   /** A key with less than this multiple of an owner's mean load does not overload its owner. */
