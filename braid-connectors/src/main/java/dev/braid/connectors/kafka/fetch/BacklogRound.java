@@ -17,6 +17,9 @@ final class BacklogRound {
   /** Most new readers are near the end, so many of them can share their first request. */
   private static final int MIN_CATCH_UP_BYTES = 64 << 10;
 
+  /** A backlog request carries one partition for each such period in the round trip time. */
+  private static final int ROUND_TRIP_MILLIS_PER_PARTITION = 5;
+
   private record Candidate(PendingFetch fetch, BrokerRequests requests) {}
 
   private record RankedCandidate(int rankInJob, Candidate candidate) {}
@@ -59,6 +62,17 @@ final class BacklogRound {
     brokers.forEach(BrokerRequests::sendRequests);
   }
 
+  /**
+   * Partitions that share a response must be copied out of it, which nearly doubles the client
+   * thread's work. So full fetches share a request only if the connections would otherwise idle.
+   */
+  private long computeUsefulBytes(BrokerFetcher broker) {
+    return fetchClass == RequestClass.CATCH_UP_FETCH
+        ? Long.MAX_VALUE
+        : PartitionFetcher.MAX_FETCH_BYTES
+            * Math.max(1, broker.getMinRoundTripMillis() / ROUND_TRIP_MILLIS_PER_PARTITION);
+  }
+
   /** This round's requests to one broker. */
   private final class BrokerRequests {
     private final BrokerFetcher broker;
@@ -68,7 +82,9 @@ final class BacklogRound {
 
     BrokerRequests(BrokerFetcher broker, int pendingCount) {
       this.broker = broker;
-      this.maxRequestBytes = broker.limitRequestBytes(budget.getMaxRequestBytes());
+      this.maxRequestBytes =
+          broker.limitRequestBytes(
+              Math.min(budget.getMaxRequestBytes(), computeUsefulBytes(broker)));
       int maxPartitionBytes = Math.min(maxRequestBytes, PartitionFetcher.MAX_FETCH_BYTES);
       this.partitionBytes =
           fetchClass == RequestClass.CATCH_UP_FETCH

@@ -24,6 +24,7 @@ final class BrokerFetcher {
       new EnumMap<>(RequestClass.class);
   private final Map<RequestClass, Integer> inFlightCounts = new EnumMap<>(RequestClass.class);
   private long lastRequestMillis = getNowMillis();
+  private long minRoundTripMillis = Integer.MAX_VALUE;
 
   BrokerFetcher(ClientThread thread, Runnable onCompletion) {
     this.thread = thread;
@@ -59,6 +60,14 @@ final class BrokerFetcher {
     return pacer.limitRequestBytes(maxBytes);
   }
 
+  long getMinRoundTripMillis() {
+    return minRoundTripMillis;
+  }
+
+  double measureBytesPerSecond() {
+    return pacer.measureBytesPerSecond(getNowMillis());
+  }
+
   void sendRequest(BrokerFetch request, RequestClass fetchClass, int maxWaitMillis, int maxBytes) {
     long requestMillis = getNowMillis();
     lastRequestMillis = requestMillis;
@@ -71,8 +80,14 @@ final class BrokerFetcher {
                   inFlightCounts.merge(fetchClass, -1, Integer::sum);
                   onCompletion.run();
                 }),
-        sizeBytes -> pacer.recordResponse(sizeBytes, requestMillis, getNowMillis()),
+        sizeBytes -> handleResponse(sizeBytes, requestMillis),
         failure -> handleFailure(fetchClass, failure));
+  }
+
+  private void handleResponse(long sizeBytes, long requestMillis) {
+    long nowMillis = getNowMillis();
+    minRoundTripMillis = Math.min(minRoundTripMillis, nowMillis - requestMillis);
+    pacer.recordResponse(sizeBytes, requestMillis, nowMillis);
   }
 
   private void handleFailure(RequestClass fetchClass, Exception failure) {

@@ -16,12 +16,19 @@ final class LiveDispatcher {
   /** Trades up to this much freshness for fewer and larger fetches. */
   private static final long INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
+  /** Below this rate, a reader mostly gets no record or one in an interval. */
+  private static final double SPARSE_BYTES_PER_SECOND = 8 << 10;
+
+  /** The broker reads every partition of a request, so this bounds its work in an interval. */
+  private static final int MAX_PARTITION_READ_COUNT = 256;
+
+  private static final int MAX_ROUNDS_PER_INTERVAL = 4;
   private static final int LONG_POLL_MILLIS = 500;
 
   private final BrokerFetcher broker;
   private final Runnable onRelease;
-  private long lastRoundIndex = Long.MIN_VALUE;
-  private long roundStartNanos;
+  private long roundStartNanos = System.nanoTime();
+  private long nextRoundNanos = roundStartNanos;
   private boolean permitsLongPolls;
 
   LiveDispatcher(BrokerFetcher broker, Runnable onRelease) {
@@ -34,10 +41,10 @@ final class LiveDispatcher {
    */
   long dispatchFetches(long nowNanos) {
     List<PendingFetch> pending = broker.getPendingFetches(LIVE_FETCH);
-    // All rounds start at the same multiples of the interval, so that threads wake once for all.
-    long roundIndex = Math.floorDiv(nowNanos, INTERVAL_NANOS);
-    if (!pending.isEmpty() && roundIndex != lastRoundIndex) {
-      lastRoundIndex = roundIndex;
+    if (!pending.isEmpty() && nowNanos - nextRoundNanos >= 0) {
+      // All rounds start at the same multiples of the interval, so that threads wake once for all.
+      long intervalNanos = selectIntervalNanos(pending.size());
+      nextRoundNanos = (Math.floorDiv(nowNanos, intervalNanos) + 1) * intervalNanos;
       roundStartNanos = nowNanos;
       permitsLongPolls =
           broker.countFreeConnections(LIVE_FETCH) == LIVE_FETCH.getMaxConnectionCount();
@@ -49,7 +56,19 @@ final class LiveDispatcher {
     while (hasSentRequest && !pending.isEmpty() && broker.countFreeConnections(LIVE_FETCH) > 0) {
       hasSentRequest = maybeSendRequest(pending);
     }
-    return pending.isEmpty() ? Long.MAX_VALUE : (roundIndex + 1) * INTERVAL_NANOS - nowNanos;
+    return pending.isEmpty() ? Long.MAX_VALUE : nextRoundNanos - nowNanos;
+  }
+
+  /**
+   * A record of one partition ends the long poll of all. With sparse input, waiting would save no
+   * work, so the others resume sooner, but with no more requests than one for each reader.
+   */
+  private long selectIntervalNanos(int readerCount) {
+    if (broker.measureBytesPerSecond() > readerCount * SPARSE_BYTES_PER_SECOND) {
+      return INTERVAL_NANOS;
+    }
+    int roundCount = Math.min(readerCount, MAX_PARTITION_READ_COUNT / readerCount);
+    return INTERVAL_NANOS / Math.max(1, Math.min(roundCount, MAX_ROUNDS_PER_INTERVAL));
   }
 
   private boolean maybeSendRequest(List<PendingFetch> pending) {

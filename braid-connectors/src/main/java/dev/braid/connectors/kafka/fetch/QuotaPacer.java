@@ -41,7 +41,7 @@ final class QuotaPacer {
   /** Counts the response to a fetch of any class that was sent at {@code requestMillis}. */
   void recordResponse(long sizeBytes, long requestMillis, long nowMillis) {
     receivedBytes.record(WINDOW, (double) sizeBytes, nowMillis);
-    double costSeconds = Math.min(sizeBytes / computeBytesPerSecond(), WINDOW_SECONDS);
+    double costSeconds = Math.min(sizeBytes / computePace(), WINDOW_SECONDS);
     pacedSeconds += costSeconds;
     nextRequestMillis =
         Math.min(
@@ -52,14 +52,19 @@ final class QuotaPacer {
   void recordThrottle(long nowMillis) {
     if (nowMillis >= nextReductionMillis) {
       nextReductionMillis = nowMillis + WINDOW_MILLIS;
-      baseBytesPerSecond = REDUCTION_FACTOR * receivedBytes.measure(WINDOW, nowMillis);
+      baseBytesPerSecond = REDUCTION_FACTOR * measureBytesPerSecond(nowMillis);
       pacedSeconds = 0;
     }
   }
 
+  /** Returns the rate of received records, averaged over the window. */
+  double measureBytesPerSecond(long nowMillis) {
+    return receivedBytes.measure(WINDOW, nowMillis);
+  }
+
   /** Returns how long the next backlog fetch must at least wait, or 0. */
   long computeDelayMillis(long nowMillis) {
-    if (receivedBytes.measure(WINDOW, nowMillis) > RATE_TOLERANCE * computeBytesPerSecond()) {
+    if (measureBytesPerSecond(nowMillis) > RATE_TOLERANCE * computePace()) {
       return 1000 / REQUESTS_PER_SECOND;
     }
     return (long) Math.max(0, nextRequestMillis - nowMillis);
@@ -70,12 +75,13 @@ final class QuotaPacer {
    */
   int limitRequestBytes(long maxBytes) {
     return FetchBudget.clampBytes(
-        Math.min(maxBytes, (long) (computeBytesPerSecond() / REQUESTS_PER_SECOND)),
+        Math.min(maxBytes, (long) (computePace() / REQUESTS_PER_SECOND)),
         FetchBudget.MIN_REQUEST_BYTES,
         FetchBudget.MAX_REQUEST_BYTES);
   }
 
-  private double computeBytesPerSecond() {
+  /** Returns the permitted rate in bytes per second. */
+  private double computePace() {
     return (baseBytesPerSecond + STEP_BYTES_PER_SECOND * (1 + pacedSeconds))
         * Math.pow(2, Math.pow(pacedSeconds / DOUBLING_SECONDS, 2));
   }
