@@ -30,11 +30,8 @@ directions with the stock clients.
 
 ## Details
 
-- **A connection for each request in flight.** A broker serves one request of a connection at a time, so a shared
-  connection would put a backfill behind a 500 ms long poll.
-- **A fetch for each partition.** One fetch for all of a worker's partitions on a broker would mean fewer requests, but
-  a reader that opens or resumes would have to wait for it. Readers without a backlog fetch at the same multiples of
-  20 ms instead, which bounds the rate and shares the thread wake-ups.
+- **A connection and a fetch for each partition** was the first design, so that no reader waited for another's long poll.
+  It failed with many partitions, and [shared fetches](shared-fetches.md) replaced it.
 - **Decoding on the event loop.** The client thread verifies checksums and batch headers. The reader's thread
   decompresses and indexes, so read-ahead stays compressed and that work scales with the loops.
 - **Retry delays grow with the time already spent,** from 1 ms. `InitProducerId` answers `CONCURRENT_TRANSACTIONS`

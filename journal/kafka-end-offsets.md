@@ -27,7 +27,7 @@ These come from reading Kafka 4.4's `Partition`, `KafkaApis`, `BrokerMetadataPub
 
 ## The check
 
-The client reads the offsets from leader `L` with its epoch `e`. Then it sends `Metadata` to every replica, `L`
+The client reads the offsets from leader `L` with its epoch `e`. Then it sends `DescribeTopicPartitions` to every replica, `L`
 included. A broker publishes new metadata to its cache before it changes a partition's role, so a replica that reports
 an epoch of at most `e` has neither led nor followed in a later one. Let `m` be `min.insync.replicas`, capped at the
 number of replicas. If no replica reports a later epoch, either condition is enough:
@@ -41,7 +41,7 @@ With three replicas and `m = 2`, the first condition needs the leader and the qu
 costs nothing. The second exists for Kafka's default of `m = 1`, where the first would need every replica, and one dead
 broker would block recoveries.
 
-The leader's own `Metadata` answer comes after its offsets, and carries the topic id. That excludes offsets of a
+The leader's own description comes after its offsets, and carries the topic id. That excludes offsets of a
 recreated topic, since `ListOffsets` names the topic.
 
 ## Wrong guesses
@@ -63,9 +63,17 @@ recreated topic, since `ListOffsets` names the topic.
 
 ## Cost
 
-A batch costs three `ListOffsets` for each leader, and one `Metadata` for each replica, in four round trips. A source's
-first request is sent at once. Later ones share a batch, at most one every 100 ms for a worker and topic. `Metadata`
-describes all partitions of the topic, so its size matters with 1,000 partitions; that was not measured.
-`OffsetsForLeaderEpoch` would be smaller, but carries neither the topic id nor the partition count.
+A batch costs three `ListOffsets` for each leader, and then descriptions from each replica, in four round trips. A source's
+first request is sent at once. Later ones share a batch, at most one every 100 ms for a worker and topic.
+
+The first version sent `Metadata`, which describes the whole topic, so the bytes grew with the square of the partition count.
+`DescribeTopicPartitions` reads the same cache of the broker, but takes a range. Each replica now describes the worker's
+own partitions, and the range after the last known partition, which reveals added ones. With 200 partitions and one replica,
+a source's request fell from 5,856 bytes to under 1,000. Readers ask for `Metadata` only at the start, after a failure,
+and every 5 minutes.
+
+`OffsetsForLeaderEpoch` would need fewer requests, but would weaken the check. It carries no topic id, partition count,
+replica list or in-sync set. And `ReplicaManager` answers `NOT_LEADER_OR_FOLLOWER` both for a follower in the expected epoch
+and for a broker that no longer hosts the partition.
 
 In the test above, `requestOffsets` fails while the deposed leader is alone, and returns 20 once the others resume.
