@@ -43,6 +43,9 @@ final class ConnectEnvelope {
     }
     schemaField.markMissing();
     String reason = scanner.scanRecord(bytes, recordStart, start, end);
+    if (schemaField.isMissing()) {
+      return reason;
+    }
     JsonType schemaType = schemaField.getJsonType();
     return reason == null && (schemaType == JsonType.OBJECT || schemaType == JsonType.NULL)
         ? scanIfEnvelope(bytes, start, end)

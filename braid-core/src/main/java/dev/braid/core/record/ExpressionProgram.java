@@ -6,6 +6,7 @@ import dev.braid.core.plan.ComparisonOperator;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.Operation;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionProgram {
   private final Map<Expression, Node> nodes = new HashMap<>();
   private final List<Node> failedNodes = new ArrayList<>();
-  private final List<Runnable> steps = new ArrayList<>();
+  private Runnable[] steps = new Runnable[8];
+  private int stepCount;
 
   private final Function<Expression, @Nullable Value> inputFinder;
   private final InputRules rules;
@@ -75,8 +77,8 @@ final class ExpressionProgram {
     while (!failedNodes.isEmpty()) {
       failedNodes.remove(failedNodes.size() - 1).value.failure = null;
     }
-    for (int index = 0; index < steps.size(); index++) {
-      steps.get(index).run();
+    for (int index = 0; index < stepCount; index++) {
+      steps[index].run();
     }
     return !failedNodes.isEmpty();
   }
@@ -95,7 +97,8 @@ final class ExpressionProgram {
       node.value.setNumber(number.value());
     } else if (!(expression instanceof Expression.NullLiteral)) {
       Value[] values = Arrays.stream(operands).map(operand -> operand.value).toArray(Value[]::new);
-      steps.add(compileStep(expression, values, node));
+      steps = ObjectArrays.grow(steps, stepCount + 1);
+      steps[stepCount++] = compileStep(expression, values, node);
     }
     return node;
   }

@@ -9,10 +9,11 @@ final class Field {
   /** An integer with this many characters fits in 64 bits. */
   private static final int MAX_SAFE_INTEGER_LENGTH = 18;
 
-  // The values of presence. Storing an enum would run the garbage collector's write barrier.
-  private static final byte ABSENT = 0;
-  private static final byte EXACT_NAME = 1;
-  private static final byte INEXACT_NAME = 2;
+  private static final JsonType[] JSON_TYPES = JsonType.values();
+  private static final int MISSING = JsonType.MISSING.ordinal();
+  private static final int INTEGER = JsonType.INTEGER.ordinal();
+  private static final int INEXACT_NAME_BIT = 1 << 8;
+  private static final int NO_TYPE = -1;
 
   /** The column, or the first one inside an enclosing object. */
   final SourceColumn column;
@@ -28,13 +29,17 @@ final class Field {
    */
   final Value value = new Value();
 
-  /** The JSON type that always fits the column and needs no conversion, if there is one. */
-  private final JsonType nativeType;
+  /**
+   * The ordinal of the JSON type that fits the column without a conversion, or NO_TYPE. An integer
+   * needs none while the column is unused.
+   */
+  private int nativeType;
 
   private boolean isUsed;
   private @Nullable Field parent;
-  private byte presence = ABSENT;
-  private JsonType jsonType = JsonType.MISSING;
+
+  /** The ordinal of a {@link JsonType}, plus a flag. An enum would cost a write barrier. */
+  private int state = MISSING;
 
   Field(SourceColumn column) {
     this(column, column.listFieldNames().size() - 1, null);
@@ -46,33 +51,29 @@ final class Field {
     this.members = members;
     this.nativeType =
         switch (column.type()) {
-          case VARCHAR -> JsonType.STRING;
-          case BOOLEAN -> JsonType.BOOLEAN;
-          case BIGINT, TIMESTAMP -> JsonType.INTEGER;
-          default -> JsonType.MISSING;
+          case VARCHAR -> JsonType.STRING.ordinal();
+          case BOOLEAN -> JsonType.BOOLEAN.ordinal();
+          case BIGINT, TIMESTAMP -> INTEGER;
+          default -> NO_TYPE;
         };
     this.name = column.listFieldNames().get(level).getBytes(StandardCharsets.UTF_8);
   }
 
   JsonType getJsonType() {
-    return presence != ABSENT ? jsonType : JsonType.MISSING;
+    return JSON_TYPES[state & ~INEXACT_NAME_BIT];
   }
 
   void setJsonType(JsonType type) {
-    presence = EXACT_NAME;
-    // Avoids the write barrier, as in Value.setText.
-    if (jsonType != type) {
-      jsonType = type;
-    }
+    state = type.ordinal();
   }
 
   /** Declares that the member whose value was just stored has its name in another letter case. */
   void markInexactName() {
-    presence = INEXACT_NAME;
+    state |= INEXACT_NAME_BIT;
   }
 
   boolean hasExactName() {
-    return presence == EXACT_NAME;
+    return state != MISSING && (state & INEXACT_NAME_BIT) == 0;
   }
 
   void setParent(Field enclosingField) {
@@ -101,16 +102,20 @@ final class Field {
   /** Declares that an expression reads the column, so that validating it is not enough. */
   void markUsed() {
     isUsed = true;
+    nativeType = nativeType == INTEGER ? NO_TYPE : nativeType;
   }
 
   /** Returns whether the scanner has left nothing to validate or to convert. */
   boolean isFinal() {
-    return presence != ABSENT
-        && jsonType == nativeType
-        && (nativeType != JsonType.INTEGER || (!isUsed && value.length <= MAX_SAFE_INTEGER_LENGTH));
+    return (state & ~INEXACT_NAME_BIT) == nativeType
+        && (nativeType != INTEGER || value.length <= MAX_SAFE_INTEGER_LENGTH);
+  }
+
+  boolean isMissing() {
+    return state == MISSING;
   }
 
   void markMissing() {
-    presence = ABSENT;
+    state = MISSING;
   }
 }

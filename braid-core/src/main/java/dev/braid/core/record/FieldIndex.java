@@ -81,7 +81,7 @@ final class FieldIndex {
   /** Returns whether the current record has a declared field at this level. */
   boolean hasPresentField() {
     for (Field field : fields) {
-      if (field.getJsonType() != JsonType.MISSING) {
+      if (!field.isMissing()) {
         return true;
       }
     }

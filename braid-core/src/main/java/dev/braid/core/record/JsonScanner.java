@@ -50,13 +50,16 @@ final class JsonScanner {
     reason = null;
     strings.clear();
     topLevelFields.markMissing();
-    boolean hasMark = bytes[offset] != '{' && startsWith(bytes, offset, BYTE_ORDER_MARK);
-    int position = skipWhitespace(bytes, offset + (hasMark ? BYTE_ORDER_MARK.length : 0));
-    if (peekByte(bytes, position) != '{') {
-      return "the record is not a JSON object";
+    int position = offset;
+    if (bytes[offset] != '{') {
+      boolean hasMark = startsWith(bytes, offset, BYTE_ORDER_MARK);
+      position = skipWhitespace(bytes, offset + (hasMark ? BYTE_ORDER_MARK.length : 0));
+      if (peekByte(bytes, position) != '{') {
+        return "the record is not a JSON object";
+      }
     }
     position = scanDeclaredObject(bytes, position, depth, topLevelFields);
-    if (position != FAILED && skipWhitespace(bytes, position) != end) {
+    if (position != end && position != FAILED && skipWhitespace(bytes, position) != end) {
       failAt(position, "more content after the JSON object");
     }
     return reason;
@@ -68,6 +71,8 @@ final class JsonScanner {
     for (MemberPrediction member = fields.getFirstMember(); ; member = member.getNext()) {
       if (member.matchesExactName(bytes, position, end)) {
         position = scanValue(bytes, position + member.getPrefixLength(), depth, member.getField());
+      } else if (peekByte(bytes, position) == '}') {
+        return position + 1;
       } else {
         int next = skipWhitespace(bytes, position);
         if (peekByte(bytes, next) == '}') {

@@ -48,6 +48,16 @@ final class JsonText {
    * minus sign and ASCII digits, within 64 bits.
    */
   static boolean parseInteger(Value value) {
+    long word = ByteWords.readWord(value.bytes, value.offset);
+    if (value.length > 0 && countLeadingDigits(word) >= value.length) {
+      value.number = combineDigits(word, value.length);
+      return true;
+    }
+    return parseAnyInteger(value);
+  }
+
+  /** Like {@link #parseInteger}, which itself handles only one to eight digits without a sign. */
+  private static boolean parseAnyInteger(Value value) {
     byte[] text = value.bytes;
     int end = value.offset + value.length;
     boolean isNegative = value.length > 0 && text[value.offset] == '-';

@@ -60,33 +60,20 @@ public final class RecordEvaluator {
       rejectingViews = allViews;
       return reason;
     }
-    rejectingViews = 0;
     if (program.evaluateExpressions() || decoder.hasInvalidValue()) {
-      reason = checkFailures();
+      return evaluateAfterFailure(deltas);
     }
-    long rejecting = rejectingViews;
-    for (int index = 0; index < views.length; index++) {
-      String failure = (rejecting >>> index & 1) == 0 ? views[index].prepareKey() : null;
-      if (failure != null) {
-        rejecting |= 1L << index;
-        reason = reason == null ? failure : reason;
+    for (ViewEvaluator view : views) {
+      if (view.prepareKey() != null) {
+        return evaluateAfterFailure(deltas);
       }
     }
-    if (reason != null) {
-      rejectingViews = decoder.rejectsPerView() ? rejecting : allViews;
-      if (rejectingViews == allViews) {
-        return reason;
-      }
+    rejectingViews = 0;
+    evaluateDeltas();
+    for (ViewEvaluator view : views) {
+      view.emitDelta(deltas);
     }
-    for (DeltaEvaluator delta : deltaEvaluators) {
-      delta.evaluateDelta();
-    }
-    for (int index = 0; index < views.length; index++) {
-      if ((rejecting >>> index & 1) == 0) {
-        views[index].emitDelta(deltas);
-      }
-    }
-    return reason;
+    return null;
   }
 
   /**
@@ -109,16 +96,44 @@ public final class RecordEvaluator {
     return decoder.hasField(column);
   }
 
-  /** Marks the views that need a failed value, and returns the first one's reason, or null. */
-  private @Nullable String checkFailures() {
+  /** Finds the views that a failure concerns. It is separate so that other records pay nothing. */
+  private @Nullable String evaluateAfterFailure(DeltaConsumer deltas) {
     String reason = null;
-    for (int index = 0; index < failureChecks.length; index++) {
+    rejectingViews = 0;
+    for (int index = 0; index < views.length; index++) {
       String failure = failureChecks[index].findFailure();
       if (failure != null) {
         rejectingViews |= 1L << index;
-        reason = reason == null ? failure : reason;
+        reason = reason != null ? reason : failure;
+      }
+    }
+    for (int index = 0; index < views.length; index++) {
+      String failure = isRejecting(index) ? null : views[index].prepareKey();
+      if (failure != null) {
+        rejectingViews |= 1L << index;
+        reason = reason != null ? reason : failure;
+      }
+    }
+    if (reason != null && !decoder.rejectsPerView()) {
+      rejectingViews = allViews;
+      return reason;
+    }
+    evaluateDeltas();
+    for (int index = 0; index < views.length; index++) {
+      if (!isRejecting(index)) {
+        views[index].emitDelta(deltas);
       }
     }
     return reason;
+  }
+
+  private boolean isRejecting(int view) {
+    return (rejectingViews & (1L << view)) != 0;
+  }
+
+  private void evaluateDeltas() {
+    for (DeltaEvaluator delta : deltaEvaluators) {
+      delta.evaluateDelta();
+    }
   }
 }
