@@ -4,6 +4,11 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Decoding
 
+- The job's `rejected_count` and `unmatched_count` omit what only views of a later update have counted, because their sources read the
+  topic separately. `view_rejections` and `added_views` have those records.
+- A stored job keeps the rows that the earlier rules misread, such as windows in 1970. Only a new view reads those records again.
+- `CAST(n AS TIMESTAMP)` takes every number as milliseconds. Only a `TIMESTAMP` column detects the unit.
+
 ## Input rules and hot keys
 
 - If the object store fails between an upgrade and the write of a source's rule switch, that source waits at its proposed offset until

@@ -57,7 +57,10 @@ public final class RunCommand implements Callable<Integer> {
       evaluateInput(run);
       run.printResults(output, command.commandLine().getErr());
       if (run.hasRejectedEverything()) {
-        throw new CommandException("every record of the input " + inputPath + " was rejected");
+        throw new CommandException(
+            "every record of the input "
+                + inputPath
+                + " was rejected; each line must hold one JSON object that fits the source, and end in LF or CRLF");
       }
     } catch (PermanentFailureException failure) {
       throw new CommandException(String.valueOf(failure.getMessage()), failure);

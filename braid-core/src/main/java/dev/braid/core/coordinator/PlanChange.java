@@ -108,7 +108,7 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
     if (!addsViews && !source.equals(stored)) {
       throw createRefusal(
           job,
-          "new source columns, start_from and strict_types would apply only to views that are added with them");
+          "new source columns, start_from, strict_types and timestamp_unit would apply only to views that are added with them");
     }
   }
 
