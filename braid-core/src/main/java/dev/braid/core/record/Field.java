@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** A declared column's field in the current record, or an object that encloses such fields. */
+@SuppressWarnings("EnumOrdinal") // No ordinal leaves this class or is stored.
 final class Field {
   /** An integer with this many characters fits in 64 bits. */
   private static final int MAX_SAFE_INTEGER_LENGTH = 18;
