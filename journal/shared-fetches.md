@@ -67,3 +67,7 @@ These were measured on the connector alone, against the commit before the change
 
 The last two rows are a loss, probably because three requests in flight hide less of a busy broker's delay than sixteen.
 It is about 1% of an event's [whole cost](cost-per-event.md).
+
+In `bin/braid-benchmark throughput`, with 2 workers and 10M events, the difference was within the noise. Warm jobs read 0.86M
+and 1.44M events/s before, and 1.07M and 1.35M now. With one partition, four warm jobs read 1.00M to 1.29M before, and 1.01M to 1.26M
+now. The freshness benchmark saturated the three cores with both versions, so it gave no comparison.
