@@ -49,6 +49,14 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Kafka input
 
+- The fetch budget can be exceeded by one Kafka batch for each request in flight, and by one record for each reader. Hundreds of paused
+  sources with records of 1 MB can therefore still exhaust a small heap. Scans of result topics do not draw on that budget.
+- The connector alone reads a backlog of 16 partitions from one local broker [about a third slower](shared-fetches.md) than with a
+  connection for each partition.
+- A worker with a sink still requests the whole result topic's metadata every 2 s. A worker with a source does so for the input topic while
+  one of its replicas is unreachable.
+- Pacing under a `consumer_byte_rate` quota is untested with several workers that share the quota.
+
 ## Memory
 
 - A worker of 256 MiB with 40 tasks and keys of 16 KiB runs out of heap.
