@@ -11,6 +11,7 @@ import dev.braid.core.coordinator.Recovery;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import java.util.ArrayList;
@@ -67,6 +68,29 @@ class SinkScheduleTest {
 
     job.restartTasks(job.owner);
     scan.releaseItems();
+    job.simulation.runFor(3 * SECOND);
+
+    job.assertConverges();
+  }
+
+  @Test
+  void replayedRowsKeepTheirScanOffsetAfterTheFirstFrameIsConfirmed() {
+    ScriptedJob job = new ScriptedJob(options -> options.maxFrameBytes = 1);
+    var checkpoints = job.holdStoreRequests(job.owner, "put", ".checkpoint");
+    job.produceColdEvents(0, 100);
+    job.simulation.runFor(3 * SECOND);
+    var scan = job.holdKafkaRequests(job.sink, "scan");
+    job.restartTasks(job.owner);
+    checkpoints.dropItems();
+    job.runUntilRunning(job.owner);
+    job.simulation.runFor(100 * MILLISECOND);
+    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    scan.releaseItems();
+    job.simulation.runFor(SECOND);
+
+    job.restartTasks(job.sink);
+    assertThat(job.getMetric(job.owner, TaskMetric.UNCONFIRMED_ROWS)).isGreaterThan(1);
+    frames.releaseItems();
     job.simulation.runFor(3 * SECOND);
 
     job.assertConverges();

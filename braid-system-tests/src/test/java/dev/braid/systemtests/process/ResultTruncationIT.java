@@ -6,6 +6,7 @@ import dev.braid.cli.Json;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.NodeRole;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +93,11 @@ class ResultTruncationIT {
     braid.runCommand("submit", job + ".sql").expectSuccess();
 
     waitUntilTopicIsExact();
+    URI worker = URI.create(CLUSTER.readManifest().listNodes(NodeRole.WORKER).get(0).url());
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.getMetrics(worker))
+                .containsPattern("braid_task_result_losses_total\\{.*" + job + ".*} [1-9]"));
   }
 
   private static List<String> listKeys(String prefix, int keyCount) {
