@@ -134,8 +134,13 @@ final class SinkOutput implements UnconfirmedRows.Table {
     int edge = findEdge(key, offset, length);
     if (spillingEdges.get(edge)) {
       spilledRows.spillRow(edge, key, offset, length);
-    } else {
-      rows.addRow(edge, row);
+      return;
+    }
+    rows.addRow(edge, row);
+    // Many frames can arrive between two steps, so the limits are also checked at each doubling.
+    int rowCount = rows.countRows(edge);
+    if (rowCount >= context.getSettings().spillRowCount() && Integer.bitCount(rowCount) == 1) {
+      spillingEdges.set(edge, isQueueFull(edge) || store.isFull());
     }
   }
 
