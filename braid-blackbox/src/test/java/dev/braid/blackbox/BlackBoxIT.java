@@ -28,10 +28,10 @@ class BlackBoxIT {
           FaultKind.PAUSE_WORKER,
           FaultKind.SPLIT_CLUSTER);
 
-  /** P3 and P4 are only printed, because a slow machine delays events and lets leases lapse. */
+  /** P3 is only printed, because it limits delays, which a slow machine exceeds. */
   @Test
-  void resultsStayExactUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-      throws Exception {
+  void resultsStayExactAndRecoveryStaysLocalUnderFaults(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     Report report =
         LocalRun.executeRun(
             "short run",
@@ -46,5 +46,8 @@ class BlackBoxIT {
             run -> RandomFaults.injectEachFault(run.getInjector(), FAULTS, SEED));
     System.out.print(report.formatText());
     assertThat(report.isSafe()).as("%s%s", report.formatText(), directory).isTrue();
+    assertThat(report.recoveryFindings().getViolatedRules())
+        .as("%s%s", report.formatText(), directory)
+        .isEmpty();
   }
 }

@@ -14,9 +14,11 @@ import java.util.stream.Stream;
  * The findings of all checkers.
  *
  * @param safetyFindings those that hold on a machine of any speed
- * @param timingFindings those that an overloaded machine can fail, by delays or by lapsed leases
+ * @param isolationFindings those of P3, which an overloaded machine can fail by delays
+ * @param recoveryFindings those of P4, which an overloaded machine can fail by lapsed leases
  */
-public record Report(List<Findings> safetyFindings, List<Findings> timingFindings) {
+public record Report(
+    List<Findings> safetyFindings, Findings isolationFindings, Findings recoveryFindings) {
   /** {@code clockError} is the largest difference of a worker's wall clock from the recorder's. */
   public static Report checkHistory(History history, Duration clockError) {
     Collection<KeyHistory> keys = KeyHistory.groupByKey(history);
@@ -41,9 +43,8 @@ public record Report(List<Findings> safetyFindings, List<Findings> timingFinding
         .forEach(safetyFindings::addAll);
     return new Report(
         safetyFindings,
-        List.of(
-            new IsolationChecker(history, windows, clockTolerance).checkKeys(keys),
-            LocalRecoveryChecker.checkHistory(history, windows)));
+        new IsolationChecker(history, windows, clockTolerance).checkKeys(keys),
+        LocalRecoveryChecker.checkHistory(history, windows));
   }
 
   /** An added view or sink must end with the same rows as the main view, by the same rules. */
@@ -62,7 +63,9 @@ public record Report(List<Findings> safetyFindings, List<Findings> timingFinding
 
   public Report addSafetyFindings(Findings findings) {
     return new Report(
-        Stream.concat(safetyFindings.stream(), Stream.of(findings)).toList(), timingFindings);
+        Stream.concat(safetyFindings.stream(), Stream.of(findings)).toList(),
+        isolationFindings,
+        recoveryFindings);
   }
 
   public boolean isSafe() {
@@ -74,12 +77,15 @@ public record Report(List<Findings> safetyFindings, List<Findings> timingFinding
     if (!isSafe()) {
       return 1;
     }
-    return timingFindings.stream().allMatch(Findings::hasPassed) ? 0 : 3;
+    return isolationFindings.hasPassed() && recoveryFindings.hasPassed() ? 0 : 3;
+  }
+
+  List<Findings> listFindings() {
+    return Stream.concat(safetyFindings.stream(), Stream.of(isolationFindings, recoveryFindings))
+        .toList();
   }
 
   public String formatText() {
-    return Stream.concat(safetyFindings.stream(), timingFindings.stream())
-        .map(Findings::formatText)
-        .collect(Collectors.joining());
+    return listFindings().stream().map(Findings::formatText).collect(Collectors.joining());
   }
 }

@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A correct history of one key, which a test then alters. Times are in seconds.
@@ -182,7 +181,7 @@ final class HistoryFixture {
   /** Returns the rules that any checker finds violated. */
   List<String> findViolatedRules() {
     Report report = checkHistory();
-    return Stream.concat(report.safetyFindings().stream(), report.timingFindings().stream())
+    return report.listFindings().stream()
         .flatMap(findings -> findings.getViolatedRules().stream())
         .toList();
   }
