@@ -26,8 +26,7 @@ hot windows stay in memory. We preferred that to a result that depends on timing
 
 A partition's time is the median of its last 5 records, decoded a second time after each fetch, so the decoding loop is
 untouched. It only rises: with 10% very late events, the current median of one of 1,000 partitions would nearly always be
-low. A wholly idle topic goes on at the speed of the monotonic clock. Standing still would never expire its last
-windows, and jumping to the wall clock would expire a loaded data set at once.
+low. While the whole input is silent it stands still: see [silent-input.md](silent-input.md).
 
 ## Why expiry has three steps
 

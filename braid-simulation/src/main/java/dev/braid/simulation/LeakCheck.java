@@ -52,20 +52,11 @@ final class LeakCheck {
     simulation.getContext().coverage().countPath("buffers emptied");
   }
 
-  /** Gives every partition the current time, and runs until all windows up to now have expired. */
+  /** Runs until all windows up to now have expired, which takes events with later times. */
   void runUntilWindowsExpire(WindowShape window) {
-    EventProducer producer = simulation.getProducer();
-    for (int partition = 0; partition < simulation.getKafka().getInputLogs().size(); partition++) {
-      String name = "last-" + partition;
-      List<KeyHistory> keys =
-          IntStream.range(0, topology.plan().views().size())
-              .mapToObj(view -> producer.getEventKey(view, name))
-              .toList();
-      for (int index = 0; index < 5; index++) {
-        producer.produceEvent(partition, keys, false);
-      }
-    }
     long endMillis = simulation.getContext().getWallMillis() + window.getSizeMillis();
+    // The horizon moves in steps of up to a slide and a part of the retention.
+    advanceEventTime(endMillis + window.getSizeMillis() + 2 * window.retentionMillis());
     simulation.getCluster().listWorkers().stream()
         .map(worker -> worker.getProcess().getClock())
         .forEach(clock -> clock.shiftWallClock(Math.max(0, -clock.getWallErrorMillis())));
@@ -79,6 +70,20 @@ final class LeakCheck {
       }
     }
     simulation.getContext().coverage().countPath("all windows expired");
+  }
+
+  private void advanceEventTime(long timeMillis) {
+    EventProducer producer = simulation.getProducer();
+    for (int partition = 0; partition < simulation.getKafka().getInputLogs().size(); partition++) {
+      String name = "last-" + partition;
+      List<KeyHistory> keys =
+          IntStream.range(0, topology.plan().views().size())
+              .mapToObj(view -> producer.getEventKey(view, name))
+              .toList();
+      for (int index = 0; index < 5; index++) {
+        producer.produceEvent(partition, keys, false, timeMillis);
+      }
+    }
   }
 
   void deleteJob() {

@@ -156,6 +156,32 @@ class ExpiryScheduleTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void silenceOfTheWholeInputExpiresNothing(boolean restartsCluster) {
+    produceHotWindow();
+    if (restartsCluster) {
+      job.faults.crashCluster();
+      job.assertConverges();
+    }
+    job.simulation.runFor(4 * 60 * SECOND);
+    produceEvents(0, 70, OLD_MILLIS);
+
+    assertWindowIsLiveThenExpiresWhole();
+  }
+
+  @Test
+  void silenceOfTheWholeInputDoesNotMakeTheSlowestPartitionIdle() {
+    produceEvents(0, 5, OLD_MILLIS);
+    runAtTime(NEW_MILLIS, SECOND, 1);
+    job.simulation.runFor(60 * SECOND);
+    runAtTime(NEW_MILLIS, 1, 1);
+    job.simulation.runFor(60 * SECOND);
+    produceEvents(0, 5, OLD_MILLIS);
+
+    assertWindowIsLiveThenExpiresWhole();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 10})
   void oneBadTimestampExpiresNothing(int precedingEventCount) {
     produceEvents(0, precedingEventCount, OLD_MILLIS);
@@ -207,9 +233,14 @@ class ExpiryScheduleTest {
   }
 
   @Test
-  void idleTopicExpiresItsWindowsAfterARestartAndEveryCopyOfThemIsDeleted() {
+  void windowsThatTheLastEventsHavePassedExpireAfterARestartAndEveryCopyIsDeleted() {
     produceHotWindow();
-    assertThat(countObjectsWithKey()).isPositive();
+    assertThat(listObjectsWithKey()).isNotEmpty();
+    // A run is rewritten once half of it has expired, so only one row stays live.
+    List<KeyHistory> liveKeys = List.of(job.simulation.getProducer().getEventKey(0, "live"));
+    for (int index = 0; index < 6; index++) {
+      job.simulation.getProducer().produceEvent(index % 2, liveKeys, false, NEW_MILLIS);
+    }
     job.faults.crashCluster();
     job.assertConverges();
 
@@ -219,7 +250,7 @@ class ExpiryScheduleTest {
     assertThat(job.getMetric(job.owner, TaskMetric.SPLIT_ROWS)).isZero();
     assertThat(job.partials)
         .allMatch(partial -> job.getMetric(partial, TaskMetric.SPLIT_ROWS) == 0);
-    assertThat(countObjectsWithKey()).isZero();
+    assertThat(listObjectsWithKey()).isEmpty();
     job.assertConverges();
   }
 
@@ -333,12 +364,16 @@ class ExpiryScheduleTest {
     assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isZero();
   }
 
-  private long countObjectsWithKey() {
+  private List<String> listObjectsWithKey() {
     SimulatedBucket bucket = job.simulation.getBucket();
     return bucket.listObjects("jobs/").stream()
-        .map(object -> bucket.findObject(object.name()).orElseThrow().content())
+        .map(object -> object.name())
         .filter(
-            content -> new String(content, StandardCharsets.ISO_8859_1).contains(job.key.getName()))
-        .count();
+            name ->
+                new String(
+                        bucket.findObject(name).orElseThrow().content(),
+                        StandardCharsets.ISO_8859_1)
+                    .contains(job.key.getName()))
+        .toList();
   }
 }

@@ -82,6 +82,9 @@ final class WindowExpiry {
   private Capture durable;
   private long nextAttemptNanos;
 
+  /** When the durable seal last rose, or had no window to pass. */
+  private long lastAdvanceNanos;
+
   WindowExpiry(
       TaskContext context,
       TaskStore store,
@@ -204,6 +207,9 @@ final class WindowExpiry {
       sealedMillis = Math.max(sealedMillis, durable.announcedMillis());
       expiredCount.finishReplay();
     }
+    if (!isAdvancing(computeBoundMillis())) {
+      lastAdvanceNanos = nowNanos;
+    }
     if (horizonMillis < durable.sealedMillis() && nowNanos >= nextAttemptNanos) {
       nextAttemptNanos = nowNanos + context.getSettings().progressIntervalNanos();
       long limitMillis =
@@ -222,9 +228,11 @@ final class WindowExpiry {
       return isWithheldRowNeeded ? Checkpointer.Urgency.IMMEDIATE : Checkpointer.Urgency.BY_VOLUME;
     }
     long boundMillis = computeBoundMillis();
-    boolean isAdvancing =
-        owner.isPublishing() && chooseAnnouncement(boundMillis) > durable.sealedMillis();
-    boolean isOverdue = boundMillis - durable.sealedMillis() - window.slideMillis() > maxLagMillis;
+    boolean isAdvancing = isAdvancing(boundMillis);
+    // The bound stands still while the input is silent, so the lag is measured on both clocks.
+    boolean isOverdue =
+        boundMillis - durable.sealedMillis() - window.slideMillis() > maxLagMillis
+            || TimeUnit.NANOSECONDS.toMillis(context.getNanos() - lastAdvanceNanos) > maxLagMillis;
     if ((isAdvancing && isOverdue)
         || expiredCount.getProvisionalCount() > durable.provisionalCount()) {
       return Checkpointer.Urgency.BY_VOLUME;
@@ -245,6 +253,9 @@ final class WindowExpiry {
 
   void handleConfirmation() {
     if (confirmed != null) {
+      if (confirmed.sealedMillis() > durable.sealedMillis()) {
+        lastAdvanceNanos = context.getNanos();
+      }
       durable = confirmed;
       withheldMillis = Horizon.NO_TIME;
     }
@@ -262,6 +273,10 @@ final class WindowExpiry {
     expiredCount
         .computeTotal(durable.provisionalCount())
         .ifPresent(total -> statistics.values().put(TaskMetric.EXPIRED_EVENTS, total));
+  }
+
+  private boolean isAdvancing(long boundMillis) {
+    return owner.isPublishing() && chooseAnnouncement(boundMillis) > durable.sealedMillis();
   }
 
   /** Returns the time that the horizon must not pass. */

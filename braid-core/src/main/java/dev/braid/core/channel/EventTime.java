@@ -4,7 +4,9 @@ package dev.braid.core.channel;
  * How far the records of one partition have advanced in one view's event time.
  *
  * @param millis {@link dev.braid.state.Horizon#NO_TIME} while unknown
- * @param isIdle the partition has had no record for the idle timeout, and {@code millis} includes
- *     the time since its last one
+ * @param lastOffset the offset of the last record with a valid time, or {@link #NO_OFFSET} if this
+ *     epoch of the source has read none. A change tells that the partition has received records.
  */
-public record EventTime(long millis, boolean isIdle) {}
+public record EventTime(long millis, long lastOffset) {
+  public static final long NO_OFFSET = -1;
+}

@@ -53,7 +53,7 @@ public record SourceProgress(
         (view, time) -> {
           writer.writeString(view);
           writer.writeSignedVarLong(time.millis());
-          writer.writeBoolean(time.isIdle());
+          writer.writeSignedVarLong(time.lastOffset());
         });
     return writer.toByteArray();
   }
@@ -65,7 +65,8 @@ public record SourceProgress(
     Map<String, EventTime> times = new LinkedHashMap<>();
     while (reader.hasRemaining()) {
       times.put(
-          reader.readString(), new EventTime(reader.readSignedVarLong(), reader.readBoolean()));
+          reader.readString(),
+          new EventTime(reader.readSignedVarLong(), reader.readSignedVarLong()));
     }
     return Collections.unmodifiableMap(times);
   }

@@ -98,7 +98,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     this.inputProgress =
         view.findExpiringWindow().isEmpty()
             ? null
-            : new InputProgress(context.getSettings().statusIntervalNanos() / 2);
+            : new InputProgress(
+                context.getSettings().statusIntervalNanos() / 2,
+                context.getSettings().getIdleTimeoutNanos());
     this.cursors = new Cursors(metadata, Checkpointer.getMetadataVersion(store));
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
     handlePlacement();

@@ -13,18 +13,34 @@ import java.util.stream.IntStream;
  * <p>It is computed in rounds, each of which needs a new report from every source, so a source that
  * is down stops it. It is the lower result of the last two rounds, so a partition whose idleness
  * has just ended has the time to say so.
+ *
+ * <p>A partition is idle once it has had no record in a number of rounds in which other partitions
+ * had some. A round without any record does not count, so silence of the whole input makes no
+ * partition idle, and leaves the event time unchanged.
  */
 final class InputProgress {
   private final long roundNanos;
+  private final long idleRoundCount;
   private final BitSet reportedPartitions = new BitSet();
-  private final BitSet idlePartitions = new BitSet();
+
+  /** The partitions that have received records in the current round. */
+  private final BitSet activePartitions = new BitSet();
+
+  /** By partition, the value of {@link #activeRoundCount} after its last round with a record. */
+  private long[] lastActiveRounds = new long[0];
+
+  /** The number of rounds in which any partition received records. */
+  private long activeRoundCount;
+
+  private long[] lastOffsets = new long[0];
   private long[] eventMillis = new long[0];
   private long roundEndNanos;
   private long lastRoundMillis = Horizon.NO_TIME;
   private long progressMillis = Horizon.NO_TIME;
 
-  InputProgress(long roundNanos) {
+  InputProgress(long roundNanos, long idleTimeoutNanos) {
     this.roundNanos = roundNanos;
+    idleRoundCount = idleTimeoutNanos / roundNanos;
   }
 
   long getMillis() {
@@ -38,12 +54,16 @@ final class InputProgress {
    */
   void recordReport(int partition, EventTime time, long[] completeThroughMillis, long nowNanos) {
     if (eventMillis.length < completeThroughMillis.length) {
-      eventMillis = Arrays.copyOf(eventMillis, completeThroughMillis.length);
+      addPartitions(completeThroughMillis.length);
     }
     eventMillis[partition] = time.millis();
-    idlePartitions.set(partition, time.isIdle());
+    if (time.lastOffset() != EventTime.NO_OFFSET && time.lastOffset() != lastOffsets[partition]) {
+      lastOffsets[partition] = time.lastOffset();
+      activePartitions.set(partition);
+    }
     reportedPartitions.set(partition);
     if (nowNanos >= roundEndNanos && reportedPartitions.nextClearBit(0) == eventMillis.length) {
+      countActiveRound();
       long roundMillis =
           Arrays.stream(completeThroughMillis).reduce(computeEventMillis(), Math::min);
       progressMillis = Math.min(roundMillis, lastRoundMillis);
@@ -53,12 +73,30 @@ final class InputProgress {
     }
   }
 
-  /** Returns the time of the slowest partition that is not idle, or else that of the latest. */
+  private void addPartitions(int partitionCount) {
+    int previousCount = eventMillis.length;
+    eventMillis = Arrays.copyOf(eventMillis, partitionCount);
+    lastOffsets = Arrays.copyOf(lastOffsets, partitionCount);
+    lastActiveRounds = Arrays.copyOf(lastActiveRounds, partitionCount);
+    Arrays.fill(lastOffsets, previousCount, partitionCount, EventTime.NO_OFFSET);
+    Arrays.fill(lastActiveRounds, previousCount, partitionCount, activeRoundCount);
+  }
+
+  private void countActiveRound() {
+    if (!activePartitions.isEmpty()) {
+      activeRoundCount++;
+      activePartitions.stream()
+          .forEach(partition -> lastActiveRounds[partition] = activeRoundCount);
+      activePartitions.clear();
+    }
+  }
+
+  /** Returns the time of the slowest partition that is not idle. The last active one never is. */
   private long computeEventMillis() {
     return IntStream.range(0, eventMillis.length)
-        .filter(partition -> !idlePartitions.get(partition))
+        .filter(partition -> activeRoundCount - lastActiveRounds[partition] < idleRoundCount)
         .mapToLong(partition -> eventMillis[partition])
         .min()
-        .orElseGet(() -> Arrays.stream(eventMillis).max().orElseThrow());
+        .orElseThrow();
   }
 }

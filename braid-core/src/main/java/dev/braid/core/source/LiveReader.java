@@ -87,7 +87,7 @@ final class LiveReader {
     long previousRecordCount = batch.getRecordCount();
     batch.addRecords(records, Math.min(cutOffset, limit));
     recordCount += batch.getRecordCount() - previousRecordCount;
-    clocks.observeRecords(window, position, batch.getPosition(), nowNanos);
+    clocks.observeRecords(window, position, batch.getPosition());
     if (batch.getPosition() == cutOffset || batch.isFull(limits.maxBatchDeltas())) {
       flushBatch(nowNanos);
     }
@@ -139,7 +139,7 @@ final class LiveReader {
     long position = getPosition();
     int blockSize = context.getTopology().hotKeyPolicy().blockSize();
     chunk.batches().forEach(sender::sendBatch);
-    clocks.observeRecords(window, position, sender.getEndOffset(), nowNanos);
+    clocks.observeRecords(window, position, sender.getEndOffset());
     observer.appendBlocks(
         chunk.observer(), position / blockSize, sender.getEndOffset() / blockSize);
     if (builder != null) {

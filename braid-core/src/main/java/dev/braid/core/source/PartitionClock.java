@@ -16,7 +16,6 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The event time of one partition in one view (R13). It is the highest median that the times of its
@@ -34,16 +33,14 @@ final class PartitionClock {
   private final LongArrayList sample;
 
   private long timeMillis;
-  private long lastRecordNanos;
+  private long lastOffset = EventTime.NO_OFFSET;
 
-  PartitionClock(
-      SourcePlan source, WindowPlan window, Optional<ByteReader> metadata, long nowNanos) {
+  PartitionClock(SourcePlan source, WindowPlan window, Optional<ByteReader> metadata) {
     for (InputRules rules : InputRules.values()) {
       decoders.put(rules, new EventTimeDecoder(source, window, rules));
     }
     timeMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
     sample = new LongArrayList(metadata.map(ByteReader::readSizedWords).orElse(new long[0]));
-    lastRecordNanos = nowNanos;
   }
 
   void captureMetadata(ByteWriter metadata) {
@@ -52,8 +49,7 @@ final class PartitionClock {
   }
 
   /** Takes the last times among the offsets {@code [fromOffset, toOffset)} of {@code records}. */
-  void observeRecords(
-      RecordBatch records, PartitionRules rules, long fromOffset, long toOffset, long nowNanos) {
+  void observeRecords(RecordBatch records, PartitionRules rules, long fromOffset, long toOffset) {
     int previousSize = sample.size();
     int firstIndex = records.findIndex(fromOffset);
     for (int index = records.findIndex(toOffset) - 1;
@@ -67,8 +63,10 @@ final class PartitionClock {
               records.valueStarts()[index],
               records.valueLengths()[index]);
       if (millis != Horizon.NO_TIME) {
+        if (sample.size() == previousSize) {
+          lastOffset = records.offsets()[index];
+        }
         sample.add(previousSize, millis);
-        lastRecordNanos = nowNanos;
       }
     }
     sample.removeElements(0, Math.max(0, sample.size() - SAMPLE_SIZE));
@@ -86,17 +84,8 @@ final class PartitionClock {
     return timeMillis;
   }
 
-  /**
-   * Describes the partition as it was at {@code markNanos}, when its time was {@code markMillis}.
-   * The source must have read every record that was acknowledged by then.
-   */
-  EventTime describeTime(long markMillis, long markNanos, long idleTimeoutNanos) {
-    long idleNanos = markNanos - lastRecordNanos;
-    boolean isIdle = idleNanos >= idleTimeoutNanos;
-    return new EventTime(
-        isIdle && markMillis != Horizon.NO_TIME
-            ? markMillis + TimeUnit.NANOSECONDS.toMillis(idleNanos)
-            : markMillis,
-        isIdle);
+  /** Returns the {@link EventTime#lastOffset}. */
+  long getLastOffset() {
+    return lastOffset;
   }
 }

@@ -20,18 +20,16 @@ final class PartitionClocks {
   private final TaskContext context;
   private final List<String> viewNames = new ArrayList<>(0);
   private final List<PartitionClock> clocks = new ArrayList<>(0);
-  private final long idleTimeoutNanos;
 
   PartitionClocks(TaskContext context, Optional<ByteReader> metadata) {
     this.context = context;
     JobPlan plan = context.getTopology().plan();
-    idleTimeoutNanos = context.getSettings().getIdleTimeoutNanos();
     for (ViewPlan view : plan.views()) {
       view.findExpiringWindow()
           .ifPresent(
               window -> {
                 viewNames.add(view.name());
-                clocks.add(new PartitionClock(plan.source(), window, metadata, context.getNanos()));
+                clocks.add(new PartitionClock(plan.source(), window, metadata));
               });
     }
   }
@@ -41,14 +39,14 @@ final class PartitionClocks {
   }
 
   /** Takes the offsets {@code [fromOffset, toOffset)}, which the source has just read. */
-  void observeRecords(RecordWindow records, long fromOffset, long toOffset, long nowNanos) {
+  void observeRecords(RecordWindow records, long fromOffset, long toOffset) {
     if (clocks.isEmpty()) {
       return;
     }
     long firstOffset = Math.max(fromOffset, toOffset - PartitionClock.SEARCHED_OFFSET_COUNT);
     PartitionRules rules = PartitionRules.of(context.getTopology(), context.getId().index());
     for (RecordBatch batch : records.listBatches(firstOffset, toOffset)) {
-      clocks.forEach(clock -> clock.observeRecords(batch, rules, firstOffset, toOffset, nowNanos));
+      clocks.forEach(clock -> clock.observeRecords(batch, rules, firstOffset, toOffset));
     }
   }
 
@@ -65,9 +63,7 @@ final class PartitionClocks {
     for (int index = 0; index < mark.eventMillis().length; index++) {
       times.put(
           viewNames.get(index),
-          clocks
-              .get(index)
-              .describeTime(mark.eventMillis()[index], mark.nanos(), idleTimeoutNanos));
+          new EventTime(mark.eventMillis()[index], clocks.get(index).getLastOffset()));
     }
     return times;
   }
