@@ -43,6 +43,27 @@ rebuild the limit is unknown, and the sink's memory is not bounded in this way.
 - The command line parsed JSON numbers as doubles, so `braid get` lost digits of a large `DECIMAL`. That was found by reading.
 - With the handover, a task whose store was still loading got the new sink but not its mark, and crashed. It now restarts at once.
 
+## Sinks of views with a retention
+
+With one task of another view held for 45 s, 1,501 rows never reached an added sink. There were four causes.
+
+| Cause | Fix |
+| --- | --- |
+| An owner went on expiring until its handover. | Its horizon stops as soon as it knows of the sink. |
+| The handover waited for every task of the job. | It waits for the owner's sources and partial tasks, which its barrier needs. |
+| The fill left out sealed windows, although they could still be read. | It starts at the restored horizon. After a crash it may thus write the last row of a window that had expired before the update, which harms nobody. |
+| The update succeeded before the owners knew of it. | Task reports carry the number of known sinks. The reply waits for them, and for the fence of revoked owners. |
+
+Stopping the seal instead of the horizon would have kept the old fill. But the reply would then have waited until the sealed windows had
+expired, and so for the object store and the other sinks. It was not built.
+
+A restarted owner answers `unavailable` for sealed windows, since its predecessor may have reported them as expired. The fill holds the
+horizon back, so that would have lasted for the whole fill, and blocked exports too. A checkpoint therefore stores the highest horizon that
+its epoch can reach: normally the seal, and the horizon itself once that has stopped. After a crash the pause remains.
+
+The simulation had excused every expired window that a late sink lacked. It now excuses only one whose retention had ended before the reply,
+and that no later read has found live. It also exempted these owners from P3 and P4 for the whole run, and now does so only for one handover.
+
 ## Times
 
 [docs/performance.md](../docs/performance.md#job-changes-and-exports) has them. The worst gap is the export: at 93,000 rows

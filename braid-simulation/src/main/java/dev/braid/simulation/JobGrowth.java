@@ -29,6 +29,7 @@ final class JobGrowth {
   private final JobPlan plan;
   private final JobPlan initialPlan;
   private boolean injectsFaults = true;
+  private boolean isUpdated;
 
   JobGrowth(Simulation simulation) {
     this.simulation = simulation;
@@ -42,6 +43,7 @@ final class JobGrowth {
             .takeWhile(sink -> sink.view() < viewCount)
             .toList();
     initialPlan = new JobPlan(plan.source(), plan.views().subList(0, viewCount), sinks);
+    isUpdated = !addsViews() && sinks.size() == plan.sinks().size();
   }
 
   JobPlan getInitialPlan() {
@@ -58,24 +60,21 @@ final class JobGrowth {
         simulation.getCheckers().recordLateSink(sink);
       }
     }
-    // P3 and P4 cover all other tasks.
-    listAffectedTasks().forEach(simulation.getCheckers().getScope()::addTask);
+    // P3 and P4 cover all existing tasks, except for the handover of an owner that gains a sink.
+    List<TaskId> existingTasks = simulation.getTopology().listTasks();
+    listAffectedTasks().stream()
+        .filter(task -> !existingTasks.contains(task))
+        .forEach(simulation.getCheckers().getScope()::addTask);
     context.scheduler().schedule(random.nextLong(8 * SECOND), this::requestUpdate);
   }
 
   void runUntilUpdated() {
     injectsFaults = false;
-    simulation.runUntil("the job is updated", this::isUpdated);
-  }
-
-  private boolean isUpdated() {
-    JobPlan stored = simulation.getTopology().plan();
-    return stored.views().size() == plan.views().size()
-        && stored.sinks().size() == plan.sinks().size();
+    simulation.runUntil("the job is updated", () -> isUpdated);
   }
 
   private void requestUpdate() {
-    if (isUpdated()) {
+    if (isUpdated) {
       return;
     }
     JobUpdate update = createUpdate();
@@ -105,6 +104,11 @@ final class JobGrowth {
   }
 
   private void handleUpdate(JobTopology job) {
+    if (isUpdated) {
+      return;
+    }
+    isUpdated = true;
+    simulation.getCheckers().recordUpdateSuccess();
     context.trace().recordEvent("operator", "update succeeded");
     context.coverage().countPath("view added", job.addedGroups().size());
     context

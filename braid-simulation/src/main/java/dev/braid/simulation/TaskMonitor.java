@@ -153,6 +153,7 @@ public final class TaskMonitor implements TaskObserver {
       simulation.getCheckers().getTaskFailure().checkReport(taskName, report, isSuperseded);
     }
     simulation.getCheckers().getFencing().checkReport(storagePrefix, loop, report);
+    simulation.getCheckers().getScope().recordReport(report, context.getNanos());
     registry.handleTaskReport(loop, report);
   }
 

@@ -4,12 +4,10 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.base.runtime.Callback;
-import dev.braid.core.coordinator.JobSubmission;
-import dev.braid.core.coordinator.JobUpdate;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.storage.SimulatedBucket;
@@ -154,30 +152,34 @@ class RepairScheduleTest {
     job.simulation.getCheckers().recordLateSink(0);
     // The added sink has the old topic's id, so its fill cannot pass the first page.
     Damage.RECREATE_RESULT_TOPICS.inject(job.simulation, job.simulation.getContext().random());
-    JobSubmission whole = job.simulation.createSubmission(job.simulation.getPlan());
-    JobUpdate update =
-        new JobUpdate(
-            job.simulation.getTopology(),
-            whole.plan(),
-            whole.input().startOffsets(),
-            Map.of(whole.plan().sinks().get(0).name(), whole.results().get(0)));
-    job.simulation
-        .getCluster()
-        .listCoordinators()
-        .get(0)
-        .callCoordinator(
-            coordinator ->
-                coordinator.updateJob(
-                    update,
-                    Callback.of(
-                        updated -> {},
-                        failure -> {
-                          throw new AssertionError(failure);
-                        })));
+    job.addSink();
 
     startRepairing(false);
     job.runUntilEpoch(job.sink, 2);
 
+    job.assertConverges();
+  }
+
+  @Test
+  void topicThatIsReplacedWhileTheFillWaitsGetsEachRowOnce() {
+    job = new ScriptedJob(options -> options.startsWithoutSink = true);
+    job.produceColdEvents(1, 200);
+    splitKeyAndCheckpoint();
+    job.simulation.getCheckers().getScope().removeBound();
+    job.addSink();
+    job.runUntilEpoch(job.owner, 2);
+    var checkpoints = job.holdStoreRequests(job.owner, "put", ".checkpoint");
+    job.simulation.runFor(2 * SECOND);
+
+    Damage.RECREATE_RESULT_TOPICS.inject(job.simulation, job.simulation.getContext().random());
+    job.produceColdEvents(1, 20);
+    startRepairing(false);
+    job.runUntilEpoch(job.sink, 2);
+    job.simulation.runFor(10 * SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.FILLING_SINKS)).isOne();
+    checkpoints.releaseItems();
+
+    job.simulation.runFor(5 * SECOND);
     job.assertConverges();
   }
 

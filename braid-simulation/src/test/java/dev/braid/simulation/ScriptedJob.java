@@ -4,6 +4,7 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.PacketFormat;
@@ -11,8 +12,11 @@ import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.MessageCodec;
 import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.coordinator.JobSubmission;
+import dev.braid.core.coordinator.JobUpdate;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.HotKeyPolicy;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -39,6 +43,8 @@ import dev.braid.state.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -168,6 +174,30 @@ final class ScriptedJob {
     while (readKey(getLoop(owner)).row().version() < key.getEvents().size()) {
       assertThat(getNanos()).as("time until the key is current").isLessThan(deadlineNanos);
     }
+  }
+
+  /** Requests the update that adds the sink. The result tells whether that has succeeded. */
+  BooleanSupplier addSink() {
+    JobSubmission whole = simulation.createSubmission(simulation.getPlan());
+    JobUpdate update =
+        new JobUpdate(
+            simulation.getTopology(),
+            whole.plan(),
+            whole.input().startOffsets(),
+            Map.of(whole.plan().sinks().get(0).name(), whole.results().get(0)));
+    List<JobTopology> replies = new ArrayList<>();
+    Callback<JobTopology> callback =
+        Callback.of(
+            replies::add,
+            failure -> {
+              throw new AssertionError(failure);
+            });
+    simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(coordinator -> coordinator.updateJob(update, callback));
+    return () -> !replies.isEmpty();
   }
 
   /** Restarts the tasks together, and returns once each has a new epoch. */

@@ -4,19 +4,14 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
-import dev.braid.core.coordinator.JobUpdate;
 import dev.braid.core.coordinator.Recovery;
-import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
-import dev.braid.core.plan.JobPlan;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A row reaches the result topic once, although its owner or sink fails on the way (R10). */
@@ -131,7 +126,7 @@ class SinkScheduleTest {
     grown.faults.restartTask(grown.partials.get(0), 6 * SECOND);
     grown.runWithLoad(SECOND);
 
-    addSink(simulation);
+    grown.addSink();
     grown.runWithLoad(4 * SECOND);
     assertThat(simulation.getTopology().results()).hasSize(1);
     assertThat(grown.getEpoch(grown.owner)).isEqualTo(1);
@@ -151,7 +146,7 @@ class SinkScheduleTest {
   void ownerThatCrashesBeforeItsFillIsStoredRepeatsNoRow() {
     ScriptedJob grown = new ScriptedJob(options -> options.startsWithoutSink = true);
     grown.runWithLoad(2 * SECOND);
-    addSink(grown.simulation);
+    grown.addSink();
     grown.runUntilEpoch(grown.owner, 2);
     var checkpoints = grown.holdStoreRequests(grown.owner, "put", ".checkpoint");
     grown.runUntilHeld(checkpoints);
@@ -162,17 +157,5 @@ class SinkScheduleTest {
     checkpoints.releaseItems();
 
     grown.assertConverges();
-  }
-
-  private static void addSink(Simulation simulation) {
-    JobPlan plan = simulation.getPlan();
-    ResultTopic topic = simulation.createSubmission(plan).results().get(0);
-    JobUpdate update =
-        new JobUpdate(simulation.getTopology(), plan, List.of(), Map.of("results0", topic));
-    simulation
-        .getCluster()
-        .listCoordinators()
-        .get(0)
-        .callCoordinator(node -> node.updateJob(update, Callback.of(stored -> {}, failure -> {})));
   }
 }

@@ -196,6 +196,12 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   }
 
   @Override
+  public boolean lacksSinkOutput() {
+    return OwnedRowLayout.listSinks(context.getTopology().plan(), context.getId().stage()).length
+        > outputs.length;
+  }
+
+  @Override
   public long findFirstUnconfirmedTime(KeyTime keyTime) {
     return Arrays.stream(outputs)
         .mapToLong(output -> output.findFirstUnconfirmedTime(keyTime))

@@ -33,10 +33,7 @@ final class SinkFill {
   /** The rows of the last page, pinned until they are loaded. */
   private final IntArrayList loadingRows = new IntArrayList(0);
 
-  /**
-   * Windows up to this end were sealed before the sink was added, and may have been reported as
-   * expired.
-   */
+  /** Windows up to this end had expired before the owner knew of the sink. */
   private final long omittedEndMillis;
 
   private final long restoredLimit;
@@ -64,7 +61,7 @@ final class SinkFill {
     omittedEndMillis =
         expiry == null
             ? Horizon.NO_TIME
-            : metadata.map(ByteReader::readLong).orElse(expiry.getRestoredSealedMillis());
+            : metadata.map(ByteReader::readLong).orElse(expiry.getHorizonMillis());
     // A corrupt newer checkpoint, or one that a rebuild has dropped, may have held any limit.
     boolean isNewest =
         store.getRestoredCheckpoint().map(RestoredCheckpoint::isNewest).orElse(false);

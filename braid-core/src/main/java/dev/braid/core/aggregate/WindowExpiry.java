@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  *       reads answer expired, and the owner and its partial tasks discard the rows.
  * </ol>
  *
- * See journal/windows.md.
+ * <p>The horizon stops once the view has a sink that this epoch does not feed, so the next epoch
+ * still has the rows for it. See journal/windows.md and specs/expiry.pml.
  */
 final class WindowExpiry {
   /**
@@ -44,12 +45,18 @@ final class WindowExpiry {
   /** Expiry uses the task's ordinary checkpoints until it lags by this part of the retention. */
   private static final int MAX_LAG_DIVISOR = 4;
 
+  /** The first version of the checkpoint metadata that bounds the horizon of its epoch. */
+  private static final int MAX_HORIZON_VERSION = 3;
+
   /** What the expiry needs to know of its task. */
   interface Owner {
     boolean isPublishing();
 
     /** Returns the progress of the delta edges, or {@link Horizon#NO_TIME}. */
     long getInputProgressMillis();
+
+    /** Returns whether the view has gained a sink that only a later epoch can feed. */
+    boolean lacksSinkOutput();
 
     /** Returns a time that no key precedes whose current row a sink has yet to confirm. */
     long findFirstUnconfirmedTime(KeyTime keyTime);
@@ -66,6 +73,10 @@ final class WindowExpiry {
   private final ExpiredEventCount expiredCount;
   private final long[] partialProgressMillis;
   private final long restoredSealedMillis;
+
+  /** No earlier epoch has had a higher horizon. */
+  private final long restoredMaxHorizonMillis;
+
   private final long maxLagMillis;
   private long announcedMillis;
   private long sealedMillis;
@@ -104,6 +115,11 @@ final class WindowExpiry {
     horizonMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
     expiredCount = new ExpiredEventCount(fanOut, metadata);
     restoredSealedMillis = sealedMillis;
+    restoredMaxHorizonMillis =
+        metadata
+            .filter(unused -> Checkpointer.getMetadataVersion(store) >= MAX_HORIZON_VERSION)
+            .map(ByteReader::readSignedVarLong)
+            .orElse(sealedMillis);
     withheldMillis = announcedMillis;
     durable = new Capture(horizonMillis, horizonMillis, 0);
     partialProgressMillis = new long[fanOut];
@@ -150,11 +166,7 @@ final class WindowExpiry {
 
   /** Returns whether {@link #findRefusal} finds no window unavailable. */
   boolean isSettled() {
-    return !hasWithheldWindows() && horizonMillis >= restoredSealedMillis;
-  }
-
-  long getRestoredSealedMillis() {
-    return restoredSealedMillis;
+    return !hasWithheldWindows() && horizonMillis >= restoredMaxHorizonMillis;
   }
 
   long getEndMillis(byte[] key) {
@@ -167,7 +179,7 @@ final class WindowExpiry {
       return ReadResult.EXPIRED;
     }
     // A predecessor may have answered that a sealed window has expired.
-    boolean mayHaveExpired = windowEnd.getTime(key, 0, key.length) <= restoredSealedMillis;
+    boolean mayHaveExpired = windowEnd.getTime(key, 0, key.length) <= restoredMaxHorizonMillis;
     return checkWithheld(key, 0, key.length) || mayHaveExpired ? ReadResult.UNAVAILABLE : null;
   }
 
@@ -214,7 +226,9 @@ final class WindowExpiry {
       nextAttemptNanos = nowNanos + context.getSettings().progressIntervalNanos();
       long limitMillis =
           Math.min(durable.sealedMillis(), owner.findFirstUnconfirmedTime(windowEnd) - 1);
-      raiseHorizon(window.findLatestStart(limitMillis));
+      if (!owner.lacksSinkOutput()) {
+        raiseHorizon(window.findLatestStart(limitMillis));
+      }
     }
     // A manifest that is being written must reference every row above the horizon in its metadata.
     if (unconfirmed == null) {
@@ -249,6 +263,9 @@ final class WindowExpiry {
     metadata.writeSignedVarLong(sealedMillis);
     metadata.writeSignedVarLong(horizonMillis);
     expiredCount.captureMetadata(metadata);
+    // With a horizon that has stopped, the successor can serve sealed windows during its fill.
+    metadata.writeSignedVarLong(
+        owner.lacksSinkOutput() ? Math.max(horizonMillis, restoredMaxHorizonMillis) : sealedMillis);
   }
 
   void handleConfirmation() {

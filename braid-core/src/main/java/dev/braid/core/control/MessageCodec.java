@@ -229,6 +229,8 @@ public final class MessageCodec {
       report.diagnosis().writeTo(writer);
     }
     FieldCodec.writeEnum(writer, report.finalCheckpoint());
+    writer.writeVarLong(report.knownSinkCount());
+    writer.writeBoolean(report.needsHandover());
   }
 
   private static TaskReport readReport(ByteReader reader) {
@@ -244,7 +246,9 @@ public final class MessageCodec {
         reader.readVarLong(),
         reader.readBoolean() ? reader.readString() : null,
         state == TaskState.FAILED ? Diagnosis.readFrom(reader) : Diagnosis.EXTERNAL,
-        FieldCodec.readEnum(reader, FinalCheckpoint.class));
+        FieldCodec.readEnum(reader, FinalCheckpoint.class),
+        reader.readVarInt(),
+        reader.readBoolean());
   }
 
   private static void writeCrash(ByteWriter writer, CrashReport report) {

@@ -220,7 +220,7 @@ public final class Coordinator {
   }
 
   public void updateJob(JobUpdate update, Callback<JobTopology> callback) {
-    addOperation(new UpdateOperation(update, peers), callback);
+    addOperation(new UpdateOperation(update, peers, reports), callback);
   }
 
   /**

@@ -42,6 +42,7 @@ final class MovePlanner {
   private final FailureDetector detector;
   private final ReportTable reports;
   private final PreloadTable preloads;
+  private final AddedSinkPlanner addedSinks;
   private final long delayNanos;
   private final SettlingTimer membershipTimer;
   private final SettlingTimer revocationTimer;
@@ -61,6 +62,7 @@ final class MovePlanner {
     this.detector = detector;
     this.reports = reports;
     this.preloads = preloads;
+    addedSinks = new AddedSinkPlanner(detector, reports);
     delayNanos = TimeUnit.MILLISECONDS.toNanos(settings.rebalanceDelayMillis());
     membershipTimer = new SettlingTimer(clock, delayNanos);
     revocationTimer = new SettlingTimer(clock, delayNanos);
@@ -88,7 +90,7 @@ final class MovePlanner {
     }
     ClusterState state = draft.getState();
     List<JobState> jobs = state.getJobs().stream().filter(JobState::isRunning).toList();
-    planHandoversInPlace(draft, state, jobs);
+    addedSinks.planHandovers(draft, jobs);
     if (!draft.isEmpty()) {
       return;
     }
@@ -135,30 +137,6 @@ final class MovePlanner {
     for (TaskPlacement move : ready) {
       if (move.task().kind() == first.kind() && move.task().stage() == first.stage()) {
         draft.putTask(move.withSuccessor(Objects.requireNonNull(move.successor()).startHandover()));
-      }
-    }
-  }
-
-  /**
-   * Restarts the owners of a view that has gained a sink, once they can pass their barrier (P3).
-   */
-  private void planHandoversInPlace(StateDraft draft, ClusterState state, List<JobState> jobs) {
-    List<TaskPlacement> requests = reports.listHandoverRequests(state);
-    for (JobState job : jobs) {
-      // A draining worker's tasks get their next epoch elsewhere.
-      List<TaskPlacement> owners =
-          requests.stream()
-              .filter(owner -> owner.jobId() == job.getId())
-              .filter(
-                  owner -> !Objects.requireNonNull(state.findSession(owner.session())).isDraining())
-              .limit(MAX_DRAIN_MOVES)
-              .toList();
-      if (!owners.isEmpty() && !job.hasMoves() && isSteady(job)) {
-        owners.forEach(
-            owner ->
-                draft.putTask(
-                    owner.withSuccessor(
-                        new Successor(owner.session(), owner.loop(), Successor.Phase.HANDOVER))));
       }
     }
   }

@@ -2,7 +2,6 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage.TaskReports;
-import dev.braid.core.host.TaskHost;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.placement.ClusterState;
@@ -103,6 +102,17 @@ final class ReportTable {
         .toList();
   }
 
+  /** Returns whether an epoch of the task may still run that does not know of {@code sink}. */
+  boolean mayRunWithoutSink(TaskPlacement placement, int sink) {
+    if (!placement.isFenced()) {
+      return true;
+    }
+    TaskReport report = findReport(placement);
+    return report == null
+        ? placement.isAssigned()
+        : !hasStopped(report) && report.knownSinkCount() <= sink;
+  }
+
   private @Nullable Entry findEntry(TaskPlacement placement) {
     Entry entry = entries.get(placement.getKey());
     return entry != null && placement.isAssigned() && entry.report().epoch() == placement.epoch()
@@ -114,8 +124,7 @@ final class ReportTable {
     long key = TaskPlacement.packKey(report.jobId(), report.task());
     Entry previous = entries.get(key);
     String cause = report.cause();
-    boolean hasStopped = isEndReport(report) || report.state() == TaskState.HELD;
-    long stopNanos = hasStopped ? clock.getNanos() : Clock.NEVER;
+    long stopNanos = hasStopped(report) ? clock.getNanos() : Clock.NEVER;
     if (previous != null) {
       boolean isSameEpoch = report.epoch() == previous.report().epoch();
       if (isSameEpoch
@@ -127,7 +136,7 @@ final class ReportTable {
       stopNanos = isSameEpoch ? Math.min(stopNanos, previous.stopNanos()) : stopNanos;
     }
     entries.put(key, new Entry(report, sequence, cause, stopNanos));
-    if (TaskHost.ADDED_SINK_CAUSE.equals(report.cause())) {
+    if (report.needsHandover()) {
       handoverKeys.add(key);
     } else {
       handoverKeys.remove(key);
@@ -135,6 +144,10 @@ final class ReportTable {
     if (isEndReport(report)) {
       endReports.put(key, report);
     }
+  }
+
+  private static boolean hasStopped(TaskReport report) {
+    return isEndReport(report) || report.state() == TaskState.HELD;
   }
 
   private static boolean isEndReport(TaskReport report) {

@@ -1,10 +1,13 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
+import dev.braid.core.plan.JobPlan;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class UpdateOperation implements Operation<JobTopology> {
   private final JobUpdate update;
   private final PeerTracker peers;
+  private final ReportTable reports;
   private long storedVersion = Long.MAX_VALUE;
 
-  UpdateOperation(JobUpdate update, PeerTracker peers) {
+  UpdateOperation(JobUpdate update, PeerTracker peers, ReportTable reports) {
+    this.reports = reports;
     this.peers = peers;
     this.update = update;
   }
@@ -39,7 +44,9 @@ final class UpdateOperation implements Operation<JobTopology> {
     if (change.isEmpty() && KafkaAddresses.haveSameAddresses(moved, job.getTopology())) {
       // A worker answers 404 for a view that a majority of the coordinators does not know.
       storedVersion = Math.min(storedVersion, state.getVersion());
-      return peers.isKnownToMajority(storedVersion, state) ? job.getTopology() : null;
+      return peers.isKnownToMajority(storedVersion, state) && areAddedSinksKnown(job)
+          ? job.getTopology()
+          : null;
     }
     JobTopology updated = change.applyTo(moved, update);
     try {
@@ -51,5 +58,27 @@ final class UpdateOperation implements Operation<JobTopology> {
     SubmitOperation.checkResultTopics(state, updated);
     draft.putJob(JobDefinition.of(updated, JobDefinition.Phase.RUNNING));
     return null;
+  }
+
+  /**
+   * An owner that does not know of an added sink expires windows without writing them to it (R13).
+   * So the update succeeds only once no such owner can run.
+   */
+  private boolean areAddedSinksKnown(JobState job) {
+    JobPlan plan = job.getTopology().plan();
+    for (int sink = 0; sink < plan.sinks().size(); sink++) {
+      int view = plan.sinks().get(sink).view();
+      if (!plan.sinks().get(sink).addedLater()
+          || plan.views().get(view).findExpiringWindow().isEmpty()) {
+        continue;
+      }
+      for (int index = 0; index < job.getTopology().parallelism().aggregateCount(); index++) {
+        TaskId owner = new TaskId(TaskKind.AGGREGATE, view, index);
+        if (reports.mayRunWithoutSink(job.getPlacement(owner), sink)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 }

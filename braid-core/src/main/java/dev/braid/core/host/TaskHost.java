@@ -41,9 +41,6 @@ public final class TaskHost {
   /** The cause in the reports of a task that {@link #restartTask} ended. */
   public static final String RESTART_CAUSE = "restart requested";
 
-  /** A publishing task reports this cause to ask for a handover, after which it feeds the sink. */
-  public static final String ADDED_SINK_CAUSE = "a sink was added";
-
   private final HostEnvironment environment;
   private final Outbox outbox;
   private final LoopServices services;

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cause why the task ended, or null
  * @param diagnosis has a meaning only in the state {@link TaskState#FAILED}
+ * @param knownSinkCount the number of sinks in the task's copy of the job
+ * @param needsHandover whether the task publishes, and needs a new epoch to feed an added sink
  */
 public record TaskReport(
     int jobId,
@@ -19,7 +21,9 @@ public record TaskReport(
     long restoredBytes,
     @Nullable String cause,
     Diagnosis diagnosis,
-    FinalCheckpoint finalCheckpoint) {
+    FinalCheckpoint finalCheckpoint,
+    int knownSinkCount,
+    boolean needsHandover) {
   public TaskReport(
       int jobId,
       TaskId task,
@@ -35,6 +39,8 @@ public record TaskReport(
         restoredBytes,
         cause,
         Diagnosis.EXTERNAL,
-        FinalCheckpoint.PENDING);
+        FinalCheckpoint.PENDING,
+        0,
+        false);
   }
 }

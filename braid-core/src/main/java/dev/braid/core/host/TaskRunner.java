@@ -99,15 +99,17 @@ final class TaskRunner {
       // An epoch never continues after its final checkpoint, so its reports of that stay true.
       restart(0, "the cluster did not stop after its final checkpoints");
     }
+    boolean hasGainedSink =
+        LoadedTask.hasGainedSink(
+            assignment.task(), placement.getTopology(), newPlacement.getTopology());
     assignment = newAssignment;
     placement = newPlacement;
-    boolean hasReportedSink = needsHandover();
     handleLoadedEvent(current -> current.handlePlacement(newPlacement));
-    if (needsHandover() && !hasReportedSink) {
-      sendReport();
-    } else if (!isRestored() && loaded != null && loaded.isOutdated()) {
+    if (!isRestored() && loaded != null && loaded.isOutdated()) {
       // The task would be created with the sink, on a store that was opened without its mark.
-      restart(0, TaskHost.ADDED_SINK_CAUSE);
+      restart(0, "a sink was added");
+    } else if (hasGainedSink && state != TaskState.RESTORING && !hasEnded()) {
+      sendReport();
     }
     deadlineNanos = 0;
   }
@@ -349,9 +351,11 @@ final class TaskRunner {
                 getEpoch(),
                 state,
                 getRestoredBytes(),
-                needsHandover() ? TaskHost.ADDED_SINK_CAUSE : endCause,
+                endCause,
                 state == TaskState.FAILED ? diagnosis : Diagnosis.EXTERNAL,
-                finalCheckpoint));
+                finalCheckpoint,
+                placement.getTopology().results().size(),
+                needsHandover()));
   }
 
   private String getName() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.DecoderFuzzer;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
@@ -24,6 +25,7 @@ import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
+import dev.braid.core.task.FinalCheckpoint;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -81,7 +83,17 @@ class MessageCodecTest {
             3,
             List.of(
                 new TaskReport(1, task, 3, TaskState.FAILED, 77, "cause"),
-                new TaskReport(1, task, 4, TaskState.RUNNING, 0, null))),
+                new TaskReport(
+                    1,
+                    task,
+                    4,
+                    TaskState.RUNNING,
+                    0,
+                    null,
+                    Diagnosis.EXTERNAL,
+                    FinalCheckpoint.PENDING,
+                    2,
+                    true))),
         new ControlMessage.PartitionCount(1, 12),
         new ControlMessage.RuleSwitchRequest(new SwitchProposal(1, task, 3, 1L << 50)),
         new ControlMessage.PreloadedTasks(9, List.of(1L << 40, 3L)),

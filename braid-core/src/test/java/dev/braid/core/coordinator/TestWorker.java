@@ -134,7 +134,9 @@ final class TestWorker extends TestProcess {
             7,
             cause,
             Diagnosis.EXTERNAL,
-            FinalCheckpoint.of(task.needsFinalCheckpoint() && state == TaskState.RUNNING, true));
+            FinalCheckpoint.of(task.needsFinalCheckpoint() && state == TaskState.RUNNING, true),
+            0,
+            false);
     submitAction(0, () -> agent.handleTaskReport(report));
   }
 

@@ -18,12 +18,13 @@ public final class ExactlyOnceChecker {
   private final EventProducer producer;
   private final BitSet partitionsWithLoss = new BitSet();
   private final List<SinkPlan> sinks;
-  private final BitSet lateSinks = new BitSet();
+  private final LateSinks lateSinks;
   private final Set<KeyHistory> expiredKeys = new HashSet<>();
   private final Map<KeyHistory, DecodedRow> lastReadRows = new HashMap<>();
   private final Map<TopicKey, DecodedRow> lastResultRows = new HashMap<>();
 
-  public ExactlyOnceChecker(EventProducer producer, List<SinkPlan> sinks) {
+  ExactlyOnceChecker(EventProducer producer, List<SinkPlan> sinks, LateSinks lateSinks) {
+    this.lateSinks = lateSinks;
     this.producer = producer;
     this.sinks = sinks;
   }
@@ -62,10 +63,6 @@ public final class ExactlyOnceChecker {
     partitionsWithLoss.set(partition);
   }
 
-  void recordLateSink(int sink) {
-    lateSinks.set(sink);
-  }
-
   /** Makes {@link #findOmission} ignore the reads so far. */
   public void forgetReads() {
     lastReadRows.clear();
@@ -91,7 +88,7 @@ public final class ExactlyOnceChecker {
       }
       for (int sink = 0; sink < sinks.size(); sink++) {
         DecodedRow lastRow = lastResultRows.get(new TopicKey(sink, key));
-        if (lastRow == null && lateSinks.get(sink) && expiredKeys.contains(key)) {
+        if (lastRow == null && lateSinks.mayOmit(sink, key) && expiredKeys.contains(key)) {
           continue;
         }
         missing = findMissingEvents(lastRow, acknowledged);

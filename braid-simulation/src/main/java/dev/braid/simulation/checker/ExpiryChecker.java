@@ -12,7 +12,6 @@ import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.InputEvent;
 import dev.braid.simulation.workload.KeyHistory;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,21 +29,22 @@ public final class ExpiryChecker {
   private final SimulationContext context;
   private final EventProducer producer;
   private final List<SinkPlan> sinks;
-  private final BitSet lateSinks = new BitSet();
+  private final LateSinks lateSinks;
   private final Map<KeyHistory, Long> expiredNanos = new HashMap<>();
   private final Map<KeyHistory, Long> highestVersions = new HashMap<>();
   private final Map<TopicKey, Long> resultVersions = new HashMap<>();
   private final Map<TaskValue, Long> reportedValues = new HashMap<>();
   private boolean expectsRepairs;
 
-  public ExpiryChecker(SimulationContext context, EventProducer producer, List<SinkPlan> sinks) {
+  ExpiryChecker(
+      SimulationContext context,
+      EventProducer producer,
+      List<SinkPlan> sinks,
+      LateSinks lateSinks) {
+    this.lateSinks = lateSinks;
     this.context = context;
     this.producer = producer;
     this.sinks = sinks;
-  }
-
-  void recordLateSink(int sink) {
-    lateSinks.set(sink);
   }
 
   /** Declares that a repair may restart horizons and counts, and empty the result topics. */
@@ -64,7 +64,13 @@ public final class ExpiryChecker {
       }
       startNanos = read.requestNanos();
     } else if (observation instanceof Observation.Result result) {
-      resultVersions.put(result.getTopicKey(), result.row().version());
+      Long previousVersion = resultVersions.put(result.getTopicKey(), result.row().version());
+      if (previousVersion == null
+          && lateSinks.mayOmit(result.sink(), key)
+          && result.row().version() >= highestVersions.getOrDefault(key, 0L)) {
+        // After a crash, a fill starts at the stored horizon, which may precede the last one.
+        startNanos = Long.MIN_VALUE;
+      }
     }
     if (!expectsRepairs && expiredNanos.getOrDefault(key, Clock.NEVER) < startNanos) {
       throw new Violation(ExpiryChecker.class, observation + " follows the window's expiry");
@@ -123,7 +129,7 @@ public final class ExpiryChecker {
     }
     for (int sink = 0; sink < sinks.size() && !expectsRepairs; sink++) {
       if (sinks.get(sink).view() == key.getView()
-          && (!lateSinks.get(sink) || resultVersions.containsKey(new TopicKey(sink, key)))
+          && (!lateSinks.mayOmit(sink, key) || resultVersions.containsKey(new TopicKey(sink, key)))
           && resultVersions.getOrDefault(new TopicKey(sink, key), 0L)
               < highestVersions.getOrDefault(key, 0L)) {
         throw new Violation(
@@ -135,7 +141,7 @@ public final class ExpiryChecker {
 
   private boolean hasSink(int view) {
     return IntStream.range(0, sinks.size())
-        .anyMatch(sink -> sinks.get(sink).view() == view && !lateSinks.get(sink));
+        .anyMatch(sink -> sinks.get(sink).view() == view && !lateSinks.isLate(sink));
   }
 
   private long countUnpublishedEvents(int view) {

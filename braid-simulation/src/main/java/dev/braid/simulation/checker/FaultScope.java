@@ -1,7 +1,11 @@
 package dev.braid.simulation.checker;
 
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.TaskId;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -10,6 +14,9 @@ import java.util.Set;
  * lossy network.
  */
 public final class FaultScope {
+  private record SinkHandover(int epoch, long endNanos) {}
+
+  private final Map<TaskId, SinkHandover> sinkHandovers = new HashMap<>();
   private final Set<TaskId> tasks = new HashSet<>();
   private final Set<String> machines = new HashSet<>();
   private final Set<String> drainedMachines = new HashSet<>();
@@ -33,6 +40,33 @@ public final class FaultScope {
   public void addDrainedMachine(String machine) {
     drainedMachines.add(machine);
     onClusterFault.run();
+  }
+
+  /**
+   * Exempts an owner from P3 while it restarts to feed an added sink. Returns false if another
+   * epoch has done so already.
+   */
+  boolean startSinkHandover(TaskId owner, int epoch) {
+    return sinkHandovers
+            .computeIfAbsent(owner, unused -> new SinkHandover(epoch, Clock.NEVER))
+            .epoch()
+        == epoch;
+  }
+
+  /** Ends the exemption of an owner once its next epoch publishes. */
+  public void recordReport(TaskReport report, long nowNanos) {
+    SinkHandover handover = sinkHandovers.get(report.task());
+    if (handover != null && report.epoch() > handover.epoch() && report.state().isPublishing()) {
+      sinkHandovers.put(
+          report.task(),
+          new SinkHandover(handover.epoch(), Math.min(handover.endNanos(), nowNanos)));
+    }
+  }
+
+  /** Returns 0 before the handover of {@code owner}, and {@link Clock#NEVER} during it. */
+  long getSinkHandoverEndNanos(TaskId owner) {
+    SinkHandover handover = sinkHandovers.get(owner);
+    return handover == null ? 0 : handover.endNanos();
   }
 
   public void removeBound() {

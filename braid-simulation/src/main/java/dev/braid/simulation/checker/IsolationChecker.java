@@ -56,7 +56,8 @@ public final class IsolationChecker {
   }
 
   private void checkRead(Observation.Read read) {
-    if (scope.includesMachine(read.machine()) || read.requestNanos() < startNanos) {
+    if (scope.includesMachine(read.machine())
+        || read.requestNanos() < getStartNanos(getOwner(read.key()))) {
       return;
     }
     if (!read.isAvailable()) {
@@ -76,7 +77,9 @@ public final class IsolationChecker {
   /** Every event reaches the topic in the end, so it is enough to check the row that adds it. */
   private void checkResult(Observation.Result result) {
     KeyHistory key = result.key();
-    if (scope.includesTask(router.getSinkTask(result.sink(), key.encodeKey()))) {
+    // An added sink gets a key only when its fill has reached it.
+    if (result.sink() >= topology.results().size()
+        || scope.includesTask(router.getSinkTask(result.sink(), key.encodeKey()))) {
       return;
     }
     BitSet added = selectOffPathEvents(key, context.getNanos());
@@ -103,10 +106,14 @@ public final class IsolationChecker {
     return key.selectEvents(
         event ->
             key.isTimely(event)
-                && event.getReadableNanos() >= startNanos
+                && event.getReadableNanos() >= getStartNanos(owner)
                 && event.getReadableNanos() < readableBeforeNanos
                 && !scope.includesTask(TaskId.ofSource(event.getPartition()))
                 && !scope.includesTask(getCandidate(owner, event)));
+  }
+
+  private long getStartNanos(TaskId owner) {
+    return Math.max(startNanos, scope.getSinkHandoverEndNanos(owner));
   }
 
   private TaskId getOwner(KeyHistory key) {

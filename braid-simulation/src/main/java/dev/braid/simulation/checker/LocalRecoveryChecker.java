@@ -16,7 +16,7 @@ import java.util.Set;
 
 /**
  * P4: a task's store requests stay in its own prefix, and no task outside the {@link FaultScope}
- * gets a new epoch, except one for each planned move.
+ * gets a new epoch, except one for each planned move. An added sink permits one move of each owner.
  */
 public final class LocalRecoveryChecker {
   private final FaultScope scope;
@@ -31,8 +31,9 @@ public final class LocalRecoveryChecker {
   public void checkAssignment(JobTopology topology, WorkerLoop loop, TaskAssignment task) {
     int previousEpoch = epochs.getOrDefault(task.task(), task.epoch());
     if (task.isHandingOver()) {
-      if (!scope.permitsMoveFrom(loop.getWorker().getMachine())
-          && !hasAddedSink(topology, task.task())) {
+      boolean isSinkHandover =
+          hasAddedSink(topology, task.task()) && scope.startSinkHandover(task.task(), task.epoch());
+      if (!isSinkHandover && !scope.permitsMoveFrom(loop.getWorker().getMachine())) {
         throw new Violation(
             LocalRecoveryChecker.class,
             topology.getTaskName(task.task()) + " moves without a drain or a join");

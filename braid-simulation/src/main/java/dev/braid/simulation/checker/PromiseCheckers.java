@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class PromiseCheckers {
   private final SimulationContext context;
   private final FaultScope scope = new FaultScope();
+  private final LateSinks lateSinks = new LateSinks();
   private final ExactlyOnceChecker exactlyOnce;
   private final ForwardOnlyChecker forwardOnly;
   private final LocalRecoveryChecker localRecovery = new LocalRecoveryChecker(scope);
@@ -28,8 +29,8 @@ public final class PromiseCheckers {
       List<SinkPlan> sinks,
       LongSupplier maxWallErrorMillis) {
     this.context = context;
-    exactlyOnce = new ExactlyOnceChecker(producer, sinks);
-    expiry = new ExpiryChecker(context, producer, sinks);
+    exactlyOnce = new ExactlyOnceChecker(producer, sinks, lateSinks);
+    expiry = new ExpiryChecker(context, producer, sinks, lateSinks);
     forwardOnly = new ForwardOnlyChecker(context.scheduler());
     neverWrong = new NeverWrongChecker(context.scheduler(), maxWallErrorMillis);
   }
@@ -42,6 +43,7 @@ public final class PromiseCheckers {
 
   public void checkObservation(Observation observation) {
     context.trace().recordDetail("client", observation.row().version(), observation::toString);
+    lateSinks.recordObservation(observation);
     expiry.checkObservation(observation);
     exactlyOnce.checkObservation(observation);
     if (observation instanceof Observation.Read read && read.isExpired()) {
@@ -64,8 +66,12 @@ public final class PromiseCheckers {
    * before.
    */
   public void recordLateSink(int sink) {
-    exactlyOnce.recordLateSink(sink);
-    expiry.recordLateSink(sink);
+    lateSinks.addSink(sink);
+  }
+
+  /** Declares that the update with the late sinks has been answered with success. */
+  public void recordUpdateSuccess() {
+    lateSinks.recordUpdateSuccess(context.getNanos());
   }
 
   public FaultScope getScope() {

@@ -54,6 +54,21 @@ class RetentionIT {
     assertThat(sumResults("paused")).isEqualTo(70);
   }
 
+  @Test
+  void sinkThatIsAddedWhileAnotherViewsOwnerIsHeldGetsEveryLiveWindow() throws Exception {
+    submitJob("grown", JOB_TEXT);
+    openTopics().sendValues("grown", 0, formatEvents(0, 10));
+    openClient().restartTask("grown", "aggregate-totals-0", Duration.ofSeconds(45));
+
+    openClient().updateJob("grown", JOB_TEXT + SINK_TEXT, createParameters("grown"), null);
+    openTopics().sendValues("grown", 0, formatEvents(10, 70));
+    advanceEventTime("grown", 100);
+
+    openClient().waitUntilRunning("grown", Duration.ofMinutes(2));
+    waitUntilHorizonFollows("grown", 100);
+    assertThat(sumResults("grown")).isEqualTo(70);
+  }
+
   private static void submitJob(String job, String text) throws Exception {
     openTopics().createTopic(job, 1);
     openClient().submitJob(job, text, createParameters(job), 1);

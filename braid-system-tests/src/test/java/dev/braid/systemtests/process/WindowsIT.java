@@ -66,7 +66,9 @@ class WindowsIT {
       events.add(formatEvent("shop-" + random.nextInt(50), random.nextLong(24 * HOUR_MILLIS)));
     }
     events.addAll(Collections.nCopies(10, formatEvent("a/b", 23 * HOUR_MILLIS)));
-    openTopics().sendValues("events", 0, events);
+    // An empty partition would hold the horizon back for as long as the input is silent.
+    openTopics().sendValues("events", 0, events.subList(0, EVENT_COUNT - 5));
+    openTopics().sendValues("events", 1, events.subList(EVENT_COUNT - 5, EVENT_COUNT));
     BraidScript braid = CLUSTER.getScript();
     Files.writeString(braid.directory().resolve("hours.sql"), JOB_TEXT);
     Files.write(braid.directory().resolve("events.jsonl"), events);

@@ -1,0 +1,167 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.read.ReadResult;
+import dev.braid.simulation.checker.Observation;
+import dev.braid.simulation.runtime.Interceptor;
+import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.SimulatedNetwork;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.simulation.workload.WindowShape;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sink that an update adds gets every window that had not expired at the reply (R10, R13). */
+class AddedSinkScheduleTest {
+  private static final long MINUTE_MILLIS = 60_000;
+  private static final long WINDOW_MILLIS =
+      SimulationContext.START_WALL_MILLIS - 120 * MINUTE_MILLIS;
+
+  private final ScriptedJob job =
+      new ScriptedJob(
+          options -> {
+            options.startsWithoutSink = true;
+            options.window = new WindowShape(MINUTE_MILLIS, 1, MINUTE_MILLIS);
+            options.windowStartMillis = WINDOW_MILLIS;
+          });
+
+  @BeforeEach
+  void produceWindow() {
+    produceEvents(job.key, WINDOW_MILLIS);
+    job.simulation.runFor(SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ownerThatWaitsForItsHandoverExpiresNothing(boolean crashesOwner) {
+    var stateWrites = sealWindowBeforeHandover();
+    assertThat(readWindow().result().status()).isEqualTo(ReadResult.Status.OK);
+
+    if (crashesOwner) {
+      job.faults.restartTask(job.owner, 0);
+    }
+    stateWrites.releaseItems();
+
+    assertWindowExpiresAfterDelivery();
+  }
+
+  @Test
+  void sealedWindowStaysReadableDuringTheFill() {
+    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    sealWindowBeforeHandover().releaseItems();
+    job.runUntilEpoch(job.owner, 2);
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(readWindow().result().status()).isEqualTo(ReadResult.Status.OK);
+    frames.releaseItems();
+    assertWindowExpiresAfterDelivery();
+  }
+
+  @Test
+  void updateWaitsUntilTheOwnersHaveReportedTheSink() {
+    var reports = holdTaskReports();
+    BooleanSupplier isUpdated = job.addSink();
+    job.simulation.runFor(3 * SECOND);
+    assertThat(job.simulation.getTopology().results()).hasSize(1);
+    assertThat(isUpdated.getAsBoolean()).isFalse();
+
+    reports.forEach(hold -> hold.releaseItems());
+    job.simulation.runUntil("the update succeeds", isUpdated);
+    assertWindowExpiresAfterDelivery();
+  }
+
+  @Test
+  void updateWaitsUntilARevokedOwnerHasLostItsLease() {
+    job.revokeSilently(job.getMachine(job.owner), 20 * SECOND);
+    job.runUntilEpoch(job.owner, 2);
+    BooleanSupplier isUpdated = job.addSink();
+    job.simulation.runUntil("the update succeeds", isUpdated);
+    job.simulation.runFor(100 * MILLISECOND);
+
+    assertThat(job.getState(job.owner))
+        .as("state of the successor")
+        .isNotEqualTo(TaskState.RESTORING);
+    assertWindowExpiresAfterDelivery();
+  }
+
+  @Test
+  void heldOwnerDoesNotDelayTheHandoverOfAnother() {
+    TaskId heldOwner = new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index());
+    job.faults.restartTask(heldOwner, 45 * SECOND);
+    job.simulation.runFor(SECOND);
+
+    BooleanSupplier isUpdated = job.addSink();
+    job.simulation.runFor(3 * SECOND);
+
+    assertThat(isUpdated.getAsBoolean()).isTrue();
+    assertThat(job.getEpoch(job.owner)).isEqualTo(2);
+    assertThat(job.getState(heldOwner)).isEqualTo(TaskState.HELD);
+    assertWindowExpiresAfterDelivery();
+  }
+
+  /** Returns the hold on the coordinators' writes, which keeps the handover from starting. */
+  private Interceptor<RemoteService.Request>.Hold sealWindowBeforeHandover() {
+    var reports = holdTaskReports();
+    BooleanSupplier isUpdated = job.addSink();
+    job.simulation.runFor(SECOND);
+    var stateWrites =
+        job.simulation
+            .getBucket()
+            .getService()
+            .getInterceptor()
+            .holdItems(request -> request.operation().equals("compareAndSwap"));
+    reports.forEach(hold -> hold.releaseItems());
+    job.simulation.runUntil("the update succeeds", isUpdated);
+    advanceEventTime();
+    job.simulation.runFor(15 * SECOND);
+    assertThat(job.getEpoch(job.owner)).isOne();
+    assertThat(readWindow().result().completeThroughMillis())
+        .as("complete_through of a sealed window")
+        .isEqualTo(WINDOW_MILLIS + 2 * MINUTE_MILLIS);
+    return stateWrites;
+  }
+
+  private List<Interceptor<SimulatedNetwork.Message>.Hold> holdTaskReports() {
+    return IntStream.range(0, job.simulation.getCluster().listCoordinators().size())
+        .mapToObj(index -> job.holdControlMessages(TaskReports.class, "coordinator-" + index))
+        .toList();
+  }
+
+  /** The checkers fail if the window expires without its last row in the topic. */
+  private void assertWindowExpiresAfterDelivery() {
+    advanceEventTime();
+    job.simulation.runFor(20 * SECOND);
+    assertThat(readWindow().isExpired()).isTrue();
+    job.assertConverges();
+  }
+
+  private void advanceEventTime() {
+    produceEvents(
+        job.simulation.getProducer().getEventKey(0, "later"), WINDOW_MILLIS + 60 * MINUTE_MILLIS);
+  }
+
+  private void produceEvents(KeyHistory key, long timeMillis) {
+    for (int index = 0; index < 6 * ScriptedJob.BLOCK_SIZE; index++) {
+      job.simulation.getProducer().produceEvent(index % 2, List.of(key), false, timeMillis);
+    }
+  }
+
+  private Observation.Read readWindow() {
+    return job.readKey(
+        job.getLoop(job.owner), job.simulation.getProducer().getWindowKey(job.key, WINDOW_MILLIS));
+  }
+}
