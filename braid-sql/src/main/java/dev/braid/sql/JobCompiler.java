@@ -10,6 +10,7 @@ import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.TimestampUnit;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.plan.WindowPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** Compiles a job file, as docs/sql.md defines it, into a plan. */
 public final class JobCompiler {
   private static final int DEFAULT_COMMIT_INTERVAL_MILLIS = 100;
+
+  /** A record's deltas are in memory together. This fits one view of the largest row and hop. */
+  private static final int MAX_WORDS_PER_EVENT = 1_500_000;
+
   private static final int MAX_COMMIT_INTERVAL_MILLIS = 60_000;
 
   /** These names become parts of URLs, metrics and the names of stored objects. */
@@ -158,6 +163,18 @@ public final class JobCompiler {
       // JSqlParser recurses on chains of operators, and has no limit of its own.
       throw new JobFileException(start, "an expression of view " + name + " is too complex");
     }
+    long wordCount = views.stream().mapToLong(JobCompiler::countWordsPerEvent).sum();
+    if (wordCount > MAX_WORDS_PER_EVENT) {
+      throw new JobFileException(
+          start,
+          "with view %s, one event updates rows of %s words in all its windows, but the limit is %s"
+              .formatted(name, wordCount, MAX_WORDS_PER_EVENT));
+    }
+  }
+
+  private static long countWordsPerEvent(ViewPlan view) {
+    WindowPlan window = view.window();
+    return (long) view.layout().getWidth() * (window == null ? 1 : window.countWindowsPerEvent());
   }
 
   private void readSink(Token start) throws JobFileException {

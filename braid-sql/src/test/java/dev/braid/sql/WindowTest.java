@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +106,23 @@ class WindowTest {
 
     assertThatThrownBy(() -> JobCompiler.compileJob(job, Map.of()))
         .hasMessageContaining(expectedCause);
+  }
+
+  @Test
+  void jobWhoseEventsUpdateTooManyWordsIsRefused() {
+    StringBuilder job =
+        new StringBuilder(
+            "CREATE SOURCE s (ts TIMESTAMP, n BIGINT) WITH (bootstrap_servers = 'h:1', topic = 't');");
+    String sums =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "SUM(n + %1$s) AS s%1$s".formatted(index))
+            .collect(Collectors.joining(", "));
+    for (int view = 0; view < 10; view++) {
+      job.append("CREATE MATERIALIZED VIEW v%s AS SELECT %s".formatted(view, sums))
+          .append(" FROM HOP(s, ts, INTERVAL '1' MINUTE, INTERVAL '1' DAY) GROUP BY window_start;");
+    }
+    assertThatThrownBy(() -> JobCompiler.compileJob(job.toString(), Map.of()))
+        .hasMessageContaining("words in all its windows, but the limit is 1500000");
   }
 
   @Test

@@ -73,6 +73,9 @@ public interface TaskStore {
   /** Returns whether the memory budget is exhausted for any reason, pinned rows included. */
   boolean isOverBudget();
 
+  /** Returns about how many rows with short keys fit this store's share of the memory budget. */
+  long estimateRowCapacity();
+
   /** Returns the number of bytes read from the object store to restore this epoch. */
   long getRestoredBytes();
 

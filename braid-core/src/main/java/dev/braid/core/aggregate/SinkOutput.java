@@ -33,6 +33,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
   /** The mean key length covers about this many rows. */
   private static final int KEY_SAMPLE_COUNT = 64;
 
+  private static final int MIN_ROW_LIMIT = 64;
+
   /**
    * A queue of this size spills even if its sink takes rows and memory is free. That bounds the
    * keys that each checkpoint copies.
@@ -63,6 +65,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   /** A moving sum of the lengths of changed keys. */
   private int recentKeyBytes;
+
+  /** The number of rows from which an edge may spill, as of the last step. */
+  private int spillRowCount = MIN_ROW_LIMIT;
 
   private long nextLocalWriteNanos;
 
@@ -139,7 +144,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     rows.addRow(edge, row);
     // Many frames can arrive between two steps, so the limits are also checked at each doubling.
     int rowCount = rows.countRows(edge);
-    if (rowCount >= context.getSettings().spillRowCount() && Integer.bitCount(rowCount) == 1) {
+    if (rowCount >= spillRowCount && Integer.bitCount(rowCount) == 1) {
       spillingEdges.set(edge, isQueueFull(edge) || store.isFull());
     }
   }
@@ -154,10 +159,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
       sender.markCurrent();
     }
     int keyWeight = SpilledRows.computeKeyWeight(recentKeyBytes / KEY_SAMPLE_COUNT);
-    int spillRowCount = Math.max(1, context.getSettings().spillRowCount() / keyWeight);
+    int rowLimit = computeRowLimit();
+    spillRowCount = Math.max(1, rowLimit / keyWeight);
     // A round of wide rows can exceed a frame, so an edge that is still too full takes no more.
-    int maxRoundRows =
-        spillingEdges.intersects(readyEdges) ? 0 : 1 + context.getSettings().spillRowCount() / 4;
+    int maxRoundRows = spillingEdges.intersects(readyEdges) ? 0 : 1 + rowLimit / 4;
     SpilledRows.Progress scanProgress =
         isPublishing
             ? spilledRows.refillQueues(readyEdges, maxRoundRows)
@@ -299,6 +304,16 @@ final class SinkOutput implements UnconfirmedRows.Table {
       rowCount += rows.countRows(edge);
     }
     return rowCount;
+  }
+
+  /**
+   * Queued rows stay in memory, so wide rows or a small share of it lower {@code spillRowCount}.
+   */
+  private int computeRowLimit() {
+    return (int)
+        Math.min(
+            context.getSettings().spillRowCount(),
+            Math.max(MIN_ROW_LIMIT, store.estimateRowCapacity() / 2));
   }
 
   private boolean isQueueFull(int edge) {

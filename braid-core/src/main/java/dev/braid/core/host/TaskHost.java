@@ -1,5 +1,6 @@
 package dev.braid.core.host;
 
+import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
@@ -78,7 +79,13 @@ public final class TaskHost {
             environment.connectors(),
             environment.memory(),
             environment.settings());
-    this.reads = new ReadRouter(environment.clock(), environment.random(), outbox, jobs::get);
+    this.reads =
+        new ReadRouter(
+            environment.clock(),
+            environment.random(),
+            outbox,
+            jobs::get,
+            environment.memory().getPool(MemoryArea.REQUESTS));
     this.pages = new PageRouter(environment.clock(), environment.random(), outbox, jobs::get);
   }
 

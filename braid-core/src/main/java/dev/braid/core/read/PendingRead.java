@@ -1,5 +1,6 @@
 package dev.braid.core.read;
 
+import dev.braid.base.memory.MemoryPool;
 import dev.braid.core.plan.RowLayout;
 import java.util.Arrays;
 import java.util.List;
@@ -17,16 +18,24 @@ final class PendingRead {
    */
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** The HTTP routes have reserved memory for a row of this size with each key. */
+  private static final int SMALL_ROW_BYTES = 256;
+
   private final ReadRequest request;
+  private final MemoryPool memory;
   private final Consumer<List<ReadResult>> onResults;
   private final ReadResult[] results;
   private final long startNanos;
+  private long largeRowBytes;
+  private boolean endsEarly;
   private int unavailableCount;
   private int outstandingQueryCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long retryNanos;
 
-  PendingRead(ReadRequest request, Consumer<List<ReadResult>> onResults, long nowNanos) {
+  PendingRead(
+      ReadRequest request, Consumer<List<ReadResult>> onResults, long nowNanos, MemoryPool memory) {
+    this.memory = memory;
     this.request = request;
     this.onResults = onResults;
     this.results = new ReadResult[request.keys().size()];
@@ -51,9 +60,11 @@ final class PendingRead {
   void recordReply(ReadReply reply, long nowNanos) {
     for (int position = 0; position < reply.results().size(); position++) {
       int index = reply.indexes().getInt(position);
-      if (isUnavailable(index) && isAcceptable(reply.results().get(position))) {
-        results[index] = reply.results().get(position);
+      ReadResult result = reply.results().get(position);
+      if (isUnavailable(index) && isAcceptable(result) && tryReserveMemory(result)) {
+        results[index] = result;
         unavailableCount--;
+        backoffNanos = MIN_BACKOFF_NANOS;
       }
     }
     if (--outstandingQueryCount == 0) {
@@ -62,13 +73,18 @@ final class PendingRead {
     }
   }
 
+  /** A read does not hold large rows while it waits for a job that has stopped. */
+  void handleMissingJob() {
+    endsEarly |= largeRowBytes > 0;
+  }
+
   long getRetryNanos() {
     return retryNanos;
   }
 
-  /** Returns when the read ends, which is in the past once every key has a result. */
+  /** Returns when the read ends, which is in the past once it can take no further result. */
   long getEndNanos() {
-    if (unavailableCount == 0) {
+    if (unavailableCount == 0 || endsEarly) {
       return startNanos;
     }
     return startNanos
@@ -77,6 +93,26 @@ final class PendingRead {
 
   void complete() {
     onResults.accept(Arrays.asList(results));
+    if (largeRowBytes > 0) {
+      memory.addBytes(-largeRowBytes);
+    }
+  }
+
+  /**
+   * Large rows may take half of the pool. Every read gets one, so a single key is always answered.
+   */
+  private boolean tryReserveMemory(ReadResult result) {
+    int sizeBytes = result.computeValueBytes();
+    if (sizeBytes <= SMALL_ROW_BYTES) {
+      return true;
+    }
+    endsEarly |=
+        largeRowBytes > 0 && memory.getUsedBytes() + sizeBytes > memory.getLimitBytes() / 2;
+    if (!endsEarly) {
+      largeRowBytes += sizeBytes;
+      memory.addBytes(sizeBytes);
+    }
+    return !endsEarly;
   }
 
   private boolean isAcceptable(ReadResult result) {

@@ -20,6 +20,15 @@ public record ReadResult(
   public static final ReadResult EXPIRED =
       new ReadResult(Status.EXPIRED, new long[0], Blobs.NONE, 0, 0);
 
+  /** Returns the size of the row's words and blobs. */
+  int computeValueBytes() {
+    int sizeBytes = Long.BYTES * row.length;
+    for (byte[] blob : blobs) {
+      sizeBytes += blob == null ? 0 : blob.length;
+    }
+    return sizeBytes;
+  }
+
   /** Whether the key has a row. */
   public enum Status {
     OK,

@@ -1,5 +1,6 @@
 package dev.braid.core.read;
 
+import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
@@ -34,6 +35,7 @@ public final class ReadRouter {
 
   private final Clock clock;
   private final Outbox outbox;
+  private final MemoryPool memory;
   private final IntFunction<@Nullable JobPlacement> jobs;
   private final Long2ObjectLinkedOpenHashMap<PendingRead> reads =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -49,7 +51,9 @@ public final class ReadRouter {
       Clock clock,
       RandomGenerator random,
       Outbox outbox,
-      IntFunction<@Nullable JobPlacement> jobs) {
+      IntFunction<@Nullable JobPlacement> jobs,
+      MemoryPool memory) {
+    this.memory = memory;
     this.clock = clock;
     this.outbox = outbox;
     this.jobs = jobs;
@@ -58,7 +62,7 @@ public final class ReadRouter {
 
   public void startRead(ReadRequest request, Consumer<List<ReadResult>> onResults) {
     long readId = nextReadId++;
-    PendingRead read = new PendingRead(request, onResults, clock.getNanos());
+    PendingRead read = new PendingRead(request, onResults, clock.getNanos(), memory);
     reads.put(readId, read);
     sendQueries(readId, read);
     scheduleSweep(read);
@@ -143,6 +147,8 @@ public final class ReadRouter {
       }
       queries.forEach((owner, query) -> sendQuery(job, owner, query));
       queryCount += queries.size();
+    } else {
+      read.handleMissingJob();
     }
     read.recordQueries(queryCount, clock.getNanos());
   }

@@ -14,7 +14,7 @@ import java.util.function.Function;
  */
 public final class ReadServer {
   /** Later keys are unavailable in this reply, and the asking side repeats them. */
-  private static final int MAX_REPLY_BLOB_BYTES = 4 << 20;
+  private static final int MAX_REPLY_VALUE_BYTES = 400 << 10;
 
   private ReadServer() {}
 
@@ -22,14 +22,12 @@ public final class ReadServer {
       Outbox outbox, Message message, Function<byte[], ReadResult> keyReader) {
     ReadQuery query = ReadQuery.readFrom(message.payload());
     List<ReadResult> results = new ArrayList<>(query.keys().size());
-    int blobBytes = 0;
+    int valueBytes = 0;
     for (byte[] key : query.keys()) {
       ReadResult result =
-          blobBytes < MAX_REPLY_BLOB_BYTES ? keyReader.apply(key) : ReadResult.UNAVAILABLE;
+          valueBytes < MAX_REPLY_VALUE_BYTES ? keyReader.apply(key) : ReadResult.UNAVAILABLE;
       results.add(result);
-      for (byte[] blob : result.blobs()) {
-        blobBytes += blob == null ? 0 : blob.length;
-      }
+      valueBytes += result.computeValueBytes();
     }
     MessageHeader header =
         new MessageHeader(MessageType.READ_REPLY, message.header().jobId(), message.target());

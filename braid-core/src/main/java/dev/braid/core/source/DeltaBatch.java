@@ -18,6 +18,9 @@ public record DeltaBatch(
     long fromOffset, long toOffset, int[] receivers, int[] sectionStarts, byte[] bytes) {
   private static final int OVERHEAD_BYTES = 160;
 
+  /** In a heap of up to 2 GiB, G1 gives an array of half this size or more whole regions. */
+  private static final int REGION_BYTES = 1 << 20;
+
   /** Returns the receiver's section, or a negative number if it has no deltas here. */
   public int findSection(int receiver) {
     return Arrays.binarySearch(receivers, receiver);
@@ -54,7 +57,9 @@ public record DeltaBatch(
   }
 
   public long getMemoryBytes() {
-    return OVERHEAD_BYTES + bytes.length + 2L * Integer.BYTES * receivers.length;
+    long paddingBytes =
+        bytes.length < REGION_BYTES / 2 ? 0 : Math.floorMod(-bytes.length, REGION_BYTES);
+    return OVERHEAD_BYTES + paddingBytes + bytes.length + 2L * Integer.BYTES * receivers.length;
   }
 
   static long sumMemoryBytes(List<DeltaBatch> batches) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.read.ReadResult;
 import dev.braid.server.http.HttpException;
+import dev.braid.server.http.HttpServer;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,6 +31,7 @@ record BatchGet(
     List<JsonNode> distinctKeys, List<byte[]> encodedKeys, IntList keyIndexes, long timeoutMillis) {
   static final int MAX_KEY_COUNT = 10_000;
 
+  private static final long MAX_REPLY_BYTES = Math.min(1 << 29, HttpServer.REQUEST_MEMORY_BYTES);
   private static final int EXPECTED_RESULT_BYTES = 200;
   private static final byte[] RESULTS_START = "{\"results\":[".getBytes(US_ASCII);
   private static final byte[] KEY_FIELD = "{\"key\":".getBytes(US_ASCII);
@@ -71,7 +73,10 @@ record BatchGet(
         : RowRoutes.DEFAULT_TIMEOUT_MILLIS;
   }
 
-  /** {@code results} are those of {@link #encodedKeys}. */
+  /**
+   * {@code results} are those of {@link #encodedKeys}. Repeated keys and escapes multiply the size
+   * of rows, so the rows beyond {@link #MAX_REPLY_BYTES} are reported as unavailable.
+   */
   byte[] formatReply(List<ReadResult> results, ViewCodec codec) {
     ByteWriter json = new ByteWriter(EXPECTED_RESULT_BYTES * (keyIndexes.size() + 1));
     int[] resultOffsets = new int[results.size()];
@@ -82,7 +87,9 @@ record BatchGet(
         json.writeByte(',');
       }
       int index = keyIndexes.getInt(position);
-      if (resultLengths[index] == 0) {
+      if (json.size() > MAX_REPLY_BYTES && results.get(index).status() == ReadResult.Status.OK) {
+        writeResult(index, ReadResult.UNAVAILABLE, codec, json);
+      } else if (resultLengths[index] == 0) {
         resultOffsets[index] = json.size();
         writeResult(index, results.get(index), codec, json);
         resultLengths[index] = json.size() - resultOffsets[index];

@@ -32,9 +32,10 @@ public final class MemoryChecker {
     List<TaskHost> hosts = worker.getLoops().stream().map(WorkerLoop::getHost).toList();
     Map<Class<?>, Long> bytesByClass = HeapMeter.measureBytes(hosts);
     long measuredBytes = bytesByClass.values().stream().mapToLong(Long::longValue).sum();
-    // A host's own structures count as one more task.
+    // A host's own structures count as one more task. The simulation has no HTTP requests.
     long limitBytes =
         worker.getMemory().getTotalLimitBytes()
+            - worker.getMemory().getLimitBytes(MemoryArea.REQUESTS)
             + FIXED_BYTES_PER_TASK * hosts.stream().mapToInt(host -> host.countTasks() + 1).sum();
     if (measuredBytes > limitBytes) {
       List<String> largestClasses =

@@ -19,6 +19,9 @@ public record NodeLimits(
     StoreSettings store,
     long bufferBudgetBytes,
     long heapBytes) {
+  /** The checkers read all keys in one request. */
+  private static final long REQUEST_MEMORY_BYTES = 64 << 20;
+
   public NodeLimits(
       ControlSettings control,
       CoordinatorSettings coordinator,
@@ -46,6 +49,11 @@ public record NodeLimits(
       return MemoryBudget.forHeap(heapBytes);
     }
     return new MemoryBudget(
-        area -> area == MemoryArea.OUTPUT_BUFFERS ? bufferBudgetBytes : store.memoryBudgetBytes());
+        area ->
+            switch (area) {
+              case OUTPUT_BUFFERS -> bufferBudgetBytes;
+              case REQUESTS -> REQUEST_MEMORY_BYTES;
+              default -> store.memoryBudgetBytes();
+            });
   }
 }

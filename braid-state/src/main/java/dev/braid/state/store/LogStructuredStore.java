@@ -107,6 +107,11 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
+  public long estimateRowCapacity() {
+    return getRestored().estimateRowCapacity();
+  }
+
+  @Override
   public long getRestoredBytes() {
     return context.getRestoredBytes();
   }

@@ -39,6 +39,12 @@ final class MemoryTable {
   /** The growing snapshot, the encoded entries and the segments exist at the same time. */
   private static final int LONG_KEY_COPY_COUNT = 4;
 
+  /** A short key, the flags and the index entry. */
+  private static final int ROW_OVERHEAD_BYTES = 48;
+
+  private static final int ASSUMED_BLOB_BYTES = 16 << 10;
+  private static final int BLOB_SAMPLE_COUNT = 16;
+
   final PagedRowTable rows;
   final BlobTable blobs;
   private final RowMerger merger;
@@ -62,6 +68,9 @@ final class MemoryTable {
 
   private boolean hasEvicted;
 
+  /** A moving average over the rows that were read. It starts high, since no row is known then. */
+  private long recentBlobBytes;
+
   MemoryTable(RowMerger merger, MemoryAccount memory, boolean hasAllKeys) {
     this.merger = merger;
     this.width = merger.getWidth();
@@ -69,6 +78,7 @@ final class MemoryTable {
     this.hasAllKeys = hasAllKeys;
     this.rows = new PagedRowTable(width);
     this.blobs = new BlobTable(merger.getBlobCount());
+    this.recentBlobBytes = (long) ASSUMED_BLOB_BYTES * merger.getBlobCount();
     this.blobBuffer = Blobs.createBlobs(merger.getBlobCount());
   }
 
@@ -109,7 +119,13 @@ final class MemoryTable {
     }
     rows.setFlags(row, (flags | REFERENCED) & ~AWAITED);
     System.arraycopy(rows.getPage(row), rows.getValueOffset(row), target, 0, width);
+    recentBlobBytes += (blobs.getRowBytes(row) - recentBlobBytes) / BLOB_SAMPLE_COUNT;
     return true;
+  }
+
+  /** Returns the expected size of one more row with its whole value. */
+  long estimateRowBytes() {
+    return ROW_OVERHEAD_BYTES + (long) Long.BYTES * width + recentBlobBytes;
   }
 
   boolean hasAllKeys() {

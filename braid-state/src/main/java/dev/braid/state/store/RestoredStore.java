@@ -158,6 +158,10 @@ final class RestoredStore {
         && (hasManyDirtyRows() || table.hasOpenSnapshot() || isEvicting);
   }
 
+  long estimateRowCapacity() {
+    return context.memory.getShareBytes() / table.estimateRowBytes();
+  }
+
   void close() {
     downloader.close();
     compactor.close();

@@ -22,8 +22,11 @@ import java.util.BitSet;
  */
 public final class PagedRowTable {
   public static final int NO_ROW = -1;
-  private static final int PAGE_SHIFT = 10;
-  private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
+  private static final int MAX_ROWS_PER_PAGE = 1024;
+
+  /** Wide rows get shorter pages, because G1 rounds a large array up to whole regions. */
+  private static final int MAX_WORDS_PER_PAGE = 16 << 10;
+
   private static final int FIRST_PAGE_MIN_ROWS = 4;
   private static final int VALUE_WORD = 3;
   private static final int INLINE_KEY_BYTES = 16;
@@ -33,6 +36,8 @@ public final class PagedRowTable {
   private static final long[] NO_PAGE = new long[0];
 
   private final int rowWords;
+  private final int rowsPerPage;
+  private final int pageShift;
   private final ShardedIndex index = new ShardedIndex();
   private final LongKeyPool longKeys = new LongKeyPool();
   private final BitSet usedRows = new BitSet();
@@ -51,6 +56,11 @@ public final class PagedRowTable {
 
   public PagedRowTable(int width) {
     this.rowWords = VALUE_WORD + width;
+    this.rowsPerPage =
+        Integer.highestOneBit(
+            Math.max(
+                FIRST_PAGE_MIN_ROWS, Math.min(MAX_ROWS_PER_PAGE, MAX_WORDS_PER_PAGE / rowWords)));
+    this.pageShift = Integer.numberOfTrailingZeros(rowsPerPage);
   }
 
   public int getRowCount() {
@@ -66,7 +76,7 @@ public final class PagedRowTable {
 
   /** Returns whether the allocated pages have so many free rows that {@link #compactRow} pays. */
   public boolean isSparse() {
-    return (long) pageCount * PAGE_ROWS > getDenseRowLimit() + PAGE_ROWS || longKeys.isSparse();
+    return (long) pageCount * rowsPerPage > getDenseRowLimit() + rowsPerPage || longKeys.isSparse();
   }
 
   /** Returns the lowest row in use from {@code row} on, or {@link #NO_ROW}. */
@@ -178,7 +188,7 @@ public final class PagedRowTable {
 
   /** Returns the array that holds the row's value. An insert may replace the array. */
   public long[] getPage(int row) {
-    return pages[row >>> PAGE_SHIFT];
+    return pages[row >>> pageShift];
   }
 
   public int getValueOffset(int row) {
@@ -239,14 +249,14 @@ public final class PagedRowTable {
     usedRows.set(row);
     freeRowFloor = row + 1;
     rowCount++;
-    int page = row >>> PAGE_SHIFT;
+    int page = row >>> pageShift;
     if (page == pages.length) {
       pages = Arrays.copyOf(pages, 2 * page);
       Arrays.fill(pages, page, pages.length, NO_PAGE);
     }
     if (pages[page].length <= getRowOffset(row)) {
       pageCount += pages[page].length == 0 ? 1 : 0;
-      int pageRows = page == 0 ? Math.max(FIRST_PAGE_MIN_ROWS, 2 * row) : PAGE_ROWS;
+      int pageRows = page == 0 ? Math.max(FIRST_PAGE_MIN_ROWS, 2 * row) : rowsPerPage;
       pages[page] = Arrays.copyOf(pages[page], pageRows * rowWords);
     }
     return row;
@@ -257,20 +267,20 @@ public final class PagedRowTable {
     usedRows.clear(row);
     freeRowFloor = Math.min(freeRowFloor, row);
     rowCount--;
-    int page = row >>> PAGE_SHIFT;
-    int nextUsedRow = usedRows.nextSetBit(page << PAGE_SHIFT);
-    if (nextUsedRow < 0 || nextUsedRow >>> PAGE_SHIFT != page) {
+    int page = row >>> pageShift;
+    int nextUsedRow = usedRows.nextSetBit(page << pageShift);
+    if (nextUsedRow < 0 || nextUsedRow >>> pageShift != page) {
       pages[page] = NO_PAGE;
       pageCount--;
     }
   }
 
   private long getDenseRowLimit() {
-    return (long) rowCount + rowCount / 8 + PAGE_ROWS;
+    return (long) rowCount + rowCount / 8 + rowsPerPage;
   }
 
   private int getRowOffset(int row) {
-    return (row & (PAGE_ROWS - 1)) * rowWords;
+    return (row & (rowsPerPage - 1)) * rowWords;
   }
 
   private int getUpperHash(int row) {

@@ -42,7 +42,8 @@ class FairSharesIT {
     client.submitJob("busy", BUSY_JOB_TEXT, Map.of("kafka", kafka), 16);
     client.waitUntilRunning("busy", Polling.TIMEOUT);
 
-    try (MainJob.Load load = smallJob.startSteadyLoad(1)) {
+    MainJob.Load load = smallJob.startSteadyLoad(1);
+    try (load) {
       TaskSnapshot before = smallJob.readRunningTasks();
       CLUSTER.openNodes().findProcess("worker-0").orElseThrow().destroyForcibly();
       smallJob.assertOnlyTasksRestart(before.listTasksOn("worker-0"), before);

@@ -80,7 +80,7 @@ class HoppingBacklogIT {
     BraidScript.Result result = braid.runCommand("run", "hop.sql", "--input", "events.jsonl");
     assertThat(result.exitCode()).as(result.errors()).isZero();
     assertThat(result.output().lines().filter(line -> line.contains("\"events\":1,")).count())
-        .isEqualTo(shopCount * WINDOWS_PER_EVENT);
+        .isEqualTo((long) shopCount * WINDOWS_PER_EVENT);
   }
 
   private static String formatEvent(int index) {

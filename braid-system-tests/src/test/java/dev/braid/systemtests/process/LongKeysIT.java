@@ -11,7 +11,7 @@ class LongKeysIT {
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster(
-          "--workers 2 --coordinators 1 --partitions 8 --worker-memory 512m --worker-threads 2");
+          "--workers 1 --coordinators 1 --partitions 8 --worker-memory 256m --worker-threads 2");
 
   private static final int KEY_COUNT = 20_000;
   private static final int PARTITION_COUNT = 8;
@@ -20,8 +20,10 @@ class LongKeysIT {
 
   @Test
   void everyKeyIsPublishedOnceAndNoWorkerExits() throws Exception {
-    MainJob job = new MainJob(CLUSTER);
-    job.submitJob();
+    String jobFile = BraidScript.CHECKOUT.resolve("examples/pollenfeed.sql").toString();
+    assertThat(
+            CLUSTER.getScript().runCommand("submit", jobFile, "--parallelism", "8").expectSuccess())
+        .contains("40 tasks");
     Topics topics = new Topics(CLUSTER.readManifest().kafka());
 
     topics.sendCompressedValues("events", PARTITION_COUNT, KEY_COUNT, LongKeysIT::formatEvent);
@@ -29,7 +31,7 @@ class LongKeysIT {
     for (String topic : List.of("seller-counters", "item-counters")) {
       Polling.waitUntilAsserted(() -> assertThat(countRowsByKey(topics, topic)).containsOnly(1));
     }
-    assertThat(CLUSTER.openWorkerClients()).hasSize(2);
+    assertThat(CLUSTER.openWorkerClients()).hasSize(1);
   }
 
   private static String formatEvent(int index) {
