@@ -36,3 +36,7 @@ A source that restarts during the phase reads up to Kafka's end offset, or to it
 `cluster down` had the same fault. A stored phase does not suit it, since the jobs must run again when the nodes start. It therefore sets
 the same flag in each worker's memory, through an internal route, and waits until the workers' counts of complete tasks add up. If the command is
 interrupted, the flag expires after 30 s and the tasks restart with new epochs.
+
+## Cost
+
+With the main job at 5,000 events/s on three workers of a busy machine, `braid cancel` took 1.8, 2.1 and 2.7 s, including the command's start.

@@ -31,6 +31,9 @@ leak in a busy worker is not attributed.
 catches, which could leave a fetcher stuck in a live worker. A soft reference as a detector was rejected, because the collector may clear it in a worker that
 would have survived. `-XX:OnOutOfMemoryError` now sends the process SIGTERM, and fires for the same errors as the old flag.
 
+That signal first started a drain, whose preload ran the faulty record on a second worker and ended it with no report. A worker now waits 300 ms after SIGTERM, and does
+not drain if a thread has failed.
+
 Each failing thread releases a heap reserve. There are three, because the leaking thread may still be running when another fails first. If
 the heartbeat loop is the one that has failed, it runs its own inbox to send the report.
 

@@ -31,6 +31,7 @@ import dev.braid.server.metrics.ViewMetrics;
 import dev.braid.server.node.TaskLoops.HostLoop;
 import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.runtime.TaskAttribution;
 import dev.braid.server.transport.Handshake;
@@ -181,6 +182,8 @@ public final class WorkerNode {
         loops,
         agent::isReady,
         timeout -> {
+          // A drain would preload a faulty source, and so run it, on another worker.
+          FatalErrors.waitForPendingHalt();
           if (!crashes.reportExitingTask()) {
             drain.drainTasks(timeout);
           }

@@ -2,6 +2,7 @@ package dev.braid.server.runtime;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.LockSupport;
@@ -31,6 +32,7 @@ public final class FatalErrors {
   private static final AtomicReferenceArray<byte @Nullable []> HEAP_RESERVES =
       new AtomicReferenceArray<>(3);
 
+  private static final long FAILURE_DELAY_MILLIS = 300;
   private static final long REPORT_TIMEOUT_MILLIS = 10_000;
   private static final AtomicInteger FAILED_THREAD_COUNT = new AtomicInteger();
 
@@ -47,6 +49,18 @@ public final class FatalErrors {
       HEAP_RESERVES.set(index, new byte[RESERVE_BYTES]);
     }
     haltListener = listener;
+  }
+
+  /**
+   * Never returns if a thread has failed, or fails within a moment. The JVM sends itself SIGTERM
+   * just before it throws an {@link OutOfMemoryError}, and an orderly shutdown must not overtake
+   * that.
+   */
+  public static void waitForPendingHalt() {
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(FAILURE_DELAY_MILLIS));
+    if (FAILED_THREAD_COUNT.get() > 0) {
+      haltAfterDelay(REPORT_TIMEOUT_MILLIS);
+    }
   }
 
   /** Returns a factory of daemon threads whose uncaught exceptions end the process. */
