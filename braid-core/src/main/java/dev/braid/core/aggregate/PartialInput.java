@@ -5,6 +5,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.RowFrame;
+import dev.braid.core.edge.InputAllowance;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.RowLayout;
@@ -34,10 +35,11 @@ final class PartialInput implements RowReceiver.Listener {
   private record Row(byte[] key, long[] words, byte[][] blobs) {}
 
   /** {@code rows} are those of {@code frame} that are not applied yet. */
-  private record PendingFrame(RowFrame frame, ArrayDeque<Row> rows) {}
+  private record PendingFrame(RowFrame frame, int sizeBytes, ArrayDeque<Row> rows) {}
 
   private final TaskContext context;
   private final TaskStore store;
+  private final InputAllowance allowance;
   private final RowLayout layout;
   private final List<TaskId> candidates;
   private final Slots slots;
@@ -60,6 +62,7 @@ final class PartialInput implements RowReceiver.Listener {
       Optional<ByteReader> metadata) {
     this.context = context;
     this.store = store;
+    this.allowance = new InputAllowance(store::isFull);
     this.layout = context.getTopology().plan().views().get(context.getId().stage()).layout();
     this.candidates = context.getRouter().listCandidates(context.getId());
     this.slots = slots;
@@ -97,6 +100,7 @@ final class PartialInput implements RowReceiver.Listener {
     if (frame.isNotice() && findPendingFrame(edge) != null) {
       return;
     }
+    int sizeBytes = frame.rows().getRemaining();
     ArrayDeque<Row> rows = new ArrayDeque<>(0);
     EntryCodec.readEntries(
         frame.rows(),
@@ -107,7 +111,7 @@ final class PartialInput implements RowReceiver.Listener {
                     Arrays.copyOfRange(key, offset, offset + length),
                     words.clone(),
                     blobs.clone())));
-    pendingFrames[edge] = new PendingFrame(frame, rows);
+    pendingFrames[edge] = new PendingFrame(frame, sizeBytes, rows);
     applyPendingFrame(edge, context.getNanos());
   }
 
@@ -150,11 +154,12 @@ final class PartialInput implements RowReceiver.Listener {
       if (groupCount == MAX_GROUPS_PER_STEP) {
         return nowNanos;
       }
-      if (store.isFull() || !applyGroup(candidate, pending)) {
+      if (!allowance.hasRoom(pending.sizeBytes()) || !applyGroup(candidate, pending)) {
         return nowNanos + context.getSettings().retryIntervalNanos();
       }
     }
     pendingFrames[edge] = null;
+    allowance.recordFrame(pending.sizeBytes());
     finishFrame(edge, candidate, pending.frame());
     return Clock.NEVER;
   }

@@ -44,6 +44,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
   /** The frames that a sink task holds of all its owners take at most this many size limits. */
   private static final int MAX_FRAME_COUNT_PER_SINK = 8;
 
+  /** A round of spilled rows costs lookups and a transaction, so it has at least this many. */
+  private static final int MIN_ROUND_ROW_COUNT = 32;
+
   private final TaskContext context;
   private final TaskStore store;
   private final LazyTable table;
@@ -162,7 +165,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
     int rowLimit = computeRowLimit();
     spillRowCount = Math.max(1, rowLimit / keyWeight);
     // A round of wide rows can exceed a frame, so an edge that is still too full takes no more.
-    int maxRoundRows = spillingEdges.intersects(readyEdges) ? 0 : 1 + rowLimit / 4;
+    int maxRoundRows =
+        spillingEdges.intersects(readyEdges) ? 0 : Math.max(MIN_ROUND_ROW_COUNT, 1 + rowLimit / 4);
     SpilledRows.Progress scanProgress =
         isPublishing
             ? spilledRows.refillQueues(readyEdges, maxRoundRows)

@@ -19,9 +19,6 @@ final class DeferredFrames {
 
   private static final int MAX_BYTES_PER_STEP = 64 << 10;
 
-  /** A full store still takes this many bytes, so that a task with little input does not wait. */
-  private static final int MAX_BYTES_WHILE_FULL = 16 << 10;
-
   /** The heap that an entry takes beside its deltas. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
@@ -34,14 +31,15 @@ final class DeferredFrames {
 
   private final Applier applier;
   private final BooleanSupplier isStoreFull;
+  private final InputAllowance allowance;
   private final PoolAccount memory;
   private final Queue<Entry> entries = new ArrayDeque<>(0);
-  private int bytesWhileFull;
   private boolean isBlocked;
 
   DeferredFrames(Applier applier, BooleanSupplier isStoreFull, PoolAccount memory) {
     this.applier = applier;
     this.isStoreFull = isStoreFull;
+    this.allowance = new InputAllowance(isStoreFull);
     this.memory = memory;
   }
 
@@ -52,6 +50,11 @@ final class DeferredFrames {
   /** Returns whether the store had no room for the first frame at the last attempt. */
   boolean isBlocked() {
     return isBlocked && !entries.isEmpty();
+  }
+
+  /** Returns whether the store had no room for the last frame with deltas, and is still full. */
+  boolean isRefusingDeltas() {
+    return isBlocked && isStoreFull.getAsBoolean();
   }
 
   /**
@@ -98,13 +101,15 @@ final class DeferredFrames {
 
   private boolean tryApplyFrame(int partition, DeltaFrame frame, SourceProgress progress) {
     int sizeBytes = frame.deltas().getRemaining();
-    int totalBytes = sizeBytes == 0 || isStoreFull.getAsBoolean() ? bytesWhileFull + sizeBytes : 0;
-    isBlocked = totalBytes > MAX_BYTES_WHILE_FULL;
-    if (!isBlocked) {
-      bytesWhileFull = totalBytes;
-      applier.applyFrame(partition, frame, progress);
+    if (sizeBytes > 0) {
+      isBlocked = !allowance.hasRoom(sizeBytes);
+      if (isBlocked) {
+        return false;
+      }
+      allowance.recordFrame(sizeBytes);
     }
-    return !isBlocked;
+    applier.applyFrame(partition, frame, progress);
+    return true;
   }
 
   private static int computeMemoryBytes(DeltaFrame frame) {

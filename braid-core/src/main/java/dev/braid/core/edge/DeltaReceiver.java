@@ -67,6 +67,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private final BitSet laggingPartitions = new BitSet();
 
   private final BitSet backlogPartitions = new BitSet();
+  private final BitSet partitionsAwaitingCredit = new BitSet();
 
   // These two wrap around, and are only subtracted.
   private int[] consumedBytes = new int[0];
@@ -183,6 +184,12 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   public long step(long nowNanos) {
     deferredFrames.applyFrames();
+    if (!partitionsAwaitingCredit.isEmpty() && !deferredFrames.isRefusingDeltas()) {
+      for (int partition : partitionsAwaitingCredit.stream().toArray()) {
+        partitionsAwaitingCredit.clear(partition);
+        subscriptions.sendStatus(partition);
+      }
+    }
     long deadlineNanos = subscriptions.step(nowNanos);
     if (deferredFrames.isBlocked()) {
       return Math.min(deadlineNanos, nowNanos + context.getSettings().retryIntervalNanos());
@@ -254,7 +261,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   @Override
   public Payload createStatus(int partition, Subscription subscription) {
-    if (!store.isFull()) {
+    boolean isWithheld = deferredFrames.isRefusingDeltas();
+    partitionsAwaitingCredit.set(partition, isWithheld);
+    if (!isWithheld) {
       creditBytes[partition] = consumedBytes[partition] + getWindowBytes();
     }
     return new DeltaStatus(

@@ -153,7 +153,9 @@ final class Backfill {
     if (receivers.findNextBehind(0) < 0 || nowNanos >= pieceExpiryNanos) {
       close();
     }
-    return nowNanos < refillNanos ? refillNanos : Clock.NEVER;
+    return Math.min(
+        isRecoveryAwaitingCredit() ? pieceExpiryNanos : Clock.NEVER,
+        nowNanos < refillNanos ? refillNanos : Clock.NEVER);
   }
 
   void close() {
@@ -173,7 +175,26 @@ final class Backfill {
     }
     // A rebuild may read for hours, so it yields to ordinary recoveries.
     long offset = findLowestMissingOffset(receiver -> !receivers.isRebuilt(receiver));
-    return offset != NONE ? offset : findLowestMissingOffset(receivers::isRebuilt);
+    return offset != NONE || isRecoveryAwaitingCredit()
+        ? offset
+        : findLowestMissingOffset(receivers::isRebuilt);
+  }
+
+  /**
+   * Returns whether an ordinary recovery has used its credit on the last piece. If a rebuild moved
+   * the reader until the credit arrives, the reader would have to move back for each piece.
+   */
+  private boolean isRecoveryAwaitingCredit() {
+    for (int receiver = receivers.findNextBehind(0);
+        receiver >= 0 && context.getNanos() < pieceExpiryNanos;
+        receiver = receivers.findNextBehind(receiver + 1)) {
+      if (!receivers.isRebuilt(receiver)
+          && !receivers.hasCredit(receiver)
+          && receivers.getCursor(receiver) == pieceToOffset) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long findLowestMissingOffset(IntPredicate isSelected) {

@@ -118,6 +118,13 @@ public final class SimulatedKafka {
         key -> new ResultLogs(job, sinkTask, resultListener));
   }
 
+  /** Returns the number of committed transactions of each transactional id. */
+  public Map<String, Long> countTransactions() {
+    return resultLogsByTask.entrySet().stream()
+        .collect(
+            Collectors.toMap(Map.Entry::getKey, logs -> logs.getValue().getTransactionCount()));
+  }
+
   /** Shows the listener every record that the result topics hold now. */
   public void replayResults() {
     resultLogsByTask.values().stream()
