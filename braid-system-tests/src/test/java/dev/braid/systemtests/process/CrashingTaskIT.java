@@ -85,7 +85,8 @@ class CrashingTaskIT {
                 .containsExactly("source-0"));
     assertThat(braid.runCommand("status", defect).expectSuccess())
         .contains("keeps ending worker processes", expectedCause);
-    assertThat(CLUSTER.openWorkerClients()).hasSize(1);
+    // A worker is revoked before its process has exited.
+    Polling.waitUntilAsserted(() -> assertThat(CLUSTER.openWorkerClients()).hasSize(1));
     otherJob.sendPayments();
     otherJob.assertExactTotals();
 
