@@ -76,6 +76,8 @@ public final class LocalMinio implements Closeable {
     builder.environment().put("MINIO_ROOT_PASSWORD", secretKey);
     builder.environment().put("MINIO_UPDATE", "off");
     builder.environment().put("MINIO_BROWSER", "off");
+    // By default, deleted objects keep their disk space for five minutes.
+    builder.environment().put("MINIO_API_DELETE_CLEANUP_INTERVAL", "5s");
     LocalMinio server =
         new LocalMinio(builder.start(), directory, URI.create("http://" + address), secretKey);
     Runtime.getRuntime().addShutdownHook(server.shutdownHook);
