@@ -76,5 +76,25 @@ The first version failed 65 of 400 seeds with damage. Most were errors of the si
 - Without a backup, an aggregate task cannot be rebuilt exactly once retention has passed the job's start, which is normal for an old job. The
   result topic has its rows, but not their cursors or accumulators.
 - An idle sink notices a deleted topic only at its next row.
-- Between a truncation and the fetch that reveals it, `complete_through` can pass a new record at a reused offset. One of
-  2,000 seeds showed that.
+
+## What 10,000 damage seeds found
+
+On f62751a, 29 of the seeds from -7010000 to -7000001 failed. Causes were taken from the traces and the code. A seed's trace changes
+with the code, so the evidence for a fix is a scripted schedule or the disappearance of its kind from later ranges.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| -7001171 and three more | A partition was truncated and regrew while a fetch was delayed. Its end offset was not above the source's position, so `complete_through` advanced. | With the offsets, the monitor asks where the epoch of the last read record has ended. |
+| -7002012 | A receiver's cursor lay beyond the head of a restarted source. | Such a cursor takes no `complete_through`. |
+| -7008332, -7006075 | A second, lower truncation came between the diagnosis and the repair. The reader after a gap has no epoch, so new records were **skipped without notice**. | A gap stores the epoch before it, and the source checks that before it reads. Checking in the repair would have left a race. |
+| -7000206, -7004792, -7004884 | Every task that knew the lost records had restarted, so no gap existed (yet). The sink dropped the new row, because the topic had that version. For -7000206 this is inferred: its trace has a truncation and no gap. | The sink always compares a key's last value, and no longer its highest version. |
+| -7009904 | Events counted twice. Inferred: a rebuild's backfill read replacement records below the offsets whose epochs the source still knew. | Epochs never fall, so the first known one bounds the earlier ones. |
+| -7007375 and two more | Only unread records were lost. A pending time mark above the new end blocked all later marks. | A newer mark removes higher ones. |
+| -7009761, -7003873 | A reset partial task never checkpointed while its cursors stood still, so its input was never released. | It checkpoints. |
+| -7001265 and six more | A fault of the simulation: it added a view with the start offsets of a topic that had been recreated. | It uses the new topic's. The coordinator also refuses an update that races with such a repair. |
+| -7009243, -7004952 | The simulated log kept offsets unreadable through a truncation, and the planner accepted a gap beyond the log's end. | Both |
+| -7004079, -7003522 | A fault of the checker: a running task read an object that the damage had destroyed, and restarted before it failed. | Damage seeds permit that restart. |
+| -7000384, -7005785 | A slow rebuild, not a wrong one. | See [simulation.md](simulation.md). |
+
+The first version of the epoch check made 2 of 20,000 seeds repair the same truncation for ever. A checkpoint's epoch history also covers
+records that were polled ahead of its position, and so could reach into a gap that the position did not.

@@ -15,6 +15,7 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.runtime.SimulationContext;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,14 @@ final class JobGrowth {
     for (int sink = 0; sink < plan.sinks().size(); sink++) {
       results.put(plan.sinks().get(sink).name(), whole.results().get(sink));
     }
-    return new JobUpdate(simulation.getTopology(), plan, whole.input().startOffsets(), results);
+    JobTopology job = simulation.getTopology();
+    List<Long> startOffsets = whole.input().startOffsets();
+    boolean isRecreated = !job.input().topicId().equals(whole.input().topicId());
+    return new JobUpdate(
+        job,
+        plan,
+        isRecreated ? Collections.nCopies(startOffsets.size(), 0L) : startOffsets,
+        results);
   }
 
   private void handleUpdate(JobTopology job) {

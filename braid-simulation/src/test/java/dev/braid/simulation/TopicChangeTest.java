@@ -105,6 +105,9 @@ class TopicChangeTest {
     holdTasks(job, List.of(job.owner), 3 * SECOND);
     job.produceKeyEvents(5);
     job.simulation.runFor(SECOND);
+    // The monitor would find the truncation before the backfill does.
+    job.holdKafkaRequests(SOURCE, "listOffsets");
+    job.simulation.runFor(SECOND / 2);
     var liveFetch = job.holdKafkaRequests(SOURCE, "fetch");
     truncateAndRegrow(job, 2);
     job.runUntilHeld(liveFetch);

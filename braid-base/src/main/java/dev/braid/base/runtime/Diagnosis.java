@@ -11,8 +11,10 @@ import dev.braid.base.bytes.FormatException;
  * @param fromOffset the first offset that cannot be read
  * @param toOffset where reading can resume
  * @param sentOffset no epoch of the source has sent this offset or a later one
+ * @param leaderEpoch the leader epoch in which a source has read the record before the loss, or -1
  */
-public record Diagnosis(Kind kind, int partition, long fromOffset, long toOffset, long sentOffset) {
+public record Diagnosis(
+    Kind kind, int partition, long fromOffset, long toOffset, long sentOffset, int leaderEpoch) {
   public static final Diagnosis EXTERNAL = ofKind(Kind.EXTERNAL);
 
   /** The order is part of the wire format, and the names are part of the stored format. */
@@ -42,6 +44,10 @@ public record Diagnosis(Kind kind, int partition, long fromOffset, long toOffset
     TOPIC_IN_USE
   }
 
+  public Diagnosis(Kind kind, int partition, long fromOffset, long toOffset, long sentOffset) {
+    this(kind, partition, fromOffset, toOffset, sentOffset, -1);
+  }
+
   public static Diagnosis ofKind(Kind kind) {
     return ofRange(kind, 0, 0);
   }
@@ -60,7 +66,8 @@ public record Diagnosis(Kind kind, int partition, long fromOffset, long toOffset
         reader.readVarInt(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        (int) reader.readSignedVarLong());
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -70,5 +77,6 @@ public record Diagnosis(Kind kind, int partition, long fromOffset, long toOffset
     writer.writeVarLong(fromOffset);
     writer.writeVarLong(toOffset);
     writer.writeVarLong(sentOffset);
+    writer.writeSignedVarLong(leaderEpoch);
   }
 }

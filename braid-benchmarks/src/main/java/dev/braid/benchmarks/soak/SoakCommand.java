@@ -142,7 +142,7 @@ public final class SoakCommand implements Callable<Integer> {
       try (Stream<String> lines =
           Files.lines(cluster.getLogFile(node.id()), StandardCharsets.ISO_8859_1)) {
         lines
-            .filter(line -> line.contains("OutOfMemoryError"))
+            .filter(line -> line.contains(OutOfMemoryError.class.getName()))
             .forEach(line -> log.reportViolation(node.id() + " has logged " + line));
       }
     }

@@ -123,7 +123,7 @@ class InputPartitionIT extends SingleBrokerTestBase {
       producer.beginTransaction();
       sendValues(producer, topic, List.of("aborted"));
       assertThat(waitForResult(partition::requestOffsets))
-          .isEqualTo(new PartitionOffsets(0, 2, 3, 2));
+          .isEqualTo(new PartitionOffsets(0, 2, 3, 2, 0, Long.MAX_VALUE));
 
       producer.abortTransaction();
       assertThat(reader.readThrough(4)).containsExactly("a", "b");
@@ -140,7 +140,7 @@ class InputPartitionIT extends SingleBrokerTestBase {
     fixture.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
 
     assertThat(retryUntilResult(fixture.openPartition(job, 2)::requestOffsets))
-        .isEqualTo(new PartitionOffsets(0, 0, 0, 3));
+        .isEqualTo(new PartitionOffsets(0, 0, 0, 3, 0, Long.MAX_VALUE));
     assertThat(waitForResult(partition::requestOffsets).partitionCount()).isEqualTo(3);
   }
 
@@ -183,6 +183,24 @@ class InputPartitionIT extends SingleBrokerTestBase {
 
       assertThat(reader.readThrough(3)).containsExactly("a", "b", "c");
     }
+  }
+
+  @Test
+  void reportsWhereAnEarlierLeaderEpochHasEnded() throws Exception {
+    String topic = fixture.createTopic(1);
+    fixture.produceValues(topic, List.of("a", "b"));
+    restartBroker();
+    fixture.produceValues(topic, List.of("c"));
+    InputPartition partition = fixture.openPartition(topic, 0);
+
+    PartitionOffsets earlier =
+        retryUntilResult(callback -> partition.requestOffsetsAndEpochEnd(0, callback));
+    PartitionOffsets current =
+        retryUntilResult(
+            callback -> partition.requestOffsetsAndEpochEnd(earlier.leaderEpoch(), callback));
+
+    assertThat(earlier.epochEndOffset()).isEqualTo(2);
+    assertThat(current.epochEndOffset()).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test

@@ -25,8 +25,14 @@ public interface InputPartition {
    * never passed on (R7). A {@link dev.braid.base.runtime.PermanentFailureException} means that the
    * topic was recreated or is compacted; any other failure is transient. The request always
    * completes.
+   *
+   * @param leaderEpoch the epoch whose end the result states
    */
-  void requestOffsets(Callback<PartitionOffsets> callback);
+  void requestOffsetsAndEpochEnd(int leaderEpoch, Callback<PartitionOffsets> callback);
+
+  default void requestOffsets(Callback<PartitionOffsets> callback) {
+    requestOffsetsAndEpochEnd(RecordBatch.UNKNOWN_LEADER_EPOCH, callback);
+  }
 
   /** Releases the partition. The caller closes its readers itself. */
   void close();

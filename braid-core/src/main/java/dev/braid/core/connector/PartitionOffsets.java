@@ -7,6 +7,30 @@ package dev.braid.core.connector;
  * @param stableOffset the end of what any {@code read_committed} consumer can have read
  * @param endOffset the end of all acknowledged records, including those of open transactions
  * @param partitionCount the number of partitions of the topic
+ * @param leaderEpoch the epoch of the leader that has answered
+ * @param epochEndOffset the offset in Kafka at which the requested leader epoch has ended, or
+ *     {@link Long#MAX_VALUE} if it is unknown or current
  */
 public record PartitionOffsets(
-    long startOffset, long stableOffset, long endOffset, int partitionCount) {}
+    long startOffset,
+    long stableOffset,
+    long endOffset,
+    int partitionCount,
+    int leaderEpoch,
+    long epochEndOffset) {
+  /** Creates bounds that say nothing about leader epochs. */
+  public PartitionOffsets(long startOffset, long stableOffset, long endOffset, int partitionCount) {
+    this(
+        startOffset,
+        stableOffset,
+        endOffset,
+        partitionCount,
+        RecordBatch.UNKNOWN_LEADER_EPOCH,
+        Long.MAX_VALUE);
+  }
+
+  public PartitionOffsets withEpochEndOffset(long offset) {
+    return new PartitionOffsets(
+        startOffset, stableOffset, endOffset, partitionCount, leaderEpoch, offset);
+  }
+}

@@ -68,6 +68,9 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
 
   /** Returns {@code job} with the additions, whose topics {@code update} describes. */
   public JobTopology applyTo(JobTopology job, JobUpdate update) {
+    if (!update.job().input().topicId().equals(job.input().topicId())) {
+      throw createRefusal(job, "its input topic was replaced during the update; try again");
+    }
     JobPlan plan = job.plan();
     List<ViewGroup> addedGroups =
         addedViews.isEmpty()

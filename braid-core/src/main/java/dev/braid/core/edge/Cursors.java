@@ -60,6 +60,11 @@ final class Cursors {
     }
   }
 
+  /** Makes the task checkpoint, and so acknowledge its cursors, even if they never move. */
+  void requireCheckpoint() {
+    isAheadOfRetained = true;
+  }
+
   long get(int partition) {
     return current[partition];
   }

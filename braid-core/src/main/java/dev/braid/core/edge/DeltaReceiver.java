@@ -134,6 +134,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     if (startOffsets.size() > consumedBytes.length) {
       cursors.addPartitions(
           context.getTopology().repairs().listInitialCursors(context.getId(), startOffsets));
+      if (context.getTopology().repairs().countResets(context.getId()) > 0) {
+        cursors.requireCheckpoint();
+      }
       consumedBytes = Arrays.copyOf(consumedBytes, cursors.size());
       creditBytes = Arrays.copyOf(creditBytes, cursors.size());
       completeThroughMillis = Arrays.copyOf(completeThroughMillis, cursors.size());
@@ -312,7 +315,10 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     }
     long previousMillis = completeThroughMillis[partition];
     // The latest time counts, not the highest, which may come from a clock that was since set back.
-    if (cursor >= progress.completeThroughOffset() && progress.completeThroughMillis() > 0) {
+    // A cursor beyond the head covers records that a truncation has removed.
+    if (cursor >= progress.completeThroughOffset()
+        && cursor <= progress.head()
+        && progress.completeThroughMillis() > 0) {
       completeThroughMillis[partition] = progress.completeThroughMillis();
     }
     if (inputProgress != null && completeThroughMillis[partition] != previousMillis) {

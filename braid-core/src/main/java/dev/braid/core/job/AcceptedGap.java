@@ -2,6 +2,7 @@ package dev.braid.core.job;
 
 import dev.braid.base.runtime.Diagnosis;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's acceptance that results may lack the records in {@code [fromOffset, toOffset)} of
@@ -10,6 +11,8 @@ import java.util.List;
  * @param tasks the receivers that may skip the range, or none if the source omits it for all
  * @param readOffset where the source resumes reading. Up to {@code toOffset} it only samples the
  *     records, because an earlier epoch may have routed them with hot sets that are lost (R1).
+ * @param leaderEpoch that of the record before {@code fromOffset}, or null if it is unknown. It
+ *     reveals a later truncation below the gap.
  */
 public record AcceptedGap(
     TaskId source,
@@ -18,7 +21,8 @@ public record AcceptedGap(
     long readOffset,
     long toOffset,
     Diagnosis.Kind cause,
-    long acceptedWallMillis) {
+    long acceptedWallMillis,
+    @Nullable Integer leaderEpoch) {
   /**
    * Returns whether one of {@code receivers}, which read the sources of {@code group}, may skip it.
    */

@@ -1,6 +1,7 @@
 package dev.braid.core.job;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /**
@@ -28,6 +29,10 @@ public final class PartitionGaps {
 
   public boolean isEmpty() {
     return gaps.length == 0;
+  }
+
+  public Optional<AcceptedGap> findLastGap() {
+    return gaps.length == 0 ? Optional.empty() : Optional.of(gaps[gaps.length - 1]);
   }
 
   /** Returns the generation of the records that Kafka appends. */

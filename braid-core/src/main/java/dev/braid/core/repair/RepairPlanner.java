@@ -120,50 +120,69 @@ public final class RepairPlanner {
   private void repairSource(TaskId source, Diagnosis diagnosis) {
     long jobStartOffset = getJobStartOffset(source);
     if (isInputRecreated()) {
-      beginGeneration(source, Kind.TOPIC_CHANGED, 0, 0);
+      beginGeneration(source, Diagnosis.ofKind(Kind.TOPIC_CHANGED), 0, 0);
       return;
     }
     long sentOffset = Math.min(diagnosis.sentOffset(), getEndOffset(source));
     switch (diagnosis.kind()) {
       case STATE_LOST -> {
         if (getRetainedOffset(source) > jobStartOffset) {
-          omitRange(source, Kind.STATE_LOST, jobStartOffset, getRetainedOffset(source), sentOffset);
+          omitRange(source, diagnosis, jobStartOffset, getRetainedOffset(source), sentOffset);
         }
       }
       case DELETED ->
           omitRange(
               source,
-              Kind.DELETED,
+              diagnosis,
               diagnosis.fromOffset(),
               Math.max(diagnosis.toOffset(), getRetainedOffset(source)),
               sentOffset);
       case UNREADABLE ->
           omitRange(
-              source, Kind.UNREADABLE, diagnosis.fromOffset(), diagnosis.toOffset(), sentOffset);
+              source,
+              diagnosis,
+              diagnosis.fromOffset(),
+              Math.max(
+                  diagnosis.fromOffset(), Math.min(diagnosis.toOffset(), getEndOffset(source))),
+              sentOffset);
       case TRUNCATED -> {
         long kafkaOffset = JobOffsets.toKafkaOffset(diagnosis.toOffset());
-        beginGeneration(
-            source, Kind.TRUNCATED, getGaps(source).findJobOffset(kafkaOffset), kafkaOffset);
+        beginGeneration(source, diagnosis, getGaps(source).findJobOffset(kafkaOffset), kafkaOffset);
       }
       case DIVERGED ->
-          beginGeneration(source, Kind.DIVERGED, 0, JobOffsets.toKafkaOffset(sentOffset));
+          beginGeneration(
+              source, Diagnosis.ofKind(Kind.DIVERGED), 0, JobOffsets.toKafkaOffset(sentOffset));
       case EXTERNAL, TOPIC_CHANGED, TOPIC_IN_USE, FUNCTION_FAILED, STATE_OUTDATED -> {}
     }
   }
 
   /** Records after the range are uncounted too, if they may have been sent with a lost hot set. */
   private void omitRange(
-      TaskId source, Kind cause, long fromOffset, long readOffset, long sentOffset) {
+      TaskId source, Diagnosis cause, long fromOffset, long readOffset, long sentOffset) {
     long derivableOffset = job.hotKeyPolicy().findFirstDerivableOffset(readOffset);
     long toOffset = Math.max(readOffset, Math.min(derivableOffset, sentOffset));
-    gaps.add(
-        new AcceptedGap(source, List.of(), fromOffset, readOffset, toOffset, cause, wallMillis));
+    addSourceGap(source, cause, fromOffset, readOffset, toOffset);
   }
 
   /** Omits all offsets from {@code fromOffset} on, and continues at Kafka's {@code kafkaOffset}. */
-  private void beginGeneration(TaskId source, Kind cause, long fromOffset, long kafkaOffset) {
+  private void beginGeneration(TaskId source, Diagnosis cause, long fromOffset, long kafkaOffset) {
     long toOffset = JobOffsets.fromKafkaOffset(getGaps(source).getGeneration() + 1, kafkaOffset);
-    gaps.add(new AcceptedGap(source, List.of(), fromOffset, toOffset, toOffset, cause, wallMillis));
+    addSourceGap(source, cause, fromOffset, toOffset, toOffset);
+  }
+
+  private void addSourceGap(
+      TaskId source, Diagnosis cause, long fromOffset, long readOffset, long toOffset) {
+    Integer leaderEpoch = cause.leaderEpoch() < 0 ? null : cause.leaderEpoch();
+    gaps.add(
+        new AcceptedGap(
+            source,
+            List.of(),
+            fromOffset,
+            readOffset,
+            toOffset,
+            cause.kind(),
+            wallMillis,
+            leaderEpoch));
   }
 
   /** A receiver reports only its first loss, so this covers all partitions that may have one. */
@@ -199,7 +218,7 @@ public final class RepairPlanner {
       if (toOffset > fromOffset || isReset) {
         gaps.add(
             new AcceptedGap(
-                source, tasks, fromOffset, toOffset, toOffset, group.cause(), wallMillis));
+                source, tasks, fromOffset, toOffset, toOffset, group.cause(), wallMillis, null));
       }
     }
   }

@@ -49,24 +49,20 @@ final class ResultEncoder {
     while (frameCount < frames.size() && batch.getSizeBytes() < maxBytes) {
       SinkFrame sinkFrame = frames.get(frameCount++);
       TopicScan scan = sinkFrame.scan();
-      boolean mayDecrease = sinkFrame.frame().mayDecrease();
       EntryCodec.readEntries(
           sinkFrame.frame().rows(),
           layout,
           (key, offset, length, row, blobs) -> {
             VersionEntry written =
                 scan == null ? null : scan.getVersions().findEntry(key, offset, length);
-            if (written == null || mayDecrease || written.version() < row[RowLayout.VERSION]) {
-              json.clear();
-              json.writeByte('{');
-              formatter.writeFields(key, offset, length, row, blobs, json);
-              json.writeByte('}');
-              // Where versions may decrease, only the key's last value counts as written.
-              if (written != null
-                  && mayDecrease
-                  && written.valueHash() == KeyHash.hashKey(json.getArray(), 0, json.size())) {
-                return;
-              }
+            json.clear();
+            json.writeByte('{');
+            formatter.writeFields(key, offset, length, row, blobs, json);
+            json.writeByte('}');
+            // Comparing versions would drop a new row after Kafka has lost acknowledged input,
+            // which the job cannot always notice. Otherwise another value has a higher version.
+            if (written == null
+                || written.valueHash() != KeyHash.hashKey(json.getArray(), 0, json.size())) {
               int partition =
                   partitions.length == 1
                       ? partitions[0]

@@ -81,7 +81,7 @@ final class BatchBuilder implements DeltaConsumer {
     this.history = observer.getHistory();
     this.fromOffset = offset;
     this.position = offset;
-    this.hotSet = history.getHotSet(offset / blockSize);
+    this.hotSet = HotSet.createEmpty(combiners.length);
   }
 
   /** Continues at {@code offset}. The builder must be empty. */

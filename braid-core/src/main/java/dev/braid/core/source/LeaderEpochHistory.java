@@ -58,6 +58,18 @@ final class LeaderEpochHistory {
     return range < 0 || cursor > endOffset ? UNKNOWN_LEADER_EPOCH : leaderEpochs.getInt(range);
   }
 
+  /** Returns the check of the last record whose leader epoch is known. */
+  TruncationCheck createCheck() {
+    long offset = endOffset;
+    for (int range = startOffsets.size() - 1; range >= 0; range--) {
+      if (leaderEpochs.getInt(range) != UNKNOWN_LEADER_EPOCH) {
+        return new TruncationCheck(offset, leaderEpochs.getInt(range));
+      }
+      offset = startOffsets.getLong(range);
+    }
+    return TruncationCheck.NONE;
+  }
+
   /** Checks and records the live reader's next batch. */
   void appendBatch(RecordBatch batch) {
     checkBatch(batch);
@@ -83,7 +95,11 @@ final class LeaderEpochHistory {
 
   /** Throws if {@code cursor - 1} was read in another epoch than {@code leaderEpoch}. */
   void checkCursor(long cursor, int leaderEpoch) {
-    int knownEpoch = findEpochBefore(cursor);
+    // Leader epochs never fall, so the first range also bounds those of the offsets before it.
+    int knownEpoch =
+        !startOffsets.isEmpty() && cursor <= startOffsets.getLong(0)
+            ? Math.min(leaderEpoch, leaderEpochs.getInt(0))
+            : findEpochBefore(cursor);
     if (knownEpoch != leaderEpoch && Math.min(knownEpoch, leaderEpoch) != UNKNOWN_LEADER_EPOCH) {
       throw new PermanentFailureException(
           "%s was truncated and has regrown: the job read offset %d in leader epochs %d and %d"

@@ -5,8 +5,11 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.task.TaskContext;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +42,16 @@ final class PartitionMonitor {
   private TimeMark reachedMark = new TimeMark(0, 0, new long[0], 0);
   private @Nullable PartitionOffsets offsets;
   private @Nullable PermanentFailureException truncation;
+  private final LeaderEpochHistory leaderEpochs;
+
+  /** The check of the record before the last accepted gap, and whether it has passed once. */
+  private final TruncationCheck gapCheck;
+
+  private boolean isGapChecked;
+
+  /** The leader epoch with which {@link #offsets} were requested. */
+  private int checkedEpoch = RecordBatch.UNKNOWN_LEADER_EPOCH;
+
   private boolean isRequesting;
   private @Nullable Exception lastFailure;
   private long unansweredSinceNanos;
@@ -49,11 +62,30 @@ final class PartitionMonitor {
       TaskContext context,
       InputPartition input,
       PartitionClocks clocks,
+      LeaderEpochHistory leaderEpochs,
+      PartitionGaps gaps,
       Consumer<PartitionOffsets> onOffsets) {
     this.context = context;
     this.input = input;
     this.clocks = clocks;
     this.onOffsets = onOffsets;
+    this.leaderEpochs = leaderEpochs;
+    this.gapCheck =
+        gaps.findLastGap()
+            .flatMap(
+                gap ->
+                    Optional.ofNullable(gap.leaderEpoch())
+                        .map(epoch -> new TruncationCheck(gap.fromOffset(), epoch)))
+            .orElse(TruncationCheck.NONE);
+    this.isGapChecked = gapCheck.equals(TruncationCheck.NONE);
+  }
+
+  /**
+   * Returns whether the partition is known to be intact below the last accepted gap. A reader
+   * cannot tell, because it starts after the gap without a leader epoch.
+   */
+  boolean isGapChecked() {
+    return isGapChecked;
   }
 
   @Nullable PartitionOffsets getOffsets() {
@@ -79,6 +111,9 @@ final class PartitionMonitor {
 
   /** Returns the newest mark that {@code offset} has reached. Arguments must not decrease. */
   TimeMark findReachedMark(long offset) {
+    if (!areReadRecordsInPartition()) {
+      return reachedMark;
+    }
     while (!pendingMarks.isEmpty() && pendingMarks.getFirst().endOffset() <= offset) {
       reachedMark = pendingMarks.removeFirst();
     }
@@ -99,19 +134,48 @@ final class PartitionMonitor {
       nextRequestNanos = nowNanos + context.getSettings().progressIntervalNanos();
       long wallMillis = Math.max(0, context.getServices().clock().getWallMillis());
       long[] eventMillis = clocks.advanceTimes(wallMillis);
-      input.requestOffsets(
+      TruncationCheck readCheck = leaderEpochs.createCheck();
+      TruncationCheck check =
+          isGapChecked && readCheck.offset() >= gapCheck.offset() ? readCheck : gapCheck;
+      input.requestOffsetsAndEpochEnd(
+          check.leaderEpoch(),
           context.createCallback(
               result ->
                   handleOffsets(
                       result,
                       new TimeMark(wallMillis, nowNanos, eventMillis, result.endOffset()),
-                      highestSeenOffset),
+                      highestSeenOffset,
+                      check),
               this::handleFailure));
     }
     return isRequesting ? Clock.NEVER : nextRequestNanos;
   }
 
-  private void handleOffsets(PartitionOffsets result, TimeMark mark, long highestSeenOffset) {
+  /** Otherwise the source may have passed a mark's offset with records that Kafka has replaced. */
+  private boolean areReadRecordsInPartition() {
+    TruncationCheck check = leaderEpochs.createCheck();
+    return offsets == null
+        || check.equals(TruncationCheck.NONE)
+        || check.leaderEpoch() >= offsets.leaderEpoch()
+        || (check.leaderEpoch() == checkedEpoch && check.isPassed(offsets));
+  }
+
+  private PermanentFailureException describeTruncation(String finding, Diagnosis diagnosis) {
+    return new PermanentFailureException(
+        "partition %d of topic '%s' was truncated: %s"
+            .formatted(
+                context.getId().index(), context.getTopology().plan().source().topic(), finding),
+        diagnosis);
+  }
+
+  private void handleOffsets(
+      PartitionOffsets result, TimeMark mark, long highestSeenOffset, TruncationCheck check) {
+    if (!check.isPassed(result)) {
+      long offset = result.epochEndOffset();
+      throw describeTruncation(
+          "it has lost the records that the job has read from offset " + offset + " on",
+          Diagnosis.ofRange(Diagnosis.Kind.TRUNCATED, offset, offset));
+    }
     if (result.endOffset() < highestSeenOffset) {
       // The reader gets the time to report the truncation first, since it learns the exact offset.
       isRequesting = false;
@@ -119,18 +183,16 @@ final class PartitionMonitor {
           context.getNanos()
               + RECENT_INTERVAL_COUNT * context.getSettings().progressIntervalNanos();
       truncation =
-          new PermanentFailureException(
-              "partition "
-                  + context.getId().index()
-                  + " of topic '"
-                  + context.getTopology().plan().source().topic()
-                  + "' was truncated: it ends at offset "
-                  + result.endOffset()
-                  + ", but the job has read up to "
-                  + highestSeenOffset,
+          describeTruncation(
+              "it ends at offset %d, but the job has read up to %d"
+                  .formatted(result.endOffset(), highestSeenOffset),
               new Diagnosis(Diagnosis.Kind.DIVERGED, 0, 0, 0, result.endOffset()));
       return;
     }
+    isGapChecked = true;
+    checkedEpoch = check.leaderEpoch();
+    // After a truncation above the source's position, these would hold back all later marks.
+    pendingMarks.removeIf(earlier -> earlier.endOffset() > mark.endOffset());
     isRequesting = false;
     lastFailure = null;
     offsets = result;

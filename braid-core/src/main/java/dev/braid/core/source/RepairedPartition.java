@@ -39,9 +39,10 @@ public final class RepairedPartition implements InputPartition {
   }
 
   @Override
-  public void requestOffsets(Callback<PartitionOffsets> callback) {
+  public void requestOffsetsAndEpochEnd(int leaderEpoch, Callback<PartitionOffsets> callback) {
     long generation = gaps.getGeneration();
-    input.requestOffsets(
+    input.requestOffsetsAndEpochEnd(
+        leaderEpoch,
         Callback.of(
             offsets ->
                 callback.handleSuccess(
@@ -49,7 +50,9 @@ public final class RepairedPartition implements InputPartition {
                         gaps.findJobOffset(offsets.startOffset()),
                         JobOffsets.fromKafkaOffset(generation, offsets.stableOffset()),
                         JobOffsets.fromKafkaOffset(generation, offsets.endOffset()),
-                        offsets.partitionCount())),
+                        offsets.partitionCount(),
+                        offsets.leaderEpoch(),
+                        offsets.epochEndOffset())),
             callback::handleFailure));
   }
 

@@ -111,7 +111,10 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     version2Fields.ifPresent(leaderEpochs::restoreFrom);
     this.clocks = new PartitionClocks(context, metadata);
     this.gaps = new PartitionGaps(topology, partition);
-    if (gaps.skipOmitted(position) > position) {
+    // The history also covers the records that were polled ahead of the position.
+    long lastCheckedOffset = leaderEpochs.createCheck().offset() - 1;
+    if (gaps.skipOmitted(position) > position
+        || gaps.skipOmitted(lastCheckedOffset) > lastCheckedOffset) {
       leaderEpochs.clear();
     }
 
@@ -123,7 +126,8 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         RepairedPartition.openPartition(context.getServices().connectors(), topology, partition);
     RecordReader records =
         input.openReader(position, leaderEpochs.findEpochBefore(position), context::requestStep);
-    this.monitor = new PartitionMonitor(context, input, clocks, this::handleOffsets);
+    this.monitor =
+        new PartitionMonitor(context, input, clocks, leaderEpochs, gaps, this::handleOffsets);
     this.health = new InputHealth(context, monitor, records);
     this.buffer = new OutputBuffer(context.openMemoryAccount(MemoryArea.OUTPUT_BUFFERS));
     this.sender =
@@ -260,6 +264,10 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         diagnosis.kind() == Diagnosis.Kind.DELETED
             ? Math.min(diagnosis.fromOffset(), sender.getTrimOffset())
             : diagnosis.fromOffset();
+    long lossOffset =
+        diagnosis.kind() == Diagnosis.Kind.TRUNCATED
+            ? gaps.findJobOffset(JobOffsets.toKafkaOffset(diagnosis.toOffset()))
+            : fromOffset;
     return new Diagnosis(
         diagnosis.kind(),
         context.getId().index(),
@@ -267,7 +275,8 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         diagnosis.toOffset(),
         head == SourceProgress.UNKNOWN_HEAD
             ? Math.max(diagnosis.sentOffset(), reader.getPosition())
-            : head);
+            : head,
+        leaderEpochs.findEpochBefore(lossOffset));
   }
 
   @Override
@@ -328,6 +337,9 @@ public final class SourceTask implements Task, Checkpointer.Subject {
 
   /** A stopping source still reads up to its head, since an earlier epoch may have sent that. */
   private long getReadLimit() {
+    if (!monitor.isGapChecked()) {
+      return 0;
+    }
     long limit = Math.min(emitLimit.getLimit(), ruleSwitch.getReadLimit());
     return isStopping ? Math.min(limit, initialHead) : limit;
   }

@@ -53,7 +53,7 @@ final class WarmUpConnectors implements Connectors {
     }
 
     @Override
-    public void requestOffsets(Callback<PartitionOffsets> callback) {
+    public void requestOffsetsAndEpochEnd(int leaderEpoch, Callback<PartitionOffsets> callback) {
       PartitionOffsets offsets = new PartitionOffsets(startOffset, endOffset, Long.MAX_VALUE, 1);
       loop.accept(() -> callback.handleSuccess(offsets));
     }

@@ -61,7 +61,7 @@ class BackfillReaderTest {
     }
 
     @Override
-    public void requestOffsets(Callback<PartitionOffsets> callback) {
+    public void requestOffsetsAndEpochEnd(int leaderEpoch, Callback<PartitionOffsets> callback) {
       throw new UnsupportedOperationException("a backfill requests no offsets");
     }
 

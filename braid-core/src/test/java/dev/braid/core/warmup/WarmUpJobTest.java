@@ -124,7 +124,7 @@ class WarmUpJobTest {
     }
 
     @Override
-    public void requestOffsets(Callback<PartitionOffsets> callback) {
+    public void requestOffsetsAndEpochEnd(int leaderEpoch, Callback<PartitionOffsets> callback) {
       throw new AssertionError("the warm-up uses the offsets that it was given");
     }
 

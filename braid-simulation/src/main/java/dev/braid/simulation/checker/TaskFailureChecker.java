@@ -55,6 +55,10 @@ public final class TaskFailureChecker {
     if (hasFailed && (isSuperseded || expectsRepairs)) {
       return;
     }
+    // A running task that finds a destroyed object restarts first, and fails while it restores.
+    if (expectsRepairs && cause.matches("(?s).*: object \\S+ (is corrupt|does not exist).*")) {
+      return;
+    }
     if (mayFail.test(report.task())) {
       if (hasFailed) {
         permittedFailures.add(report);

@@ -55,10 +55,7 @@ public enum Damage {
       case MAKE_RECORDS_UNREADABLE ->
           log.makeUnreadable(
               offset, (int) Math.min(log.getEndOffset(), offset + 1L + random.nextInt(20)));
-      case TRUNCATE_PARTITION -> {
-        markLostEvents(simulation, partition, offset);
-        log.truncateAt(offset);
-      }
+      case TRUNCATE_PARTITION -> truncatePartition(simulation, partition, offset);
       case RECREATE_INPUT_TOPIC -> {
         IntStream.range(0, logs.size()).forEach(index -> markLostEvents(simulation, index, 0));
         simulation.getKafka().recreateInputTopic();
@@ -74,6 +71,16 @@ public enum Damage {
         simulation.getCheckers().getForwardOnly().forgetResults();
       }
     }
+  }
+
+  /**
+   * Removes the input records from {@code offset} on, and tells the checkers that they are lost.
+   */
+  public static void truncatePartition(Simulation simulation, int partition, int offset) {
+    simulation.getCheckers().getTaskFailure().expectRepairs();
+    simulation.getCheckers().getScope().addTask(TaskId.ofSource(partition));
+    markLostEvents(simulation, partition, offset);
+    simulation.getKafka().getInputLogs().get(partition).truncateAt(offset);
   }
 
   /** Corrupts or deletes every object of {@code task}, and restarts it. */
@@ -99,7 +106,9 @@ public enum Damage {
                     task.kind() != TaskKind.SINK
                         && simulation.getTasks().findInstance(task) != null)
             .toList();
-    loseState(simulation, random.chooseElement(tasks), random.nextBoolean());
+    if (!tasks.isEmpty()) {
+      loseState(simulation, random.chooseElement(tasks), random.nextBoolean());
+    }
   }
 
   private static void markLostEvents(Simulation simulation, int partition, long fromOffset) {

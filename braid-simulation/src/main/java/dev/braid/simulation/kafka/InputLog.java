@@ -81,7 +81,20 @@ public final class InputLog {
   public void truncateAt(int offset) {
     values.subList(offset, values.size()).clear();
     leaderEpochs.subList(offset, leaderEpochs.size()).clear();
+    unreadableOffsets.clear(offset, Integer.MAX_VALUE);
     electLeader();
+  }
+
+  int getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
+  int findEpochEnd(int epoch) {
+    int endOffset = leaderEpochs.size();
+    while (endOffset > 0 && leaderEpochs.get(endOffset - 1) > epoch) {
+      endOffset--;
+    }
+    return endOffset;
   }
 
   /** Makes readers fail in {@code [fromOffset, toOffset)}, as at a malformed batch. */
@@ -108,12 +121,7 @@ public final class InputLog {
   }
 
   RecordBatch readBatch(long fromOffset, int lastLeaderEpoch, int maxOffsetCount) {
-    int epochEndOffset = leaderEpochs.size();
-    while (lastLeaderEpoch != RecordBatch.UNKNOWN_LEADER_EPOCH
-        && epochEndOffset > 0
-        && leaderEpochs.get(epochEndOffset - 1) > lastLeaderEpoch) {
-      epochEndOffset--;
-    }
+    int epochEndOffset = findEpochEnd(lastLeaderEpoch);
     if (lastLeaderEpoch != RecordBatch.UNKNOWN_LEADER_EPOCH && epochEndOffset < fromOffset) {
       throw new PermanentFailureException(
           "the log was truncated below offset " + fromOffset,

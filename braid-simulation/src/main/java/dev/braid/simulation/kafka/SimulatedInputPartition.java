@@ -61,7 +61,7 @@ final class SimulatedInputPartition implements InputPartition {
   }
 
   @Override
-  public void requestOffsets(Callback<PartitionOffsets> callback) {
+  public void requestOffsetsAndEpochEnd(int leaderEpoch, Callback<PartitionOffsets> callback) {
     Consumer<PartitionOffsets> onSuccess =
         offsets ->
             kafka
@@ -78,7 +78,7 @@ final class SimulatedInputPartition implements InputPartition {
             thread,
             "listOffsets",
             taskName,
-            this::getOffsets,
+            () -> getOffsets(leaderEpoch),
             Callback.of(onSuccess, callback::handleFailure));
   }
 
@@ -92,13 +92,17 @@ final class SimulatedInputPartition implements InputPartition {
     kafka.recordClosed(this);
   }
 
-  private PartitionOffsets getOffsets() {
+  private PartitionOffsets getOffsets(int leaderEpoch) {
     kafka.checkInputTopic(topicId);
     return new PartitionOffsets(
         log.getStartOffset(),
         log.getStableOffset(),
         log.getEndOffset(),
-        kafka.getInputLogs().size());
+        kafka.getInputLogs().size(),
+        log.getLeaderEpoch(),
+        leaderEpoch == RecordBatch.UNKNOWN_LEADER_EPOCH || leaderEpoch >= log.getLeaderEpoch()
+            ? Long.MAX_VALUE
+            : log.findEpochEnd(leaderEpoch));
   }
 
   private final class Reader implements RecordReader, Callback<RecordBatch> {

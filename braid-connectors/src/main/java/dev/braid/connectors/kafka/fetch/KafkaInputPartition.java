@@ -3,10 +3,12 @@ package dev.braid.connectors.kafka.fetch;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.topic.EpochEndLookup;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -41,8 +43,14 @@ public final class KafkaInputPartition implements InputPartition {
   }
 
   @Override
-  public void requestOffsets(Callback<PartitionOffsets> callback) {
-    Futures.deliverOutcome(client.thread().submitOperation(this::resolveOffsets), loop, callback);
+  public void requestOffsetsAndEpochEnd(int leaderEpoch, Callback<PartitionOffsets> callback) {
+    Futures.deliverOutcome(
+        client
+            .thread()
+            .submitOperation(
+                () -> resolveOffsets().thenCompose(offsets -> addEpochEnd(offsets, leaderEpoch))),
+        loop,
+        callback);
   }
 
   /** The connections belong to the worker, so there is nothing to release. */
@@ -60,6 +68,17 @@ public final class KafkaInputPartition implements InputPartition {
                 .metadata()
                 .requestSettings()
                 .thenApply(settings -> acceptOffsets(offsets, settings)));
+  }
+
+  /** This takes a request only from an election until the source has read the next record. */
+  private CompletableFuture<PartitionOffsets> addEpochEnd(
+      PartitionOffsets offsets, int leaderEpoch) {
+    if (leaderEpoch == RecordBatch.UNKNOWN_LEADER_EPOCH || leaderEpoch >= offsets.leaderEpoch()) {
+      return CompletableFuture.completedFuture(offsets);
+    }
+    return new EpochEndLookup(client, new int[] {partition}, new int[] {leaderEpoch})
+        .findEpochEnds()
+        .thenApply(ends -> offsets.withEpochEndOffset(ends.offsets()[0]));
   }
 
   private PartitionOffsets acceptOffsets(PartitionOffsets offsets, TopicSettings settings) {

@@ -9,6 +9,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.connectors.kafka.result.TransactionProtocol.Commit;
+import dev.braid.connectors.kafka.topic.EpochEndLookup;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.connector.ResultBatch;

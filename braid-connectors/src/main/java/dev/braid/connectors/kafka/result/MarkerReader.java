@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.RequestClass;
 import dev.braid.connectors.kafka.client.Retry;
+import dev.braid.connectors.kafka.topic.LeaderRequests;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import java.time.Duration;
 import java.util.HashMap;

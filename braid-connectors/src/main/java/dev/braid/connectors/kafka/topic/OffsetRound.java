@@ -162,7 +162,12 @@ final class OffsetRound {
       List<Long> offsets = query.offsets;
       query.result.complete(
           new PartitionOffsets(
-              offsets.get(0), offsets.get(1), offsets.get(2), metadata.getPartitionCount()));
+              offsets.get(0),
+              offsets.get(1),
+              offsets.get(2),
+              metadata.getPartitionCount(),
+              query.state.leaderEpoch(),
+              Long.MAX_VALUE));
     } else if (query.confirmation.isDeposed()) {
       query.result.completeExceptionally(
           new FencedLeaderEpochException(describeLeader(partition) + " was deposed"));

@@ -1,9 +1,8 @@
-package dev.braid.connectors.kafka.result;
+package dev.braid.connectors.kafka.topic;
 
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.braid.connectors.kafka.client.Futures;
-import dev.braid.connectors.kafka.topic.TopicClient;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,14 +11,14 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 
 /** Divides a request about several partitions among their leaders. */
-final class LeaderRequests {
+public final class LeaderRequests {
   private LeaderRequests() {}
 
   /**
    * Calls {@code sender} once for each leader, and completes when all its requests have. After a
    * failure that a change of leaders can explain, the next call looks the leaders up again.
    */
-  static CompletableFuture<List<Void>> sendToLeaders(
+  public static CompletableFuture<List<Void>> sendToLeaders(
       TopicClient client,
       Collection<Integer> partitions,
       BiFunction<Node, List<Integer>, CompletableFuture<Void>> sender) {

@@ -1,11 +1,9 @@
-package dev.braid.connectors.kafka.result;
+package dev.braid.connectors.kafka.topic;
 
 import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MILLIS;
 
 import dev.braid.connectors.kafka.client.Futures;
-import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.core.connector.ResultPosition;
-import dev.braid.core.connector.ResultWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +16,8 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEnd
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 
-/**
- * One call of {@link ResultWriter#findEpochEnds}. Each attempt sends one request to each leader.
- */
-final class EpochEndLookup {
+/** Asks where leader epochs end. Each attempt sends one request to each leader. */
+public final class EpochEndLookup {
   private final TopicClient client;
   private final int[] partitions;
   private final int[] requestedEpochs;
@@ -29,7 +25,7 @@ final class EpochEndLookup {
   private final int[] foundEpochs;
 
   /** {@code partitions} must be in ascending order. */
-  EpochEndLookup(TopicClient client, int[] partitions, int[] requestedEpochs) {
+  public EpochEndLookup(TopicClient client, int[] partitions, int[] requestedEpochs) {
     this.client = client;
     this.partitions = partitions;
     this.requestedEpochs = requestedEpochs;
@@ -37,7 +33,7 @@ final class EpochEndLookup {
     this.foundEpochs = new int[partitions.length];
   }
 
-  CompletableFuture<ResultPosition> findEpochEnds() {
+  public CompletableFuture<ResultPosition> findEpochEnds() {
     return LeaderRequests.sendToLeaders(
             client, Arrays.stream(partitions).boxed().toList(), this::sendRequest)
         .thenApply(ignored -> new ResultPosition(endOffsets, foundEpochs));

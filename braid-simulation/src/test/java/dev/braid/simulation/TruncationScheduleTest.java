@@ -1,0 +1,79 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.ScriptedJob.SOURCE;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.host.TaskState;
+import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.RepairOperator;
+import org.junit.jupiter.api.Test;
+
+/** Kafka loses acknowledged input and reuses its offsets, at times when a reader cannot tell. */
+class TruncationScheduleTest {
+  private final ScriptedJob job =
+      new ScriptedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+
+  @Test
+  void completeThroughPassesNoRecordAtAReusedOffset() {
+    job.produceKeyEvents(5);
+    job.readUntilKeyIsCurrent();
+    job.holdKafkaRequests(SOURCE, "fetch");
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
+
+    job.getInputLog().truncateAt(2);
+    job.produceKeyEvents(3);
+    job.simulation.runFor(3 * SECOND);
+
+    // The checker of P5 compares this read's complete_through with the three new events.
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(5);
+    assertThat(job.getState(SOURCE)).isEqualTo(TaskState.FAILED);
+  }
+
+  @Test
+  void completeThroughAdvancesAfterOnlyUnreadRecordsAreLost() {
+    job.produceKeyEvents(2);
+    job.readUntilKeyIsCurrent();
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    job.produceColdEvents(0, 5);
+    job.simulation.runFor(SECOND);
+
+    Damage.truncatePartition(job.simulation, 0, 2);
+    fetches.releaseItems();
+    job.simulation.runFor(3 * SECOND);
+
+    job.assertConverges();
+    assertThat(job.getEpoch(SOURCE)).isOne();
+  }
+
+  @Test
+  void secondTruncationBeforeTheRepairGetsAGapOfItsOwn() {
+    job.produceColdEvents(0, 8);
+    job.assertConverges();
+    Damage.truncatePartition(job.simulation, 0, 6);
+    job.simulation.runUntil("the source fails", () -> job.getState(SOURCE) == TaskState.FAILED);
+
+    Damage.truncatePartition(job.simulation, 0, 2);
+    job.produceKeyEvents(6);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+
+    job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of SOURCE after TRUNCATED")).isEqualTo(2);
+  }
+
+  @Test
+  void topicGetsTheNewRowWhenNoTaskRemembersTheLostRecords() {
+    job.produceKeyEvents(3);
+    job.assertConverges();
+    job.simulation
+        .getTopology()
+        .listTasks()
+        .forEach(task -> job.faults.restartTask(task, 2 * SECOND));
+    job.simulation.runFor(SECOND);
+
+    Damage.truncatePartition(job.simulation, 0, 0);
+    job.produceKeyEvents(3);
+
+    job.assertConverges();
+  }
+}
