@@ -28,6 +28,7 @@ This page lists every known fault and unexplained failure until it is fixed.
   another deployment does not ([final checkpoints](final-checkpoints.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release still takes its storage ([second cluster](second-cluster.md)).
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
+- Seed 472 (windows do not expire in time) and damage seed -31000047 (`complete_through` after a recreated topic) fail on b8861e1. Neither has a cancellation. The causes are not known.
 
 ## Sinks
 
