@@ -35,15 +35,14 @@ final class Convergence {
   }
 
   /** Returns false if a task has instead stopped for a cause that a fault permits. */
-  boolean runUntilConverged(long timeoutNanos) {
+  boolean runUntilConverged(ConvergenceDeadline deadline) {
     SimulationContext context = simulation.getContext();
     context.trace().recordEvent("simulation", "waiting for convergence");
-    long deadlineNanos = context.getNanos() + timeoutNanos;
     for (Violation pending = findPendingWork(); pending != null; pending = findPendingWork()) {
       if (!checkers.getTaskFailure().getPermittedFailures().isEmpty()) {
         return false;
       }
-      if (context.getNanos() > deadlineNanos) {
+      if (deadline.checkExpired()) {
         throw pending;
       }
       simulation.runFor(POLL_INTERVAL_NANOS);

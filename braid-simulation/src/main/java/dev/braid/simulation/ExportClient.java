@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -40,6 +41,7 @@ final class ExportClient {
   private long fromHash = RowPage.START;
   private int requestCount;
   private int passCount;
+  private long excludedPauseNanos;
 
   ExportClient(Simulation simulation, TaskId owner) {
     this.simulation = simulation;
@@ -50,6 +52,28 @@ final class ExportClient {
 
   int getPassCount() {
     return passCount;
+  }
+
+  /**
+   * Runs until the current pass ends, or a task has stopped for a cause that a fault permits. The
+   * timeout excludes this client's own pauses after pages with rows.
+   */
+  void runUntilPassEnds() {
+    int initialPassCount = passCount;
+    long deadlineNanos = getServiceNanos() + Simulation.TIMEOUT_NANOS;
+    BooleanSupplier hasEnded =
+        () ->
+            passCount > initialPassCount
+                || !simulation.getCheckers().getTaskFailure().getPermittedFailures().isEmpty();
+    while (!context.scheduler().runUntil(hasEnded, deadlineNanos - getServiceNanos())) {
+      if (getServiceNanos() >= deadlineNanos) {
+        throw new Violation(ExportClient.class, "timeout in the export of " + owner);
+      }
+    }
+  }
+
+  private long getServiceNanos() {
+    return context.getNanos() - excludedPauseNanos;
   }
 
   void requestPage() {
@@ -75,7 +99,9 @@ final class ExportClient {
           if (requestNumber == requestCount) {
             passCount += page.endHash() == RowPage.END ? 1 : 0;
             fromHash = page.endHash() == RowPage.END ? RowPage.START : page.endHash();
-            context.scheduler().schedule(random.nextLong(200 * MILLISECOND), maybeRequestNext);
+            long pauseNanos = random.nextLong(200 * MILLISECOND);
+            excludedPauseNanos += page.keys().isEmpty() ? 0 : pauseNanos;
+            context.scheduler().schedule(pauseNanos, maybeRequestNext);
           }
         };
     loop.callHost(host -> host.readPage(request, page -> page.ifPresent(onPage)));

@@ -78,14 +78,7 @@ final class JobLifeCycle {
    * second.
    */
   boolean checkExportsAndSecondJob() {
-    for (ExportClient export : exports) {
-      int passCount = export.getPassCount();
-      simulation.runUntil(
-          "an export ends",
-          () ->
-              export.getPassCount() > passCount
-                  || !simulation.getCheckers().getTaskFailure().getPermittedFailures().isEmpty());
-    }
+    exports.forEach(ExportClient::runUntilPassEnds);
     if (second != null) {
       second.simulation().runUntilConverged();
       second.simulation().getCheckers().getScope().removeBound();

@@ -1,7 +1,6 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
-import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.coordinator.CoordinatorSettings;
@@ -27,6 +26,8 @@ public record Scenario(
     NodeLimits limits,
     long storeLatencyNanos,
     int maxFetchOffsetCount) {
+  static final int MIN_SEGMENT_BYTES = 256;
+
   private static final int MIN_STORE_MEMORY_BYTES = 4 << 10;
   private static final int SMALL_STORE_MEMORY_BYTES = 64 << 10;
 
@@ -59,19 +60,6 @@ public record Scenario(
         limits,
         random.chooseInt(1, 5, 30) * MILLISECOND,
         isTimed ? random.chooseInt(30, 500) : random.chooseInt(2, 10, 30, 500));
-  }
-
-  /**
-   * Returns the time in which a healed cluster must converge. With credit for one batch and memory
-   * for no row, each batch waits for a checkpoint, so a backlog takes minutes. Windows multiply the
-   * rows, so they exhaust the next larger budget too.
-   */
-  long getConvergenceTimeoutNanos() {
-    boolean isThrottled =
-        limits.task().creditBytes() == 1
-            && limits.store().memoryBudgetBytes()
-                <= (job.window() == null ? MIN_STORE_MEMORY_BYTES : SMALL_STORE_MEMORY_BYTES);
-    return (isThrottled ? 600 : 60) * SECOND;
   }
 
   private static WindowShape drawWindowShape(SeededRandom random) {
@@ -154,7 +142,7 @@ public record Scenario(
         isTimed
             ? 64 << 20
             : random.chooseInt(MIN_STORE_MEMORY_BYTES, SMALL_STORE_MEMORY_BYTES, 64 << 20),
-        random.chooseInt(256, 2048, 1 << 20),
+        random.chooseInt(MIN_SEGMENT_BYTES, 2048, 1 << 20),
         random.chooseInt(32, 128, 4096),
         random.chooseInt(0, 100, 3000) * MILLISECOND);
   }

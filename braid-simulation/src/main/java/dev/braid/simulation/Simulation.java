@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * checkers are always on: any method that advances time may throw a {@link Violation}.
  */
 public final class Simulation {
-  private static final long TIMEOUT_NANOS = 60 * SECOND;
+  static final long TIMEOUT_NANOS = 60 * SECOND;
 
   private final Scenario scenario;
   private final SimulationContext context;
@@ -160,7 +160,7 @@ public final class Simulation {
    */
   public boolean runUntilConverged() {
     MemoryChecker.checkWorkers(cluster);
-    return new Convergence(this).runUntilConverged(scenario.getConvergenceTimeoutNanos());
+    return new Convergence(this).runUntilConverged(new ConvergenceDeadline(this, scenario));
   }
 
   private void handleResult(int sink, int partition, byte[] key, byte[] value) {

@@ -31,6 +31,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The input topic and the result topics of one job. */
 public final class SimulatedKafka {
+  private static final long MAX_LATENCY_NANOS = 4 * MILLISECOND;
+
+  /**
+   * Without faults, the round trips of {@code produce}, {@code commit} and {@code findEpochEnds}.
+   */
+  public static final long MAX_TRANSACTION_NANOS = 3 * 2 * MAX_LATENCY_NANOS;
+
   /** Sees each result record when a {@code read_committed} consumer can first read it. */
   public interface ResultListener {
     void handleResult(int sink, int partition, byte[] key, byte[] value);
@@ -59,7 +66,7 @@ public final class SimulatedKafka {
     this.context = context;
     this.service =
         new RemoteService(
-            context, "kafka", InterruptionPoint.BEFORE_KAFKA_REQUEST, 4 * MILLISECOND);
+            context, "kafka", InterruptionPoint.BEFORE_KAFKA_REQUEST, MAX_LATENCY_NANOS);
     this.maxFetchOffsetCount = maxFetchOffsetCount;
     this.resultListener = resultListener;
   }

@@ -1,0 +1,145 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.runtime.Violation;
+import dev.braid.simulation.workload.EventProducer;
+import dev.braid.state.store.StoreSettings;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Small limits must not cost a checkpoint, a transaction or a seek for each frame or row. */
+class ConvergenceScheduleTest {
+  private static final StoreSettings SMALL_STORE = new StoreSettings(1, 1 << 20, 4096, 0);
+
+  @Test
+  void fullStoreGrantsCreditForSeveralFramesBetweenCheckpoints() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.store = SMALL_STORE;
+              options.creditBytes = 1;
+              options.maxFetchOffsetCount = 2;
+            });
+
+    produceEvents(job, 400, 1);
+
+    job.assertConverges();
+    assertThat(job.getMetric(job.owner, TaskMetric.CHECKPOINTS)).isLessThan(40);
+  }
+
+  @Test
+  void fullStoreTakesSeveralFramesOfPartialTasksBetweenCheckpoints() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.store = SMALL_STORE;
+              options.maxFrameBytes = 1;
+            });
+
+    produceEvents(job, 100, 3 * ScriptedJob.BLOCK_SIZE);
+
+    job.assertConverges();
+    assertThat(job.getMetric(job.owner, TaskMetric.SPLIT_ROWS)).isGreaterThan(30);
+    assertThat(job.getMetric(job.owner, TaskMetric.CHECKPOINTS)).isLessThan(40);
+  }
+
+  @Test
+  void spilledRowsShareTransactionsEvenIfTheQueueHoldsOneRow() {
+    ScriptedJob job = new ScriptedJob(options -> options.spillRowCount = 1);
+    var commits = job.holdKafkaRequests(job.sink, "commit");
+    var initializations = job.holdKafkaRequests(job.sink, "initialize");
+    job.runWithLoad(6 * SECOND);
+    produceEvents(job, 1000, 1);
+    job.simulation.runFor(2 * SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isPositive();
+
+    commits.releaseItems();
+    initializations.releaseItems();
+
+    job.assertConverges();
+    assertThat(job.getMetric(job.sink, TaskMetric.TRANSACTIONS)).isLessThan(100);
+  }
+
+  @Test
+  void rebuildDoesNotMoveTheReaderWhileARecoveryWaitsForCredit() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.creditBytes = 1;
+              options.bufferBudgetBytes = 1;
+              options.maxFetchOffsetCount = 2;
+            });
+    TaskId partial = job.partials.get(0);
+    produceEvents(job, 300, 1);
+    job.simulation.runFor(5 * SECOND);
+    var checkpoints = job.holdStoreRequests(job.owner, "put", "");
+    produceEvents(job, 300, 1);
+    job.simulation.runFor(5 * SECOND);
+    Damage.loseState(job.simulation, partial, false);
+    job.simulation.runUntil(partial + " fails", () -> job.getState(partial) == TaskState.FAILED);
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), false)
+        .startRepairing();
+    job.simulation.runUntil(
+        partial + " replays", () -> job.getState(partial) == TaskState.CATCHING_UP);
+    job.restartTasks(job.owner);
+    job.simulation.runFor(SECOND);
+    AtomicInteger fetchCount = countFetches(job);
+
+    fetches.releaseItems();
+    job.runUntilRunning(job.owner);
+    job.runUntilRunning(partial);
+
+    assertThat(fetchCount.get()).isLessThan(2000);
+    checkpoints.releaseItems();
+    job.assertConverges();
+  }
+
+  @Test
+  void stalledSinkGetsNoTimeForItsTransactions() {
+    ScriptedJob job = new ScriptedJob(options -> options.maxFrameBytes = 1);
+    produceEvents(job, 1000, 1);
+    job.assertConverges();
+    job.holdKafkaRequests(job.sink, "commit");
+    job.produceKeyEvents(1);
+    long startNanos = job.getNanos();
+
+    assertThatThrownBy(job.simulation::runUntilConverged).isInstanceOf(Violation.class);
+
+    assertThat(job.getNanos() - startNanos).isBetween(60 * SECOND, 61 * SECOND);
+  }
+
+  private static void produceEvents(ScriptedJob job, int keyCount, int eventsPerKey) {
+    EventProducer producer = job.simulation.getProducer();
+    for (int index = 0; index < keyCount * eventsPerKey; index++) {
+      producer.produceEvent(0, List.of(producer.getEventKey(0, "k" + index / eventsPerKey)), false);
+    }
+  }
+
+  /** Counts the fetches of partition 0 from now on, with a filter that holds none. */
+  private static AtomicInteger countFetches(ScriptedJob job) {
+    AtomicInteger fetchCount = new AtomicInteger();
+    String sourceName = job.simulation.getTopology().getTaskName(ScriptedJob.SOURCE);
+    job.simulation
+        .getKafka()
+        .getService()
+        .getInterceptor()
+        .holdItems(
+            request -> {
+              if (request.operation().equals("fetch") && request.target().equals(sourceName)) {
+                fetchCount.incrementAndGet();
+              }
+              return false;
+            });
+    return fetchCount;
+  }
+}
