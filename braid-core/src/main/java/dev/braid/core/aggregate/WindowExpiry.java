@@ -270,7 +270,9 @@ final class WindowExpiry {
 
   void handleConfirmation() {
     if (confirmed != null) {
-      if (confirmed.sealedMillis() > durable.sealedMillis()) {
+      // Once the bound stands still, the remaining steps must not each wait for maxLagMillis.
+      if (confirmed.sealedMillis() > durable.sealedMillis()
+          && announcedMillis > confirmed.announcedMillis()) {
         lastAdvanceNanos = context.getNanos();
       }
       durable = confirmed;
