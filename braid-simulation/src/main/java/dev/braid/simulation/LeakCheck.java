@@ -74,6 +74,8 @@ final class LeakCheck {
 
   private void advanceEventTime(long timeMillis) {
     EventProducer producer = simulation.getProducer();
+    // A record that the released rules reject has no event time.
+    producer.setNeedsNewRules(() -> false);
     for (int partition = 0; partition < simulation.getKafka().getInputLogs().size(); partition++) {
       String name = "last-" + partition;
       List<KeyHistory> keys =
