@@ -44,7 +44,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   /** The frames that a sink task holds of all its owners take at most this many size limits. */
   private static final int MAX_FRAME_COUNT_PER_SINK = 8;
 
-  /** A round of spilled rows costs lookups and a transaction, so it has at least this many. */
+  /** A round of a scan or fill costs lookups and a transaction, so it has at least this many. */
   private static final int MIN_ROUND_ROW_COUNT = 32;
 
   private final TaskContext context;
@@ -164,16 +164,17 @@ final class SinkOutput implements UnconfirmedRows.Table {
     int keyWeight = SpilledRows.computeKeyWeight(recentKeyBytes / KEY_SAMPLE_COUNT);
     int rowLimit = computeRowLimit();
     spillRowCount = Math.max(1, rowLimit / keyWeight);
+    int roundRowCount = Math.max(MIN_ROUND_ROW_COUNT, 1 + rowLimit / 4);
     // A round of wide rows can exceed a frame, so an edge that is still too full takes no more.
-    int maxRoundRows =
-        spillingEdges.intersects(readyEdges) ? 0 : Math.max(MIN_ROUND_ROW_COUNT, 1 + rowLimit / 4);
+    int maxRoundRows = spillingEdges.intersects(readyEdges) ? 0 : roundRowCount;
     SpilledRows.Progress scanProgress =
         isPublishing
             ? spilledRows.refillQueues(readyEdges, maxRoundRows)
             : SpilledRows.Progress.IDLE;
     long deadline = isPublishing ? sender.sendRows(nowNanos, 0) : Clock.NEVER;
     if (isPublishing && fill != null) {
-      deadline = Math.min(deadline, advanceFill(fill, nowNanos, 1 + spillRowCount / 4));
+      deadline =
+          Math.min(deadline, advanceFill(fill, nowNanos, Math.max(1, roundRowCount / keyWeight)));
     }
     memory.setUsedBytes(computeQueueBytes(countRows()));
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
