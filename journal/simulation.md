@@ -138,7 +138,7 @@ store's counters at each step showed a finished download beside one index read t
 
 On `f38108c` the last 8 remain: 14307, 16882, 37188, 67017, 73462, 85052, 89487 and 93477. Six have windows and a state budget of
 4 KiB, and 37188 has two jobs and one byte of credit. With a longer timeout, as a diagnosis, those seven converged exactly after 90
-to 190 simulated seconds. In 89487 an export needs 87 s. The limit of 60 s is unchanged, and why they are so slow is not known.
+to 190 simulated seconds. In 89487 an export needs 87 s. [Seeds that converge slowly](convergence.md) explains them.
 
 ## Cost
 
