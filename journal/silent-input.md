@@ -33,3 +33,5 @@ measured on the monotonic clock too.
 
 The two `silenceOfTheWholeInput` schedules of `ExpiryScheduleTest`, the mutation `r13-silence-makes-partitions-idle`, and `RetentionIT`.
 Two checks relied on the old behaviour: `LeakCheck` and one schedule waited for a silent topic to expire. Both now send later events first.
+`WindowsIT` and `oneBadTimestampExpiresNothing` left one partition empty, which now holds the horizon back in silence. The first timed out.
+The second passed without testing anything, which only its two surviving mutations showed. Both now write to that partition.

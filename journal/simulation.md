@@ -108,7 +108,7 @@ every row are unchanged.
 ## Two failures in the second 100,000
 
 On `0104406`, with spilling, bounded hot sets and planned moves, 2 of 100,000 seeds failed. Neither
-published a wrong row. `SeedRunTest` now runs both.
+published a wrong row. `RegressionScheduleTest` has a schedule for each.
 
 - **15031:** a row had not reached the topic after 60 s. The topic still got 10 rows a second, one for
   each commit interval, because only a truncated frame was confirmed at once. Frames of an edge with
@@ -121,6 +121,9 @@ published a wrong row. `SeedRunTest` now runs both.
   trim offset's block.
 
 With both fixes, on `fbeeee3`, seeds 1 to 100,000 passed: 961,000 simulated seconds in 382 s on 20 threads.
+
+`SeedRunTest` pinned these two seeds and four others for a while. Any change of the protocol changes a seed's trace, and when the faults were
+put back, the two seeds that were tried (21073 and 34004) still passed. All six were replaced by scripted tests that fail with the fault.
 
 ## The third 100,000
 

@@ -186,6 +186,8 @@ class ExpiryScheduleTest {
   void oneBadTimestampExpiresNothing(int precedingEventCount) {
     produceEvents(0, precedingEventCount, OLD_MILLIS);
     produceEvents(0, 1, NEW_MILLIS);
+    // Only partition 0 holds the horizon back.
+    runAtTime(NEW_MILLIS, 1, 1);
     job.simulation.runFor(20 * SECOND);
     produceEvents(0, 1, OLD_MILLIS);
     job.simulation.runFor(SECOND);
@@ -271,6 +273,46 @@ class ExpiryScheduleTest {
 
     assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
     assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isEqualTo(30);
+    job.assertConverges();
+  }
+
+  @Test
+  void readOfAWithheldWindowCausesCheckpointsAtOnce() {
+    job = createJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+    produceHotWindow();
+    var put = holdOwnerPuts();
+    runAtTime(NEW_MILLIS, 1, 0, 1);
+    // This checkpoint announces the window, and does not seal it.
+    job.runUntilHeld(put);
+    put.releaseItems();
+    job.restartTasks(job.owner);
+    job.runUntilRunning(job.owner);
+
+    assertThat(readWindow(OLD_MILLIS).result().status()).isEqualTo(ReadResult.Status.UNAVAILABLE);
+    job.simulation.runFor(300 * MILLISECOND);
+    assertThat(readWindow(OLD_MILLIS).result().status()).isEqualTo(ReadResult.Status.OK);
+    job.assertConverges();
+  }
+
+  @Test
+  void reportThatArrivesAfterALaterOneDoesNotLowerTheCount() {
+    produceHotWindow();
+    runUntilExpired(OLD_MILLIS);
+    job.simulation.runFor(5 * SECOND);
+    var earlierReports = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    job.simulation.runFor(SECOND);
+    earlierReports.stopMatching();
+    produceEvents(0, 100, OLD_MILLIS);
+    job.simulation.runFor(5 * SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isEqualTo(100);
+
+    assertThat(earlierReports.getHeldCount()).isPositive();
+    earlierReports.releaseItems();
+    var laterReports = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    job.simulation.runFor(SECOND);
+
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isEqualTo(100);
+    laterReports.releaseItems();
     job.assertConverges();
   }
 

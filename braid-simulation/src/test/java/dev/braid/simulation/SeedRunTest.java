@@ -58,13 +58,6 @@ class SeedRunTest {
           "thread interrupted at AFTER_LEASE_CHECK",
           "off-path events checked for isolation");
 
-  /** In these seeds, an index was evicted between its segment's arrival and the disk write. */
-  @Test
-  void lookupsThatWaitForAnEvictedIndexEndAfterTheDownload() {
-    assertThat(SeedRun.runSeed(8533).violation()).isNull();
-    assertThat(SeedRun.runSeed(21_073).violation()).isNull();
-  }
-
   @Test
   void fixedSeedsKeepEveryPromiseAndReachEveryPath() {
     assertSeedsPass(LongStream.rangeClosed(1, SEED_COUNT), REQUIRED_PATHS);
@@ -83,16 +76,6 @@ class SeedRunTest {
     assertThat(
             runs.stream().flatMap(run -> run.coverage().getCounts().keySet().stream()).distinct())
         .containsAll(requiredPaths);
-  }
-
-  /**
-   * A spill that drained too slowly, and a retention margin that a successor could not keep. With
-   * windows: a withheld row that waited for periodic checkpoints, and reordered expiry reports.
-   */
-  @Test
-  void seedsThatOnceFailedKeepEveryPromise() {
-    assertThat(LongStream.of(15_031, 34_004, 1397, 5422).mapToObj(SeedRun::runSeed))
-        .allMatch(run -> run.violation() == null);
   }
 
   @Test
