@@ -34,6 +34,8 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 - When a result partition loses the last row of a window that has since expired, that row is not written again. Losses from before an upgrade
   to checkpoint version 3 are not found either ([result truncation](result-truncation.md)).
+- Each spilled row costs a lookup on disk, and input is not slowed for it. With far more keys than fit in memory, a result topic can stay
+  minutes behind HTTP reads under a load that the owners sustain.
 - A sink whose local disk has failed or is too small catches up in quadratic time ([sink memory](sink-memory.md)).
 - Any producer failure discards a sink's scan, so a sink that fails more often than a long scan takes makes no progress.
 

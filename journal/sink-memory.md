@@ -61,3 +61,7 @@ killed when 80% of the rows were written. These are single runs, with the earlie
 | 8M keys, sinks held for 50 s | Finished after 86 s. The reported crash did not occur in this run. | Finished after 82 s |
 | 30M keys, no hold | All workers dead after 68 s, before the kill. The sinks had fallen to 30,000 rows/s. | Finished after 191 s, at a steady 160,000 rows/s |
 | 30M keys, sinks held for 70 s | Not run | Finished after 185 s: 350,000 rows/s until the kill, and 120,000 after it, the scans included |
+
+A key that already exists costs more, because its row has to be looked up on disk before it can be sent. After a backlog of 20M new keys and
+12M changes to them, the topic was complete about 90 s after HTTP reads were. The two owners that shared a worker then sent 30,000 to 130,000
+rows/s together, and their event loop spent most of its time in lookups.

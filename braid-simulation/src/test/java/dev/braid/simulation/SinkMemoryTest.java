@@ -81,6 +81,30 @@ class SinkMemoryTest {
     job.assertConverges();
   }
 
+  @Test
+  void replayedRowsKeepTheirScanOffsetAfterTheRestoredSpillIsSent() {
+    job.faults.restartTask(job.sink, 10 * SECOND);
+    job.simulation.runFor(5 * SECOND);
+    job.produceColdEvents(0, KEY_COUNT / 10);
+    job.simulation.runFor(SECOND);
+    job.produceColdEvents(0, KEY_COUNT / 10);
+    job.simulation.runFor(3 * SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isOne();
+    var checkpoints = job.holdStoreRequests(job.owner, "put", ".checkpoint");
+    job.produceColdEvents(0, KEY_COUNT / 20);
+    job.simulation.runFor(10 * SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isZero();
+    job.faults.restartTask(job.sink, 8 * SECOND);
+    job.faults.restartTask(ScriptedJob.SOURCE, 8 * SECOND);
+
+    // The owner replays when its edge counts as stalled, so it marks the rows that are written.
+    job.restartTasks(job.owner);
+    checkpoints.dropItems();
+
+    job.assertConverges();
+    job.simulation.runFor(5 * SECOND);
+  }
+
   private void restartOwnerAndSinkInMidSpill() {
     job.faults.restartTask(job.sink, 10 * SECOND);
     job.simulation.runFor(5 * SECOND);
