@@ -50,6 +50,11 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Windows, repairs and the simulation
 
+- After a burst of input that leaves a partition empty, nothing expires until more events arrive, since silence makes no partition idle.
+- An owner that crashes before or during an added sink's fill answers `unavailable` for its sealed windows, and serves no export, until the
+  fill ends. `expired_count` can be null during any fill.
+- The simulation does not check P3 and P4 for the tasks that an update adds.
+
 ## Kafka input
 
 - The fetch budget can be exceeded by one Kafka batch for each request in flight, and by one record for each reader. Hundreds of paused

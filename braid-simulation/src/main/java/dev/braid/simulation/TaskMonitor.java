@@ -153,7 +153,10 @@ public final class TaskMonitor implements TaskObserver {
       simulation.getCheckers().getTaskFailure().checkReport(taskName, report, isSuperseded);
     }
     simulation.getCheckers().getFencing().checkReport(storagePrefix, loop, report);
-    simulation.getCheckers().getScope().recordReport(report, context.getNanos());
+    simulation
+        .getCheckers()
+        .getLocalRecovery()
+        .recordReport(simulation.getTopology(), report, context.getNanos());
     registry.handleTaskReport(loop, report);
   }
 

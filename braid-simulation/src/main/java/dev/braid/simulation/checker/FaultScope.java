@@ -54,7 +54,7 @@ public final class FaultScope {
   }
 
   /** Ends the exemption of an owner once its next epoch publishes. */
-  public void recordReport(TaskReport report, long nowNanos) {
+  void recordReport(TaskReport report, long nowNanos) {
     SinkHandover handover = sinkHandovers.get(report.task());
     if (handover != null && report.epoch() > handover.epoch() && report.state().isPublishing()) {
       sinkHandovers.put(

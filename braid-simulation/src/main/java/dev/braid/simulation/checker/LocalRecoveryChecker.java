@@ -2,6 +2,8 @@ package dev.braid.simulation.checker;
 
 import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -22,6 +24,7 @@ public final class LocalRecoveryChecker {
   private final FaultScope scope;
   private final Map<TaskId, Integer> epochs = new HashMap<>();
   private final Map<TaskId, Integer> handedOverEpochs = new HashMap<>();
+  private final Map<TaskId, TaskReport> lastReports = new HashMap<>();
   private final Map<WorkerLoop, Set<String>> assignedStores = new HashMap<>();
 
   public LocalRecoveryChecker(FaultScope scope) {
@@ -50,6 +53,20 @@ public final class LocalRecoveryChecker {
     assignedStores
         .computeIfAbsent(loop, ignored -> new HashSet<>())
         .add(topology.getStoragePrefix(task.task()) + task.epoch());
+  }
+
+  /** An owner that is still restoring when it gains a sink restarts at once, as its handover. */
+  public void recordReport(JobTopology topology, TaskReport report, long nowNanos) {
+    TaskReport previous = lastReports.put(report.task(), report);
+    if (previous != null
+        && previous.state() == TaskState.RESTORING
+        && report.state() == TaskState.HELD
+        && report.knownSinkCount() > previous.knownSinkCount()
+        && hasAddedSink(topology, report.task())
+        && scope.startSinkHandover(report.task(), report.epoch())) {
+      handedOverEpochs.put(report.task(), report.epoch());
+    }
+    scope.recordReport(report, nowNanos);
   }
 
   /** A preloader's store has epoch 0. That is never active, so any write is a violation. */
