@@ -19,6 +19,10 @@ The price is that the job list and the metrics use the last poll, which is up to
 Two causes, `source_stalled` and `sink_stalled`, only say that nothing moves. They cover what nobody has thought of, and are hidden
 while another cause or a recovery explains them. A job that is merely behind is not degraded, since every new job starts that way.
 
+`DeliveryProblemTest` found that a sink whose commits time out was never `sink_stalled`. The owner measured the time since the edge
+could last take a frame, and each retry's new subscription reset it. It now measures from the last confirmation, or from when the
+edge last had nothing to send.
+
 ## How far a result topic is behind
 
 A time for each unconfirmed row would cost memory, and rows that are spilled to the store have none. The time since the queue was last

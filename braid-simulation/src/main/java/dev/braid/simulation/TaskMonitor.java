@@ -8,6 +8,7 @@ import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionRules;
@@ -94,6 +95,12 @@ public final class TaskMonitor implements TaskObserver {
     return statistics == null || statistics.epoch() != registry.getEpoch(task)
         ? -1
         : statistics.values().getOrDefault(metric, -1L);
+  }
+
+  /** Returns the problems in the task's latest statistics. */
+  public List<DeliveryProblem> listProblems(TaskId task) {
+    TaskStatistics statistics = latestStatistics.get(task);
+    return statistics == null ? List.of() : statistics.problems();
   }
 
   @Override

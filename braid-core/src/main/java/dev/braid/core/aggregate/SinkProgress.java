@@ -61,8 +61,8 @@ final class SinkProgress {
     IntStream.range(0, ages.length)
         .filter(this::hasUnconfirmedRows)
         .boxed()
-        .min(Comparator.comparingLong(sender::getReadyNanos))
-        .flatMap(edge -> findStall(edge, nowNanos - sender.getReadyNanos(edge)))
+        .min(Comparator.comparingLong(sender::getProgressNanos))
+        .flatMap(edge -> findStall(edge, nowNanos - sender.getProgressNanos(edge)))
         .ifPresent(statistics.problems()::add);
   }
 

@@ -62,6 +62,7 @@ public final class RowSender {
   private final int[] roundRowCounts;
 
   private final long[] readyNanos;
+  private final long[] progressNanos;
   private final BitSet edgesAwaitingConfirmation = new BitSet();
   private final BitSet edgesWithLaggingReceiver = new BitSet();
   private final BitSet unannouncedEdges = new BitSet();
@@ -86,6 +87,7 @@ public final class RowSender {
     this.readyNanos = new long[receivers.size()];
     this.maxFrameBytes = context.getSettings().maxFrameBytes();
     Arrays.fill(readyNanos, context.getNanos());
+    this.progressNanos = readyNanos.clone();
   }
 
   public void setMaxFrameBytes(int maxFrameBytes) {
@@ -107,6 +109,14 @@ public final class RowSender {
   /** Returns when the edge could last take a frame, or else when this sender was created. */
   public long getReadyNanos(int edge) {
     return readyNanos[edge];
+  }
+
+  /**
+   * Returns when the edge last had a frame confirmed or nothing to send. A new subscription does
+   * not count.
+   */
+  public long getProgressNanos(int edge) {
+    return progressNanos[edge];
   }
 
   public int findEdge(TaskId receiver) {
@@ -151,6 +161,7 @@ public final class RowSender {
           && status.confirmedSequence() == sentSequences[edge]) {
         edgesAwaitingConfirmation.clear(edge);
         rows.confirmInFlightRows(edge);
+        progressNanos[edge] = context.getNanos();
       }
     }
     return match == Subscribers.Match.NEW;
@@ -208,6 +219,9 @@ public final class RowSender {
       }
       boolean isAwaiting = edgesAwaitingConfirmation.get(edge);
       readyNanos[edge] = isAwaiting ? readyNanos[edge] : nowNanos;
+      if (!isAwaiting && rows.countQueuedRows(edge) == 0) {
+        progressNanos[edge] = nowNanos;
+      }
       if (edgesWithSpilledSnapshot.get(edge)
           && !mayHaveWrittenSpilledRows(edge)
           && !table.hasUnqueuedSnapshotRows(edge)) {
