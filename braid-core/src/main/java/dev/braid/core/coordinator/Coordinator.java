@@ -283,7 +283,7 @@ public final class Coordinator {
   /** Returns the job's recent recoveries that this process has seen, newest first. */
   public List<Recovery> listRecoveries(String jobName) {
     JobState job = getClusterState().findJob(jobName);
-    return job == null ? List.of() : recoveries.listRecoveries(job.getId());
+    return job == null ? List.of() : recoveries.listRecoveries(job.getId(), getClusterState());
   }
 
   /** Grants from memory, so a slow or unreachable store costs no lease. */

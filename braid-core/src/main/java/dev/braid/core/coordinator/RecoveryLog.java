@@ -17,9 +17,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Times the phases of the last recoveries that this coordinator has seen. It is not stored. */
 final class RecoveryLog {
+  /** Applies to planned moves and to failures separately, so that neither evicts the other. */
   private static final int MAX_RECOVERY_COUNT = 100;
 
   private final Clock clock;
@@ -119,10 +121,21 @@ final class RecoveryLog {
     }
   }
 
-  /** Returns the job's recoveries, newest first. */
-  List<Recovery> listRecoveries(int jobId) {
-    return entries.stream()
-        .filter(entry -> entry.getJobId() == jobId)
+  /**
+   * Returns the job's recoveries, newest first, after those of held tasks, which have no new epoch
+   * yet.
+   */
+  List<Recovery> listRecoveries(int jobId, ClusterState state) {
+    Stream<Entry> heldTasks =
+        reports.listHeldTasks(jobId, state).stream()
+            .map(
+                task ->
+                    createEntry(
+                        Objects.requireNonNull(state.findSession(task.session())),
+                        Recovery.Cause.TASK_RESTART,
+                        List.of(task)))
+            .limit(MAX_RECOVERY_COUNT);
+    return Stream.concat(heldTasks, entries.stream().filter(entry -> entry.getJobId() == jobId))
         .map(Entry::createRecovery)
         .toList();
   }
@@ -137,20 +150,29 @@ final class RecoveryLog {
         : Recovery.Cause.PLANNED_MOVE;
   }
 
-  private void addEntry(WorkerSession session, Recovery.Cause cause, List<TaskPlacement> epochs) {
+  private Entry createEntry(
+      WorkerSession session, Recovery.Cause cause, List<TaskPlacement> epochs) {
     long startNanos =
         cause == Recovery.Cause.WORKER_LOST
             ? detector.getLastHeartbeatNanos(session.id())
             : reports.getStopNanos(epochs.get(0));
-    entries.addFirst(
-        new Entry(
-            cause,
-            session.getNode().id(),
-            epochs,
-            startNanos,
-            clock.getWallMillis() - measureMillisSince(startNanos)));
-    if (entries.size() > MAX_RECOVERY_COUNT) {
-      entries.removeLast();
+    return new Entry(
+        cause,
+        session.getNode().id(),
+        epochs,
+        startNanos,
+        clock.getWallMillis() - measureMillisSince(startNanos));
+  }
+
+  private void addEntry(WorkerSession session, Recovery.Cause cause, List<TaskPlacement> epochs) {
+    entries.addFirst(createEntry(session, cause, epochs));
+    boolean isPlanned = cause == Recovery.Cause.PLANNED_MOVE;
+    List<Entry> sameCategory =
+        entries.stream()
+            .filter(entry -> (entry.cause == Recovery.Cause.PLANNED_MOVE) == isPlanned)
+            .toList();
+    if (sameCategory.size() > MAX_RECOVERY_COUNT) {
+      entries.remove(sameCategory.get(MAX_RECOVERY_COUNT));
     }
   }
 

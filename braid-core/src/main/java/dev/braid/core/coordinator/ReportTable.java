@@ -102,6 +102,18 @@ final class ReportTable {
         .toList();
   }
 
+  /** Returns the job's tasks whose current epoch is held. */
+  List<TaskPlacement> listHeldTasks(int jobId, ClusterState state) {
+    return entries.values().stream()
+        .map(Entry::report)
+        .filter(report -> report.jobId() == jobId && report.state() == TaskState.HELD)
+        .map(report -> TaskPlacement.packKey(jobId, report.task()))
+        .sorted()
+        .flatMap(key -> Stream.ofNullable(state.findPlacement(key)))
+        .filter(placement -> findEntry(placement) != null)
+        .toList();
+  }
+
   /** Returns whether an epoch of the task may still run that does not know of {@code sink}. */
   boolean mayRunWithoutSink(TaskPlacement placement, int sink) {
     if (!placement.isFenced()) {

@@ -100,7 +100,12 @@ final class StatusView {
       return JobStatus.State.FAILED;
     }
     boolean hasLostEpoch =
-        tasks.stream().anyMatch(task -> task.epoch() > (task.state() == null ? 0 : 1));
+        tasks.stream()
+            .anyMatch(
+                task ->
+                    task.state() == TaskState.HELD
+                        || task.state() == TaskState.STOPPED
+                        || task.epoch() > (task.state() == null ? 0 : 1));
     return hasLostEpoch ? JobStatus.State.RECOVERING : JobStatus.State.STARTING;
   }
 }
