@@ -439,7 +439,7 @@ components:
 
   responses:
     Error:
-      description: A refusal or a failure. 401 is a missing or unknown token, and 403 one of too low a level.
+      description: A refusal or a failure. An unknown query parameter gets 400. 401 is a missing or unknown token, and 403 one of too low a level.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Unavailable:
       description: Try again. A change may still take effect.
@@ -454,6 +454,7 @@ components:
         error: { type: string }
         line: { type: integer, description: For a mistake in the SQL. }
         column: { type: integer }
+        owner: { type: string, description: "The key's owner, in a 503 from `getPath`." }
         cause: { type: string }
 
     Timeout:
@@ -700,7 +701,7 @@ components:
 
     Overview:
       type: object
-      required: [refresh_interval_ms, job, cluster, task_map, buffers, sampled_aggregate_count, history]
+      required: [refresh_interval_ms, job, cluster, task_map, windowed_views, buffers, sampled_aggregate_count, history]
       properties:
         refresh_interval_ms: { type: integer, description: How long this reply is cached. }
         job:
@@ -738,6 +739,7 @@ components:
               worker: { type: string }
               used_bytes: { type: integer, format: int64 }
               limit_bytes: { type: integer, format: int64 }
+        windowed_views: { type: array, items: { type: string }, description: The views whose last key column is a window start. }
         sampled_aggregate_count: { type: integer, description: The tasks that the last staleness covers. }
         history:
           description: The last 15 minutes, oldest first. Staleness is the age of an aggregate task's `complete_through`.

@@ -43,3 +43,15 @@ each worker, and at most 24 cards of at most 200 tasks. On the real job above, a
   could stay out of the table. The page now reads up to 100, and ranks them by the growth of their versions.
 - Killing a process is a route of the demo's own listener. An option on nodes would leave that code in production.
 - `JSON.parse` rounds integers above 2^53. Rows are parsed with the numbers' source text.
+
+## A stuck counter
+
+The page showed neither the owner of a key whose owner was down, nor the difference between a stale key and an idle one.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Who owns a key that does not answer? | The 503 of `paths` has `owner`. | A 200 with unknown `partials` breaks clients that wait for the 200. Hashing in the page repeats the routing logic. |
+| Which clock gives a row's age? | The time of the overview's last sample plus the time since it arrived. That understates the age by up to one refresh interval. | The browser's clock may be wrong by minutes. |
+| Is the serving node paused? | A warning after 3 s, while the request continues. | A request timeout of 3 s would never load a large overview over a slow link. |
+| How many workers should there be? | Those listed, and those that the job lost in the last 15 minutes. | Counting lost workers for good never turns green where replacements have new ids. |
+| How wide is a recovery's bar? | Each has the full width, beside its total. | A logarithmic scale distorts the shares of the phases. |

@@ -38,6 +38,7 @@ final class JobHistory {
   private Map<TaskId, Long> completeThroughMillis = Map.of();
 
   void addSample(long nowNanos, long wallMillis, JobSnapshot job, JobStatistics statistics) {
+    boolean hasBaseline = !positions.isEmpty();
     long recordCount = advancePositions(statistics);
     Entry previous = entries.peekLast();
     long[] staleness =
@@ -48,7 +49,9 @@ final class JobHistory {
     Sample sample =
         new Sample(
             wallMillis,
-            previous == null ? null : Math.round(1e9 * recordCount / (nowNanos - previous.nanos())),
+            previous == null || !hasBaseline
+                ? null
+                : Math.round(1e9 * recordCount / (nowNanos - previous.nanos())),
             statistics.sumOverSources(TaskMetric.LAG_OFFSETS),
             staleness.length == 0 ? null : staleness[(staleness.length - 1) / 2],
             staleness.length == 0 ? null : staleness[staleness.length - 1],

@@ -18,6 +18,7 @@ record JobOverview(
     JobReport job,
     ClusterReport cluster,
     TaskMap taskMap,
+    List<String> windowedViews,
     List<BufferUse> buffers,
     int sampledAggregateCount,
     List<JobHistory.Sample> history) {

@@ -34,6 +34,13 @@ final class Labels {
     return TIME.format(Instant.ofEpochMilli(wallMillis));
   }
 
+  static List<String> listWindowedViewNames(JobTopology job) {
+    return job.plan().views().stream()
+        .filter(view -> view.window() != null)
+        .map(ViewPlan::name)
+        .toList();
+  }
+
   static List<String> listViewNames(JobTopology job) {
     return job.plan().views().stream().map(ViewPlan::name).toList();
   }

@@ -69,6 +69,7 @@ final class OverviewCache {
         observation.report(),
         observation.cluster(),
         TaskMap.describeTasks(job),
+        Labels.listWindowedViewNames(job.getTopology()),
         JobOverview.describeBuffers(job, observation.statistics()),
         history.countSampledAggregates(),
         history.listSamples());

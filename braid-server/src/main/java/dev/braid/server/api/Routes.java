@@ -15,23 +15,34 @@ final class Routes {
   static final String TASK = "{task}";
   static final String WORKER = "{worker}";
 
-  static final Route GET_ROW = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/rows/{key}");
+  static final Route GET_ROW =
+      Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/rows/{key}")
+          .withParameters("min_version", "timeout_ms");
   static final Route BATCH_GET = Route.ofQuery(POST, "/v1/jobs/{job}/views/{view}/batch-get");
-  static final Route GET_WINDOWS = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/windows/{key}");
+  static final Route GET_WINDOWS =
+      Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/windows/{key}")
+          .withParameters("last", "until", "timeout_ms");
   static final Route GET_KEYLESS_WINDOWS =
-      Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/windows");
-  static final Route EXPORT_ROWS = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/export");
-  static final Route GET_PATH = Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/paths/{key}");
+      Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/windows")
+          .withParameters("last", "until", "timeout_ms");
+  static final Route EXPORT_ROWS =
+      Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/export")
+          .withParameters("limit", "cursor", "timeout_ms");
+  static final Route GET_PATH =
+      Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/paths/{key}").withParameters("timeout_ms");
 
   static final Route SUBMIT_JOB = Route.ofCommand(POST, "/v1/jobs");
   static final Route UPDATE_JOB = Route.ofCommand(PUT, "/v1/jobs/{job}");
   static final Route LIST_JOBS = Route.ofQuery(GET, "/v1/jobs");
   static final Route GET_JOB = Route.ofQuery(GET, "/v1/jobs/{job}");
   static final Route GET_OVERVIEW = Route.ofQuery(GET, "/v1/jobs/{job}/overview");
-  static final Route CANCEL_JOB = Route.ofCommand(DELETE, "/v1/jobs/{job}");
+  static final Route CANCEL_JOB =
+      Route.ofCommand(DELETE, "/v1/jobs/{job}").withParameters("force", "delete_state");
   static final Route LIST_TASKS = Route.ofQuery(GET, "/v1/jobs/{job}/tasks");
-  static final Route RESTART_TASK = Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart");
-  static final Route REPAIR_JOB = Route.ofCommand(POST, "/v1/jobs/{job}/repair");
+  static final Route RESTART_TASK =
+      Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart").withParameters("hold_ms");
+  static final Route REPAIR_JOB =
+      Route.ofCommand(POST, "/v1/jobs/{job}/repair").withParameters("accept_loss", "take_over");
   static final Route GET_CLUSTER = Route.ofQuery(GET, "/v1/cluster");
 
   static final Route DRAIN_WORKER = Route.ofCommand(POST, "/v1/workers/{worker}/drain");
@@ -46,7 +57,8 @@ final class Routes {
   static final Route GET_SAMPLED_STATISTICS = Route.ofQuery(GET, "/internal/v1/jobs/{job}/sample");
 
   static final Route RESTART_LOCAL_TASK =
-      Route.ofCommand(POST, "/internal/v1/jobs/{job}/tasks/{task}/restart");
+      Route.ofCommand(POST, "/internal/v1/jobs/{job}/tasks/{task}/restart")
+          .withParameters("hold_ms");
   static final Route PREPARE_SHUTDOWN = Route.ofCommand(POST, "/internal/v1/prepare-shutdown");
   static final Route GET_KNOWN_REJECTIONS =
       Route.ofQuery(GET, "/internal/v1/jobs/{job}/rejections");

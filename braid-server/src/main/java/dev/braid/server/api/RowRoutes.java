@@ -49,6 +49,8 @@ final class RowRoutes {
 
   private record KeyPath(String owner, List<String> partials, @Nullable String sink) {}
 
+  private record UnavailablePath(String error, String owner) {}
+
   private interface ViewHandler {
     CompletableFuture<Response> handleRequest(ViewRequest request);
   }
@@ -250,11 +252,17 @@ final class RowRoutes {
   }
 
   private static Response formatPath(JobTopology job, int view, byte[] key, ReadResult result) {
-    if (result.status() == ReadResult.Status.UNAVAILABLE) {
-      return UNAVAILABLE;
-    }
     KeyRouter router = new KeyRouter(job);
     TaskId owner = router.getOwner(view, key);
+    if (result.status() == ReadResult.Status.UNAVAILABLE) {
+      // Only the owner knows the partial tasks, but the owner's id follows from the key.
+      return new Response(
+          UNAVAILABLE.status(),
+          UNAVAILABLE.contentType(),
+          Json.encodeValue(
+              new UnavailablePath("the key's owner does not answer", job.getTaskName(owner))),
+          UNAVAILABLE.extraHeaders());
+    }
     List<String> partials =
         IntStream.range(0, job.parallelism().fanOut())
             .filter(candidate -> (result.candidateMask() >>> candidate & 1) != 0)

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.record.KeyCodec;
 import dev.braid.core.record.RowFormatter;
@@ -23,6 +24,7 @@ final class ViewCodec {
   /** The length of {@code 123Z} at the end of a time. */
   private static final int MILLIS_SUFFIX_LENGTH = 4;
 
+  private final @Nullable WindowPlan window;
   private final KeyCodec keyCodec;
   private final RowFormatter rowFormatter;
 
@@ -32,13 +34,18 @@ final class ViewCodec {
   private byte[] cachedSecondText = new byte[0];
 
   ViewCodec(ViewPlan view) {
+    window = view.window();
     keyCodec = new KeyCodec(view);
     rowFormatter = new RowFormatter(view);
   }
 
   byte[] encodeKey(List<@Nullable String> columns) {
     try {
-      return keyCodec.encodeKey(columns);
+      byte[] key = keyCodec.encodeKey(columns);
+      if (window != null) {
+        checkWindowStart(window, keyCodec.decodeKey(key).get(columns.size() - 1));
+      }
+      return key;
     } catch (IllegalArgumentException invalid) {
       throw HttpException.ofBadRequest(String.valueOf(invalid.getMessage()));
     }
@@ -75,6 +82,23 @@ final class ViewCodec {
 
   static void writeRaw(byte[] text, ByteWriter json) {
     json.writeBytes(text, 0, text.length);
+  }
+
+  private static void checkWindowStart(WindowPlan window, @Nullable String text) {
+    if (text == null) {
+      throw HttpException.ofBadRequest("window_start must not be null");
+    }
+    long startMillis = Long.parseLong(text);
+    long alignedMillis = window.findLatestStart(startMillis);
+    if (alignedMillis != startMillis) {
+      throw HttpException.ofBadRequest(
+          "window_start is %d, but windows start every %d ms; the previous start is %d (%s)"
+              .formatted(
+                  startMillis,
+                  window.slideMillis(),
+                  alignedMillis,
+                  Labels.formatTime(alignedMillis)));
+    }
   }
 
   private void writeTime(long wallMillis, ByteWriter json) {

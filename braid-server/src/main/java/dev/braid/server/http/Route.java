@@ -12,9 +12,14 @@ import java.util.PrimitiveIterator;
  * #KEY} matches one or more.
  *
  * @param requiredAccess the lowest level that may use the route
+ * @param parameterNames the query parameters that the route accepts
  */
 public record Route(
-    HttpMethod method, List<String> pattern, boolean changesState, Access requiredAccess) {
+    HttpMethod method,
+    List<String> pattern,
+    boolean changesState,
+    Access requiredAccess,
+    List<String> parameterNames) {
   public static final String KEY = "{key}";
 
   /** Routes with this first segment are for nodes only. */
@@ -37,7 +42,25 @@ public record Route(
       HttpMethod method, String path, boolean changesState, Access access) {
     List<String> pattern = RequestTarget.parse(path).segments();
     boolean isInternal = pattern.get(0).equals(INTERNAL_SEGMENT);
-    return new Route(method, pattern, changesState, isInternal ? Access.NODE : access);
+    return new Route(method, pattern, changesState, isInternal ? Access.NODE : access, List.of());
+  }
+
+  public Route withParameters(String... names) {
+    return new Route(method, pattern, changesState, requiredAccess, List.of(names));
+  }
+
+  /** Public routes accept any parameter, because probes and links to pages add their own. */
+  void checkParameters(RequestTarget target) {
+    for (String name : target.query().keySet()) {
+      if (requiredAccess != Access.PUBLIC && !parameterNames.contains(name)) {
+        throw HttpException.ofBadRequest(
+            "unknown query parameter '%.64s'; %s accepts %s"
+                .formatted(
+                    name,
+                    formatSignature(),
+                    parameterNames.isEmpty() ? "none" : String.join(", ", parameterNames)));
+      }
+    }
   }
 
   /** Returns the method and the pattern, as documentation shows them. */

@@ -52,6 +52,7 @@ public final class Router {
         if (route.requiredAccess() != Access.PUBLIC) {
           guard.checkHeaders(head.headers(), route.requiredAccess());
         }
+        route.checkParameters(target);
         return body -> callHandler(entry.handler(), new Request(route, target, body, loopIndex));
       }
     }

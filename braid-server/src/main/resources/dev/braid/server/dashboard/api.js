@@ -4,14 +4,21 @@ const TOKEN_ITEM = "braid-token";
 const REQUEST_TIMEOUT_MILLIS = 30_000;
 
 export class ApiError extends Error {
-  constructor(status, message) {
-    super(message);
+  constructor(status, reply) {
+    super(reply.error ?? `status ${status}`);
+    this.reply = reply;
     this.status = status;
   }
 }
 
-export function storeToken(token) {
-  sessionStorage.setItem(TOKEN_ITEM, token);
+/** Returns false for a token that is not printable ASCII, on which `fetch` would throw before any request. */
+export function storeToken(text) {
+  const token = text.replace(/^[\s“”„‘’«»]+|[\s“”„‘’«»]+$/g, "");
+  const isValid = /^[ -~]+$/.test(token);
+  if (isValid) {
+    sessionStorage.setItem(TOKEN_ITEM, token);
+  }
+  return isValid;
 }
 
 export function formatPath(...segments) {
@@ -49,7 +56,7 @@ async function sendRequest(method, path, body) {
   const response = await fetch(path, { method, headers, body, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
   if (!response.ok) {
     const reply = await response.json().catch(() => ({}));
-    throw new ApiError(response.status, reply.error ?? `status ${response.status}`);
+    throw new ApiError(response.status, reply);
   }
   return response.text();
 }

@@ -13,8 +13,8 @@ import {
   setMessage,
   setOptions,
 } from "./dom.js";
-import { compareNames, formatCount, formatInteger } from "./format.js";
-import { findWorkerId } from "./task-map.js";
+import { compareNames, formatCount, formatInteger, formatLabel, formatMillis } from "./format.js";
+import { describeTask, getTaskColor } from "./task-map.js";
 
 const MAX_READ_HOT_KEY_COUNT = 100;
 const MAX_LISTED_HOT_KEY_COUNT = 8;
@@ -23,7 +23,8 @@ const MAX_WATCHED_KEY_COUNT = 8;
 const READ_INTERVAL_MILLIS = 500;
 const READ_TIMEOUT_MILLIS = 200;
 const PATH_INTERVAL_MILLIS = 5000;
-const ACTIVITY_LENGTH = 60;
+const ACTIVITY_LENGTH = 30;
+const MAX_FRESH_AGE_MILLIS = 5000;
 
 /** A key near the threshold is hot only in some blocks, and would otherwise come and go. */
 const HOT_KEY_RETENTION_MILLIS = 20_000;
@@ -31,6 +32,9 @@ const HOT_KEY_RETENTION_MILLIS = 20_000;
 /** Entries by view and key. `keyJson` is sent as typed, since an integer may not fit a double. */
 const entries = new Map();
 let overview = null;
+
+/** The cluster's wall clock minus `performance.now()`. The browser's wall clock may be wrong. */
+let clockOffsetMillis = 0;
 let rankingMillis = -Infinity;
 
 getElement("key-legend").append(
@@ -47,6 +51,10 @@ export function renderKeys(newOverview) {
   const { job } = newOverview;
   if (overview?.job.name !== job.name) {
     entries.clear();
+  }
+  const sampleMillis = newOverview.history.at(-1).time_ms;
+  if (sampleMillis !== overview?.history.at(-1).time_ms) {
+    clockOffsetMillis = sampleMillis - performance.now();
   }
   overview = newOverview;
   setOptions(getElement("lookup-view"), job.views);
@@ -67,14 +75,27 @@ function maybeRankKeys() {
   }
   for (const entry of entries.values()) {
     const version = Number(entry.row?.version);
-    entry.rate = (1000 * (version - entry.rankedVersion)) / (nowMillis - rankingMillis) || 0;
+    const rate = (1000 * (version - entry.rankedVersion)) / (nowMillis - rankingMillis);
+    entry.rate = Number.isNaN(rate) || entry.status !== "ok" ? null : rate;
+    // The rank decays slowly, so that a key is still listed when it turns out to be stale.
+    entry.rankingRate = Math.max(entry.rate ?? 0, entry.rankingRate * (isStale(entry) ? 1 : 0.9));
     entry.rankedVersion = version;
   }
   rankingMillis = nowMillis;
 }
 
+function getAgeMillis({ row }) {
+  return row?.complete_through
+    ? Math.max(0, Math.round(performance.now() + clockOffsetMillis - Date.parse(row.complete_through)))
+    : null;
+}
+
+function isStale(entry) {
+  return entry.status === "unavailable" || getAgeMillis(entry) > MAX_FRESH_AGE_MILLIS;
+}
+
 function listVisibleEntries() {
-  const busiestFirst = listEntries(false).toSorted((left, right) => right.rate - left.rate);
+  const busiestFirst = listEntries(false).toSorted((left, right) => right.rankingRate - left.rankingRate);
   return [...listEntries(true), ...busiestFirst.slice(0, MAX_LISTED_HOT_KEY_COUNT)];
 }
 
@@ -82,7 +103,7 @@ function updateHotKeys(hotKeys) {
   const nowMillis = performance.now();
   const hotIds = new Set(hotKeys.map(({ view, key }) => formatId(view, JSON.stringify(key))));
   for (const [id, entry] of entries) {
-    entry.hotMillis = hotIds.has(id) ? nowMillis : entry.hotMillis;
+    entry.hotMillis = hotIds.has(id) || isStale(entry) ? nowMillis : entry.hotMillis;
     if (!entry.isWatched && nowMillis - entry.hotMillis > HOT_KEY_RETENTION_MILLIS) {
       entries.delete(id);
     }
@@ -128,7 +149,8 @@ function getEntry(view, keyJson) {
       hotMillis: -Infinity,
       pathMillis: -Infinity,
       activity: [],
-      rate: 0,
+      rate: null,
+      rankingRate: 0,
     });
   }
   return entries.get(id);
@@ -180,7 +202,10 @@ async function maybeReadPath(entry) {
   const hasUrl = columns.every((column) => column !== null && column !== "." && column !== "..");
   if (hasUrl && performance.now() - entry.pathMillis >= PATH_INTERVAL_MILLIS) {
     entry.pathMillis = performance.now();
-    entry.path = await getJson(formatViewPath(entry.view, "paths", ...columns)).catch(() => entry.path);
+    const url = `${formatViewPath(entry.view, "paths", ...columns)}?timeout_ms=${READ_TIMEOUT_MILLIS}`;
+    entry.path = await getJson(url).catch(({ reply }) =>
+      reply?.owner ? { partials: [], ...entry.path, owner: reply.owner } : entry.path,
+    );
   }
 }
 
@@ -194,11 +219,27 @@ function renderTable() {
   renderIfChanged(getElement("keys"), [overview.job.name, listed.map(({ id, isWatched }) => [id, isWatched])], () =>
     listed.length === 0
       ? createHint("No key is hot. Enter a key to watch its row.")
-      : createTable(["Key", "Reads", "Events/s", "Version", "Row", "Owner", "Partial tasks"], listed.map(createKeyRow)),
+      : createTable(
+          ["Key", "Reads", "Events/s", "Version", "Age", "Row", "Owner", "Partial tasks"],
+          listed.map(createKeyRow),
+        ),
   );
   for (const [index, row] of getElement("keys").querySelectorAll("tbody tr").entries()) {
     updateKeyRow(row.cells, listed[index]);
   }
+}
+
+/** The last column of a windowed view's key is the window's start. */
+function formatKey({ view, key, keyJson }) {
+  if (overview.windowed_views.includes(view)) {
+    const columns = [key].flat().map(String);
+    return [...columns.slice(0, -1), formatWindowTime(columns.at(-1))].join(" ");
+  }
+  return typeof key === "string" ? key : keyJson;
+}
+
+function formatWindowTime(text) {
+  return new Date(Number(text)).toJSON()?.replace(".000Z", "Z") ?? text;
 }
 
 function createKeyRow(entry) {
@@ -206,7 +247,7 @@ function createKeyRow(entry) {
     entries.delete(entry.id);
     renderTable();
   };
-  const text = typeof entry.key === "string" ? entry.key : entry.keyJson;
+  const text = formatKey(entry);
   const label = [
     createSpan("hint", entry.view),
     " ",
@@ -215,10 +256,10 @@ function createKeyRow(entry) {
       ? createElement("button", { type: "button", className: "remove", ariaLabel: "Stop watching", onclick }, "×")
       : null,
   ];
-  return createRow(label, "", "", "", "", "", "");
+  return createRow(label, "", "", "", "", "", "", "");
 }
 
-function updateKeyRow([, activityCell, rateCell, versionCell, rowCell, ownerCell, partialCell], entry) {
+function updateKeyRow([, activityCell, rateCell, versionCell, ageCell, rowCell, ownerCell, partialCell], entry) {
   const { activity, status, row, path } = entry;
   renderIfChanged(activityCell, activity, () =>
     createSpan(
@@ -226,7 +267,10 @@ function updateKeyRow([, activityCell, rateCell, versionCell, rowCell, ownerCell
       activity.map((color) => createSpan(color)),
     ),
   );
-  renderIfChanged(rateCell, Math.round(entry.rate), formatInteger);
+  renderIfChanged(rateCell, entry.rate, (rate) => (rate === null ? "–" : formatInteger(Math.round(rate))));
+  renderIfChanged(ageCell, [isStale(entry), formatMillis(getAgeMillis(entry))], ([isMarked, age]) =>
+    createSpan(isMarked ? "pill critical" : "", age),
+  );
   renderIfChanged(versionCell, row?.version ?? null, (version) =>
     version === null ? "" : formatInteger(BigInt(version)),
   );
@@ -238,9 +282,12 @@ function updateKeyRow([, activityCell, rateCell, versionCell, rowCell, ownerCell
           values.map(([name, value]) => createSpan("", createSpan("hint", name), " ", value)),
         ),
   );
-  const locateTask = (id) => ({ id, worker: findWorkerId(overview.task_map, id) ?? "no worker" });
+  const locateTask = (id) => describeTask(overview.task_map, id);
   renderIfChanged(ownerCell, path ? [locateTask(path.owner)] : [], (tasks) =>
-    tasks.flatMap((task) => [createTaskCell(task, "aggregate"), createSpan("hint", ` ${task.worker}`)]),
+    tasks.flatMap((task) => [
+      createTaskCell(task, "aggregate", task.id),
+      createSpan("hint", ` ${describePlacement(task)}`),
+    ]),
   );
   renderIfChanged(partialCell, path?.partials.toSorted(compareNames).map(locateTask) ?? [], (tasks) =>
     createElement(
@@ -259,13 +306,25 @@ function listValues({ row, key }) {
       ([name, value], index) =>
         name !== "version" && name !== "complete_through" && !(index < columns.size && columns.has(String(value))),
     )
-    .map(([name, value]) => [name, String(value)]);
+    .map(([name, value]) => [
+      name,
+      name === "window_start" || name === "window_end" ? formatWindowTime(String(value)) : String(value),
+    ]);
 }
 
-function createTaskCell({ id, worker }, kind) {
+function describePlacement({ worker, state }) {
+  return state === "running"
+    ? worker
+    : `${worker}, ${state === "catching_up" ? "behind" : "down"} (${formatLabel(state)})`;
+}
+
+function createTaskCell(task, kind, label = task.id.slice(task.id.lastIndexOf("-") + 1)) {
   return createElement(
     "span",
-    { className: `task ${kind}`, title: `${id} on ${worker}` },
-    id.slice(id.lastIndexOf("-") + 1),
+    {
+      className: `task ${getTaskColor({ kind, state: task.state })}`,
+      title: `${task.id} on ${describePlacement(task)}`,
+    },
+    label,
   );
 }

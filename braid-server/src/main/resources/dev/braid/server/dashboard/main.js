@@ -2,6 +2,7 @@
 
 import { ApiError, formatPath, getJson, pollForever, storeToken } from "./api.js";
 import { getElement, setMessage, setOptions } from "./dom.js";
+import { formatClockTime, formatMillis } from "./format.js";
 import { renderKeys } from "./keys.js";
 import { renderRecoveries } from "./recoveries.js";
 import { renderFailures, renderRejections, renderSinks, renderSummary } from "./summary.js";
@@ -10,6 +11,7 @@ import { renderTrends } from "./trends.js";
 
 const RETRY_INTERVAL_MILLIS = 1000;
 const JOB_LIST_INTERVAL_MILLIS = 15_000;
+const REPLY_WARNING_MILLIS = 3000;
 const UNAUTHORIZED = 401;
 const NOT_FOUND = 404;
 
@@ -22,11 +24,12 @@ let overview = null;
 
 jobSelect.addEventListener("change", () => {
   location.hash = jobSelect.value;
-  refreshPage();
 });
+window.addEventListener("hashchange", refreshPage);
 tokenForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  storeToken(getElement("token").value.trim());
+  const isStored = storeToken(getElement("token").value);
+  setMessage(getElement("token-error"), isStored ? "" : "A token has only printable ASCII characters.");
   tokenForm.reset();
   refreshPage();
 });
@@ -36,40 +39,46 @@ pollForever(refreshPage);
 
 /** Returns the time until the next refresh. After a failure the old data stays, dimmed. */
 async function refreshPage() {
+  const warningTimer = setTimeout(
+    () => showFailure(new Error(`no reply within ${formatMillis(REPLY_WARNING_MILLIS)}`)),
+    REPLY_WARNING_MILLIS,
+  );
   try {
     const jobName = await selectJob();
-    const intervalMillis = jobName === "" ? await showEmptyCluster() : await showJob(jobName);
+    const intervalMillis = jobName === "" ? await showMissingJob() : await showJob(jobName);
     tokenForm.hidden = true;
     document.body.classList.remove("stale");
     return intervalMillis;
   } catch (failure) {
     showFailure(failure);
     return RETRY_INTERVAL_MILLIS;
+  } finally {
+    clearTimeout(warningTimer);
   }
 }
 
-/** Returns the job that the URL's fragment names, or else the first, or an empty string. */
+/** Returns the job that the URL's fragment names, or the first without a fragment. It is empty if there is none. */
 async function selectJob() {
-  if (jobSelect.value === "" || performance.now() - jobListMillis >= JOB_LIST_INTERVAL_MILLIS) {
+  const requested = location.hash.slice(1);
+  const isListed = [...jobSelect.options].some((option) => requested === "" || option.value === requested);
+  if (!isListed || performance.now() - jobListMillis >= JOB_LIST_INTERVAL_MILLIS) {
     const { jobs } = await getJson("/v1/jobs");
     jobListMillis = performance.now();
     setOptions(
       jobSelect,
       jobs.filter(({ state }) => state !== "deleting").map(({ name }) => name),
     );
-    jobSelect.hidden = jobSelect.value === "";
+    jobSelect.hidden = jobSelect.length === 0;
   }
-  const requested = location.hash.slice(1);
-  if ([...jobSelect.options].some((option) => option.value === requested)) {
-    jobSelect.value = requested;
-  }
+  jobSelect.value = requested || jobSelect.value || jobSelect.options[0]?.value;
   return jobSelect.value;
 }
 
-async function showEmptyCluster() {
+async function showMissingJob() {
   renderSummary(null, await getJson("/v1/cluster"));
   content.hidden = true;
-  setMessage(getElement("notice"), "The cluster has no job. `braid submit JOB.sql` starts one.");
+  const name = location.hash === "" ? "" : ` named '${location.hash.slice(1)}'`;
+  setMessage(getElement("notice"), `The cluster has no job${name}. \`braid submit JOB.sql\` starts one.`);
   return JOB_LIST_INTERVAL_MILLIS / 5;
 }
 
@@ -79,7 +88,7 @@ async function showJob(jobName) {
     overview = reply;
     setMessage(getElement("notice"), "");
     content.hidden = false;
-    renderSummary(overview.job, overview.cluster);
+    renderSummary(overview.job, overview.cluster, overview.history.at(-1).time_ms);
     renderFailures(overview.job);
     renderTrends(overview);
     renderSinks(overview.job);
@@ -100,7 +109,8 @@ function showFailure(failure) {
   }
   document.body.classList.add("stale");
   const subject = status === null ? "This node does not answer, so try another one" : "No current data";
-  setMessage(getElement("notice"), `${subject}: ${failure.message}`);
+  const age = overview === null ? "" : ` The figures are from ${formatClockTime(overview.history.at(-1).time_ms)}.`;
+  setMessage(getElement("notice"), `${subject}: ${failure.message}.${age}`);
 }
 
 function redrawTrends() {

@@ -1,4 +1,4 @@
-// One bar for each recovery, divided into its phases.
+// One bar for each recovery, divided into the shares of its phases. Failures precede planned moves.
 
 import {
   createElement,
@@ -31,8 +31,8 @@ export function renderRecoveries(overview) {
     if (recoveries.length === 0) {
       return createHint("No task has restarted or moved since the answering coordinator started.");
     }
-    const longestMillis = Math.max(1, ...recoveries.map((recovery) => recovery.totalMillis));
-    const rows = recoveries.map((recovery) => createRecoveryRow(recovery, longestMillis));
+    const isPlanned = ({ cause }) => cause === "planned_move";
+    const rows = recoveries.toSorted((left, right) => isPlanned(left) - isPlanned(right)).map(createRecoveryRow);
     return createTable(["Start", "Cause", "Tasks", "Phases", "Total"], rows);
   });
 }
@@ -49,12 +49,12 @@ function describeRecovery(recovery, nowMillis) {
   return { ...recovery, phases, totalMillis };
 }
 
-function createRecoveryRow(recovery, longestMillis) {
+function createRecoveryRow(recovery) {
   const segments = recovery.phases.map(({ color, label, durationMillis }) =>
     createElement("span", {
       className: color,
       title: `${label}: ${formatMillis(durationMillis)}`,
-      style: { width: `${(100 * durationMillis) / longestMillis}%` },
+      style: { width: `${(100 * durationMillis) / Math.max(1, recovery.totalMillis)}%` },
     }),
   );
   const taskNames = recovery.tasks.slice(0, MAX_NAMED_TASK_COUNT).join("\n");

@@ -1,16 +1,30 @@
 // The header's state of the job and the cluster, failures and problems, result topics, and rejected records.
 
-import { createElement, createHint, createRow, createSpan, createTable, getElement, renderIfChanged } from "./dom.js";
+import {
+  createElement,
+  createHint,
+  createRow,
+  createSpan,
+  createTable,
+  getElement,
+  renderIfChanged,
+  setMessage,
+} from "./dom.js";
 import { formatCount, formatInteger, formatLabel, formatMillis } from "./format.js";
 
 const STATE_COLORS = { running: "healthy", degraded: "critical", failed: "critical", cancelled: "inactive" };
 const MAX_FAILURE_COUNT = 5;
+const LOST_WORKER_RETENTION_MILLIS = 15 * 60_000;
 
 /** `job` is null if the cluster has none. */
-export function renderSummary(job, cluster) {
+export function renderSummary(job, cluster, nowMillis) {
   const countLive = (nodes) => nodes.filter((node) => node.state === "live").length;
   const items = [
-    describeShare(countLive(cluster.workers), cluster.workers.length, "workers"),
+    describeShare(
+      countLive(cluster.workers),
+      cluster.workers.length + countLostWorkers(job, cluster, nowMillis),
+      "workers",
+    ),
     describeShare(countLive(cluster.coordinators), cluster.coordinators.length, "coordinators"),
     cluster.storage_is_reachable ? ["fact healthy", "storage reachable"] : ["fact critical", "storage unreachable"],
   ];
@@ -21,6 +35,18 @@ export function renderSummary(job, cluster) {
     );
   }
   renderIfChanged(getElement("summary"), items, () => items.map(([style, text]) => createSpan(style, text)));
+}
+
+/** A fenced worker leaves the cluster's list. It counts for a limited time, because its replacement may have another id. */
+function countLostWorkers(job, cluster, nowMillis) {
+  const listedIds = new Set(cluster.workers.map(({ id }) => id));
+  const losses = (job?.recoveries ?? []).filter(
+    ({ cause, worker, started_at: startedAt }) =>
+      cause === "worker_lost" &&
+      !listedIds.has(worker) &&
+      nowMillis - Date.parse(startedAt) < LOST_WORKER_RETENTION_MILLIS,
+  );
+  return new Set(losses.map(({ worker }) => worker)).size;
 }
 
 export function renderFailures({ failures, problems, accepted_gaps: gaps }) {
@@ -51,9 +77,17 @@ export function renderSinks({ sinks }) {
 }
 
 export function renderRejections(job) {
+  // Added views have their own sources, which read the same records again, so the counts overlap.
+  const groups = [job, ...job.added_views];
+  const counts = groups.map((group) => group.rejected_count).filter((count) => count > 0);
   getElement("rejected-count").textContent =
-    (job.rejected_count_is_current ? "" : "at least ") + formatInteger(job.rejected_count);
-  const newestFirst = job.rejected_records.toSorted((left, right) => right.offset - left.offset);
+    (job.rejected_count_is_current && counts.length <= 1 ? "" : "at least ") + formatInteger(Math.max(0, ...counts));
+  const viewCounts = job.view_rejections.map((entry) => `${entry.view}: ${formatInteger(entry.rejected_count)}`);
+  setMessage(getElement("view-rejections"), counts.length === 0 ? "" : viewCounts.join(", "));
+  const uniqueRecords = new Map(
+    groups.flatMap((group) => group.rejected_records).map((record) => [JSON.stringify(record), record]),
+  );
+  const newestFirst = [...uniqueRecords.values()].sort((left, right) => right.offset - left.offset);
   renderIfChanged(getElement("rejected"), newestFirst, (records) =>
     records.length === 0
       ? createHint("Records that are not valid for the job's source appear here.")

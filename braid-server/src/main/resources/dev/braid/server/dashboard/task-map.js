@@ -38,14 +38,15 @@ export function renderTaskMap(overview, isDemo) {
   renderWorkers();
 }
 
-/** Returns the id of the worker that runs a task, or undefined. */
-export function findWorkerId(taskMap, taskId) {
+/** Returns a task's id, worker and state. */
+export function describeTask(taskMap, taskId) {
   const separator = taskId.lastIndexOf("-") + 1;
   const stageIndex = taskMap.stages.findIndex((stage) => stage.prefix === taskId.slice(0, separator));
   const index = taskMap.stages
     .slice(0, stageIndex)
     .reduce((sum, stage) => sum + stage.task_count, Number(taskId.slice(separator)));
-  return Object.keys(taskMap.workers).find((id) => taskMap.workers[id].includes(index));
+  const worker = Object.keys(taskMap.workers).find((id) => taskMap.workers[id].includes(index));
+  return { id: taskId, worker: worker ?? "no worker", state: taskMap.states[index] ?? "running" };
 }
 
 function listTasks({ stages, states }) {
@@ -78,7 +79,7 @@ function listWorkers({ cluster, job, task_map }, tasks) {
     .sort((left, right) => compareNames(left.rack, right.rack) || compareNames(left.id, right.id));
 }
 
-function getTaskColor({ kind, state }) {
+export function getTaskColor({ kind, state }) {
   if (state === "running") {
     return kind;
   }

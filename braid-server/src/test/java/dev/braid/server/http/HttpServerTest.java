@@ -32,7 +32,7 @@ class HttpServerTest {
   void startServer() throws IOException {
     Router router = new Router();
     router.addRoute(
-        Route.ofQuery(HttpMethod.GET, "/echo/{key}"),
+        Route.ofQuery(HttpMethod.GET, "/echo/{key}").withParameters("delay_ms"),
         request ->
             CompletableFuture.supplyAsync(
                 () -> Response.ofText(request.getKeySegments().toString()),
@@ -142,6 +142,7 @@ class HttpServerTest {
     "GET /missing, 404, no route",
     "GET /echo, 404, no route",
     "DELETE /count, 405, allow: POST",
+    "GET /echo/a?delayMs=1, 400, 'accepts delay_ms'",
     "GET /echo/a?delay_ms=-1, 400, 'delay_ms must be an integer from 0 to 1000'",
     "GET /echo/%ff, 400, percent-encoded UTF-8",
     "GET /fail, 500, internal error",

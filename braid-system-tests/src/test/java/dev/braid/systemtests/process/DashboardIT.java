@@ -57,6 +57,7 @@ class DashboardIT {
       assertThat(BROWSER.listTexts("#map-cards button")).isEmpty();
       BROWSER.waitForText(
           "#keys tr:has(.task.partial):has(.activity .healthy)", load.getCelebrity() + " ");
+      assertThat(BROWSER.hasHorizontalOverflow("#keys")).isFalse();
 
       job.openClient().restartTask(NAME, "aggregate-sellers-1", Duration.ofSeconds(5));
 
@@ -65,6 +66,23 @@ class DashboardIT {
       assertThat(BROWSER.listTexts("#recoveries tr:first-child .phases > *")).hasSize(4);
       assertThat(BROWSER.listTexts("#trends .band")).isNotEmpty();
     }
+  }
+
+  @Test
+  void hotKeyStaysListedWhileItsSourcesAreHeld() {
+    try (Load load = job.startSteadyLoad(3)) {
+      job.readRunningTasks();
+      BROWSER.openPage(getUrl("worker-0"));
+      BROWSER.waitForText("#keys tr", load.getCelebrity() + " [1-9][0-9,]* ");
+
+      job.openClient().restartTask(NAME, "source-0", Duration.ofSeconds(32));
+      job.openClient().restartTask(NAME, "source-1", Duration.ofSeconds(32));
+
+      BROWSER.waitForText(
+          "#keys tr:has(.pill.critical)",
+          load.getCelebrity() + " 0 [0-9,]+ (2[5-9]|3[0-9])[0-9.]* s ");
+    }
+    job.readRunningTasks();
   }
 
   @Test

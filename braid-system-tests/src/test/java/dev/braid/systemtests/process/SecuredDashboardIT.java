@@ -49,7 +49,11 @@ class SecuredDashboardIT {
       BROWSER.waitForText("#notice", "token");
       assertThat(BROWSER.listTexts("main, #summary *")).isEmpty();
 
-      BROWSER.enterText("#token", READ_TOKEN);
+      BROWSER.enterText("#token", "r…r");
+
+      BROWSER.waitForText("#token-error", "ASCII");
+
+      BROWSER.enterText("#token", "“" + READ_TOKEN + "”");
 
       BROWSER.waitForText("#notice", "The cluster has no job");
 

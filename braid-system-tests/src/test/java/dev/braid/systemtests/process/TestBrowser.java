@@ -43,7 +43,7 @@ final class TestBrowser implements ExecutionCondition, BeforeEachCallback, After
             .setBinary(findProgram("chromium").orElseThrow())
             .addArguments(
                 "--headless",
-                "--window-size=1440,1200",
+                "--window-size=1280,1400",
                 "--disable-gpu",
                 "--disable-quic",
                 "--disable-background-networking",
@@ -93,6 +93,13 @@ final class TestBrowser implements ExecutionCondition, BeforeEachCallback, After
             selector);
     return ((List<?>) texts)
         .stream().map(text -> text.toString().replaceAll("\\s+", " ").strip()).toList();
+  }
+
+  boolean hasHorizontalOverflow(String selector) {
+    return (Boolean)
+        driver.executeScript(
+            "const e = document.querySelector(arguments[0]); return e.scrollWidth > e.clientWidth",
+            selector);
   }
 
   void waitForText(String selector, String pattern) {
