@@ -117,6 +117,27 @@ class ExpiryScheduleTest {
     assertWindowIsLiveThenExpiresWhole();
   }
 
+  /** A corrupt segment would make the next epoch fall back behind all of this one's checkpoints. */
+  @Test
+  void horizonWaitsUntilTheRestoredSegmentsAreVerified() {
+    produceEvents(0, 1, OLD_MILLIS);
+    for (int count = 0; count < 3; count++) {
+      job.produceColdEvents(0, 20);
+      job.runUntilCheckpoint(job.owner);
+    }
+    job.getLoop(job.owner).getWorker().getDisk().eraseFiles();
+    var downloads = job.holdStoreRequests(job.owner, "getRange", "");
+    job.restartTasks(job.owner);
+
+    runAtTime(NEW_MILLIS, 20 * SECOND, 0, 1);
+
+    assertThat(job.getMetric(job.owner, TaskMetric.RESTORE_PENDING_BYTES)).isPositive();
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isFalse();
+    downloads.releaseItems();
+    runUntilExpired(OLD_MILLIS);
+    job.assertConverges();
+  }
+
   @Test
   void horizonWaitsForSpilledRows() {
     job = createJob(options -> options.spillRowCount = 1);

@@ -238,6 +238,9 @@ final class WindowExpiry {
   }
 
   Checkpointer.Urgency getUrgency() {
+    if (!isRestoreVerified()) {
+      return Checkpointer.Urgency.NONE;
+    }
     if (hasWithheldWindows()) {
       return isWithheldRowNeeded ? Checkpointer.Urgency.IMMEDIATE : Checkpointer.Urgency.BY_VOLUME;
     }
@@ -269,7 +272,7 @@ final class WindowExpiry {
   }
 
   void handleConfirmation() {
-    if (confirmed != null) {
+    if (confirmed != null && isRestoreVerified()) {
       // Once the bound stands still, the remaining steps must not each wait for maxLagMillis.
       if (confirmed.sealedMillis() > durable.sealedMillis()
           && announcedMillis > confirmed.announcedMillis()) {
@@ -292,6 +295,14 @@ final class WindowExpiry {
     expiredCount
         .computeTotal(durable.provisionalCount())
         .ifPresent(total -> statistics.values().put(TaskMetric.EXPIRED_EVENTS, total));
+  }
+
+  /**
+   * Until the download has verified the restored segments, one of them may prove corrupt. The next
+   * epoch then falls back behind all checkpoints of this one, so none of them is durable.
+   */
+  private boolean isRestoreVerified() {
+    return store.getPendingBytes() == 0;
   }
 
   private boolean isAdvancing(long boundMillis) {
