@@ -53,7 +53,7 @@ class MainJobIT {
         List.of(
             "not json",
             "{\"type\":\"click\",\"seller_id\":\"s-1\"}",
-            "{\"type\":\"cart\",\"seller_id\":\"s-1\",\"item_id\":\"SKU-20\",\"amount_cents\":[]}");
+            "{\"type\":\"payment\",\"seller_id\":\"s-1\",\"item_id\":\"SKU-20\",\"amount_cents\":[]}");
     long[] offsets =
         new Topics(CLUSTER.readManifest().kafka()).sendValues("events", 1, invalidValues);
     BraidClient client = JOB.openClient();
