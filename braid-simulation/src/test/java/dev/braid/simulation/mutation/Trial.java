@@ -29,7 +29,10 @@ interface Trial {
         : listScripts().stream().filter(script -> script.getName().equals(name)).findFirst();
   }
 
-  /** Returns the test methods of the simulation's root package, except those that run seeds. */
+  /**
+   * Returns the test methods of the simulation's root package, except those that run seeds, and
+   * those that check no protocol rule and need a large heap.
+   */
   static List<Trial> listScripts() {
     TestPlan plan =
         LauncherFactory.create()
@@ -38,7 +41,7 @@ interface Trial {
                     .selectors(DiscoverySelectors.selectPackage(SeedRun.class.getPackageName()))
                     .filters(
                         ClassNameFilter.includeClassNamePatterns(
-                            "dev\\.braid\\.simulation\\.(?!SeedRun)\\w+Test"))
+                            "dev\\.braid\\.simulation\\.(?!SeedRun|WorkerMemory)\\w+Test"))
                     .build());
     return plan.getRoots().stream()
         .flatMap(root -> plan.getDescendants(root).stream())

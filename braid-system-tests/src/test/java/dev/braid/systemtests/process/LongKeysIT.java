@@ -20,13 +20,13 @@ class LongKeysIT {
 
   @Test
   void everyKeyIsPublishedOnceAndNoWorkerExits() throws Exception {
+    Topics topics = new Topics(CLUSTER.readManifest().kafka());
+
+    topics.sendCompressedValues("events", PARTITION_COUNT, KEY_COUNT, LongKeysIT::formatEvent);
     String jobFile = BraidScript.CHECKOUT.resolve("examples/pollenfeed.sql").toString();
     assertThat(
             CLUSTER.getScript().runCommand("submit", jobFile, "--parallelism", "8").expectSuccess())
         .contains("40 tasks");
-    Topics topics = new Topics(CLUSTER.readManifest().kafka());
-
-    topics.sendCompressedValues("events", PARTITION_COUNT, KEY_COUNT, LongKeysIT::formatEvent);
 
     for (String topic : List.of("seller-counters", "item-counters")) {
       Polling.waitUntilAsserted(() -> assertThat(countRowsByKey(topics, topic)).containsOnly(1));
