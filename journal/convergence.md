@@ -45,4 +45,5 @@ partition, and in runs with an upgrade it made some of those invalid.
 - For -7000384 the first suspect was the 500 ms for which a piece stays pinned. The trace had no pause, only 30 fetches for each frame.
 - An early heartbeat after each checkpoint of a full store would also have helped. It adds load on the coordinators exactly under
   overload, and was not needed.
+- Longer rounds made most scans end in one round, so seed 6 no longer caught `r10-spill-advances-to-the-last-confirmation`. A script does.
 - With 16 KiB for each of the two inputs, a worker with 14 tasks exceeded the memory check's limit in seed 9000337.
