@@ -43,6 +43,7 @@ paths:
     post:
       operationId: getRows
       summary: Read many rows
+      description: Keys whose rows do not fit the worker's memory for requests are unavailable, and can be requested again.
       requestBody:
         required: true
         content:

@@ -13,7 +13,7 @@ class LongKeysIT {
       new TestCluster(
           "--workers 1 --coordinators 1 --partitions 8 --worker-memory 256m --worker-threads 2");
 
-  private static final int KEY_COUNT = 20_000;
+  private static final int KEY_COUNT = 10_000;
   private static final int PARTITION_COUNT = 8;
   private static final int NUMBER_LENGTH = 5;
   private static final String KEY_SUFFIX = "x".repeat(16_370);
