@@ -54,6 +54,8 @@ These were measured on the connector alone, against the commit before the change
 - **Full fetches of four partitions in one request.** Each must be copied out of the response, or one paused reader would
   retain all four. That raised the client thread's cost from 55 to 97 ns for each record. They now share a request only
   where the round trip takes 10 ms or more.
+- **Jobs took turns only within one round.** A round mostly has one free connection, and that went to the reader that had waited longest.
+  On 8 idle cores, a job of one partition needed 20.5 s for 5 MB beside one of 64 partitions. The turns now carry over between rounds.
 - **One live round every 20 ms.** A record of one partition ends the long poll of all. At 100 records/s in 16 partitions,
   the median delay rose from 4 ms to between 15 and 18 ms. Sparse input now gets up to four rounds in an interval.
 

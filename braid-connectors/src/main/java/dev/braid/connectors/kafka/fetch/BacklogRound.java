@@ -22,7 +22,7 @@ final class BacklogRound {
 
   private record Candidate(PendingFetch fetch, BrokerRequests requests) {}
 
-  private record RankedCandidate(int rankInJob, Candidate candidate) {}
+  private record RankedCandidate(int rankInJob, long lastTurnOfJob, Candidate candidate) {}
 
   private final RequestClass fetchClass;
   private final FetchBudget budget;
@@ -54,10 +54,14 @@ final class BacklogRound {
     Map<Integer, Integer> countsByJob = new HashMap<>();
     List<RankedCandidate> ranking = new ArrayList<>();
     for (Candidate candidate : candidates) {
-      int jobId = candidate.fetch().reader().getShare().getJobId();
-      ranking.add(new RankedCandidate(countsByJob.merge(jobId, 1, Integer::sum), candidate));
+      FetchBudget.Share share = candidate.fetch().reader().getShare();
+      int rankInJob = countsByJob.merge(share.getJobId(), 1, Integer::sum);
+      ranking.add(new RankedCandidate(rankInJob, share.getLastTurnOfJob(), candidate));
     }
-    ranking.sort(Comparator.comparingInt(RankedCandidate::rankInJob));
+    // A round mostly has one free connection, so the order among the jobs' first readers decides.
+    ranking.sort(
+        Comparator.comparingInt(RankedCandidate::rankInJob)
+            .thenComparingLong(RankedCandidate::lastTurnOfJob));
     ranking.forEach(ranked -> ranked.candidate().requests().offerFetch(ranked.candidate().fetch()));
     brokers.forEach(BrokerRequests::sendRequests);
   }
@@ -103,6 +107,7 @@ final class BacklogRound {
         return;
       }
       fetch.joinRequest(request, partitionBytes);
+      fetch.reader().getShare().recordTurnOfJob();
       if (isNewRequest) {
         requests.add(request);
       }

@@ -35,11 +35,13 @@ public final class FetchBudget {
   private final long limitBytes;
   private final Map<Integer, Job> jobsById = new HashMap<>();
   private final Account batchAccount = new Account();
+  private long turnCount;
 
   private static final class Job {
     final Set<Share> shares = new HashSet<>();
     final Map<RequestClass, Account> accounts = new EnumMap<>(RequestClass.class);
     final PoolAccount poolAccount;
+    long lastTurn;
 
     Job(PoolAccount poolAccount) {
       this.poolAccount = poolAccount;
@@ -90,6 +92,19 @@ public final class FetchBudget {
 
     int getJobId() {
       return jobId;
+    }
+
+    /** Returns a number that is lowest for the job whose backlog was fetched least recently. */
+    long getLastTurnOfJob() {
+      synchronized (FetchBudget.this) {
+        return job.lastTurn;
+      }
+    }
+
+    void recordTurnOfJob() {
+      synchronized (FetchBudget.this) {
+        job.lastTurn = ++turnCount;
+      }
     }
 
     /** Returns an empty reservation for one fetch. */
