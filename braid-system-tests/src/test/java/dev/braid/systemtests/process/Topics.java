@@ -1,5 +1,7 @@
 package dev.braid.systemtests.process;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -32,6 +35,15 @@ record Topics(String kafka) {
       throws ExecutionException, InterruptedException {
     runRequest(
         admin -> admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1))).all());
+    // A producer never recovers if a new leader refuses its first batch and accepts the second.
+    Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
+    for (int index = 0; index < partitionCount; index++) {
+      partitions.put(new TopicPartition(topic, index), OffsetSpec.latest());
+    }
+    Polling.waitUntilAsserted(
+        () ->
+            assertThatNoException()
+                .isThrownBy(() -> runRequest(admin -> admin.listOffsets(partitions).all())));
   }
 
   void deleteTopic(String topic) throws ExecutionException, InterruptedException {
