@@ -55,6 +55,13 @@ This page lists every known fault and unexplained failure until it is fixed.
   fill ends. `expired_count` can be null during any fill.
 - The simulation does not check P3 and P4 for the tasks that an update adds.
 
+## Dashboard
+
+- The cluster stores no expected worker count. The header misses a lost worker that ran none of the selected job's tasks, or that was
+  lost before the answering coordinator started.
+- The limits of 100 failures and 100 planned moves apply to all jobs together.
+- Only the simulation tests `source_stalled`, `sink_stalled` and a checkpoint's `store_stalled`.
+
 ## Kafka input
 
 - The fetch budget can be exceeded by one Kafka batch for each request in flight, and by one record for each reader. Hundreds of paused
