@@ -28,6 +28,20 @@ class LauncherIT {
   }
 
   @Test
+  void versionIsThatOfTheNewestChangelogSectionOnly() throws IOException {
+    String output = new BraidScript(directory).runCommand("--version").expectSuccess();
+    String version = output.strip().substring("braid ".length());
+    var headings =
+        Files.readAllLines(BraidScript.CHECKOUT.resolve("CHANGELOG.md")).stream()
+            .filter(line -> line.startsWith("## "))
+            .toList();
+
+    assertThat(headings)
+        .filteredOn(heading -> heading.contains(version))
+        .containsExactly(headings.get(0));
+  }
+
+  @Test
   void wrongJavaHomeIsNamed() {
     BraidScript braid = new BraidScript(directory).withVariable("JAVA_HOME", directory.toString());
 
