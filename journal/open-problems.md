@@ -74,7 +74,12 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Memory
 
-- A worker of 256 MiB with 40 tasks and keys of 16 KiB runs out of heap.
+- A job of 64 views with 1,440 windows each and keys of 680 bytes exhausts a heap of 512 MiB. One record has 64 MB of deltas, and a batch
+  cannot end inside a record. The number of such views that still fits is not measured.
+- With more active keys than fit one batch, an event of a hopping view still costs nearly one delta for each window ([panes](panes.md)).
+- The lookups of a batch read are limited in number, but not by the size of the rows that they load.
+- With 500 partitions on two workers of 512 MiB, the survivor of a kill stayed within its heap, but the job reported no lag in the three
+  samples that followed. That recovery was not followed to its end.
 
 ## State store
 
