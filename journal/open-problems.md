@@ -83,6 +83,9 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## State store
 
+- A scan for spilled rows reads one segment at a time, and waits while its run is compacted ([convergence](convergence.md)).
+- In one simulated run with 4 KiB of state memory and 600 segments, a few keys stayed unavailable for 20 s during the download after a
+  restart. The cause is not confirmed. Their lookups may have had to read many uncompacted runs in turn.
 ## Failover
 
 - The black-box scenarios `racks-lost`, `workers-added-and-drained` and `large-state` failed P3 on f62751a with seed 7301. The cause is not known.
