@@ -47,8 +47,8 @@ A partial task cannot know which of its events reached the owner before the seal
 windows, which no replay changes, and the owner subtracts the versions of the slots that it removed.
 
 A rebuilt owner has lost its cuts. It takes the horizon from its partial tasks, which have discarded their rows. At
-first it counted its whole replayed history as expired: the black-box check saw 52,949 in place of 13,707. Its count now
-starts again from zero, so a rebuild loses that count.
+first it counted its whole replayed history as expired: the black-box check saw 52,949 in place of 13,707. Its count then
+started again from zero, until [backups](rebuilding-expiry.md) made it exact.
 
 ## What the simulation found
 

@@ -96,15 +96,16 @@ public record SeedRun(
     } else {
       lifeCycle.submitJobs(hasSingleFault);
     }
-    if (hasDamage) {
-      scheduleDamage(simulation, random);
-    } else if (random.drawChance(0.7) && mayDeleteInput) {
+    if (!hasDamage && random.drawChance(0.7) && mayDeleteInput) {
       simulation.getMonitor().enableRetention();
     }
     workload.startProducing();
     if (hasWindows) {
       // Faults then also meet tasks that have expired windows.
       simulation.runFor(random.nextLong(10 * SECOND));
+    }
+    if (hasDamage) {
+      scheduleDamage(simulation, random);
     }
     if (upgrade != null) {
       simulation.getCheckers().getScope().removeBound();

@@ -74,7 +74,7 @@ class ExpiryScheduleTest {
       put.releaseItems();
       put = holdNextCheckpoint();
     }
-    runWithLateEvents(3 * SECOND);
+    runWithLateEvents(6 * SECOND);
 
     if (complication == Complication.CORRUPT_CHECKPOINT) {
       assertThat(job.faults.corruptNewestCheckpoint(job.owner)).isTrue();
@@ -277,24 +277,89 @@ class ExpiryScheduleTest {
     job.assertConverges();
   }
 
-  @Test
-  void rebuiltOwnerTakesItsHorizonFromThePartialTasksAndCountsFromZero() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rebuiltOwnerKeepsItsHorizonAndCountWhileOnePartialTaskHasItsState(int lostPartialCount) {
     produceHotWindow();
-    runUntilExpired(OLD_MILLIS);
-    runAtTime(NEW_MILLIS, 3 * SECOND, 0, 1);
+    runWithLateEvents(20 * SECOND);
+    job.assertConverges();
+    long expiredCount = job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS);
+    assertThat(expiredCount).isPositive();
 
-    job.simulation.getCheckers().getExpiry().expectRepairs();
-    Damage.loseState(job.simulation, job.owner, false);
-    new RepairOperator(job.simulation, job.simulation.getContext().random().split(), false)
-        .startRepairing();
+    loseState(job.partials.subList(0, lostPartialCount));
+    loseState(List.of(job.owner));
+    startRepairing(false);
     job.simulation.runFor(10 * SECOND);
     assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
     produceEvents(0, 30, OLD_MILLIS);
+
+    job.assertConverges();
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isEqualTo(expiredCount + 30);
+  }
+
+  @Test
+  void windowStaysExpiredIfTheClusterCrashesAtOnceAndItsOwnerIsRebuilt() {
+    produceHotWindow();
+    for (int round = 0; !readWindow(OLD_MILLIS).isExpired(); round++) {
+      assertThat(round).as("rounds until the window has expired").isLessThan(300);
+      runWithLateEvents(1);
+    }
+
+    loseState(List.of(job.owner));
+    job.faults.crashCluster();
+    produceEvents(1, 5, OLD_MILLIS);
+    job.faults.healCluster();
+    startRepairing(false);
+
+    job.assertConverges();
+    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+  }
+
+  @Test
+  void ownerStopsForAnAcceptedLossIfItsPartialTasksLoseTheirStateDuringItsRebuild() {
+    produceHotWindow();
+    runUntilExpired(OLD_MILLIS);
+    var frames = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    loseState(List.of(job.owner));
+    startRepairing(true);
+    job.simulation.runFor(5 * SECOND);
+    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
+
+    loseState(job.partials);
+    job.simulation.runFor(5 * SECOND);
+    frames.dropItems();
+
+    job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
+  }
+
+  @Test
+  void ownerThatHadTooManyWindowsKeepsItsHorizonButStopsForTheLossOfItsCount() {
+    EventProducer producer = job.simulation.getProducer();
+    for (int index = 0; index < 9000; index++) {
+      KeyHistory key = producer.getEventKey(0, "old-" + index);
+      producer.produceEvent(0, List.of(key), false, OLD_MILLIS - index * MINUTE_MILLIS);
+    }
+    runUntilExpired(OLD_MILLIS);
+
+    loseState(List.of(job.owner));
+    startRepairing(true);
     job.simulation.runFor(10 * SECOND);
 
-    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
-    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isEqualTo(30);
     job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+  }
+
+  private void loseState(List<TaskId> tasks) {
+    tasks.forEach(task -> Damage.loseState(job.simulation, task, false));
+  }
+
+  private void startRepairing(boolean acceptsLoss) {
+    new RepairOperator(job.simulation, job.simulation.getContext().random().split(), acceptsLoss)
+        .startRepairing();
   }
 
   @Test

@@ -41,7 +41,9 @@ public record Diagnosis(
     /** The restored checkpoint is older than one that the task had acknowledged, as a backup is. */
     STATE_OUTDATED,
     /** A result topic belongs to another cluster, whose store this cluster has a copy of. */
-    TOPIC_IN_USE
+    TOPIC_IN_USE,
+    /** A rebuilt task cannot restore its horizon, or its count of expired events. */
+    EXPIRY_LOST
   }
 
   public Diagnosis(Kind kind, int partition, long fromOffset, long toOffset, long sentOffset) {

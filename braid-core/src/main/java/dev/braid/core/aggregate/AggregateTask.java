@@ -124,6 +124,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     long deadline = Math.min(partialInput.step(nowNanos), deltas.step(nowNanos));
     if (expiry != null) {
       deadline = Math.min(deadline, expiry.step(nowNanos));
+      partialInput.sendChangedBackup();
     }
     for (SinkOutput output : outputs) {
       if (deltas.isStarted() && !isPublishing() && !context.isFirstEpoch()) {
@@ -139,7 +140,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   @Override
   public boolean isPublishing() {
-    return deltas.hasPassedBarrier() && partialInput.hasAllSnapshots();
+    return deltas.hasPassedBarrier()
+        && partialInput.hasAllSnapshots()
+        && (expiry == null || !expiry.getReplication().isRestoring());
   }
 
   @Override

@@ -2,6 +2,10 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.ExpiryBackup;
+import dev.braid.core.plan.WindowPlan;
+import dev.braid.state.Horizon;
+import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
@@ -13,14 +17,30 @@ import java.util.OptionalLong;
  * <p>A partial task cannot know which of its events reached the owner in time. So it reports the
  * total of its expired windows, which a replay does not change, and the owner subtracts the
  * versions of the slots that it had for them.
+ *
+ * <p>A rebuilt owner counts its own events in the same way: it subtracts those that the windows'
+ * last rows included from those that it replays.
  */
 final class ExpiredEventCount {
   private static final long UNKNOWN = -1;
+
+  /** Bounds the heap and the checkpoint metadata that {@link #ownWindowCounts} takes. */
+  private static final int MAX_WINDOW_COUNT = 4096;
+
+  private final Slots slots;
+
+  /** For each unexpired window, the events that the owner's own deltas have added to its rows. */
+  private final WindowCounts ownWindowCounts;
+
+  /** The same for all expired windows together, or {@link #UNKNOWN}. */
+  private long ownIncludedCount;
 
   /** For each candidate, the sum of the versions of its removed slots. */
   private final long[] includedCounts;
 
   private final long[] partialCounts;
+
+  /** It is negative while a rebuilt owner has yet to replay events that its rows included. */
   private long ownCount;
 
   /** After {@link #restartCount}: the candidates whose next total counts as zero. */
@@ -28,47 +48,115 @@ final class ExpiredEventCount {
 
   private boolean ignoresReplay;
 
-  /** The events of this epoch that were left out before their window's seal was durable. */
-  private long provisionalCount;
+  /**
+   * The own events that sealed windows have left out. They count once their window has expired,
+   * since until then a successor may add them to its rows.
+   */
+  private final WindowCounts provisionalCounts;
 
-  ExpiredEventCount(int fanOut, Optional<ByteReader> metadata) {
-    ownCount = metadata.map(ByteReader::readVarLong).orElse(0L);
+  ExpiredEventCount(
+      TaskStore store, Slots slots, WindowPlan window, int fanOut, Optional<ByteReader> metadata) {
+    Optional<ByteReader> backupFields = ExpiryReplication.selectBackupFields(store, metadata);
+    this.slots = slots;
+    ownCount =
+        backupFields
+            .map(ByteReader::readSignedVarLong)
+            .or(() -> metadata.map(ByteReader::readVarLong))
+            .orElse(0L);
     includedCounts = metadata.map(ByteReader::readSizedWords).orElse(new long[fanOut]);
+    ownIncludedCount =
+        backupFields.map(ByteReader::readSignedVarLong).orElse(metadata.isEmpty() ? 0 : UNKNOWN);
+    ownWindowCounts = new WindowCounts(window, 1);
+    backupFields.ifPresent(ownWindowCounts::restoreFrom);
+    provisionalCounts = new WindowCounts(window, 1);
+    backupFields.ifPresent(provisionalCounts::restoreFrom);
     partialCounts = new long[fanOut];
     Arrays.fill(partialCounts, UNKNOWN);
   }
 
   void captureMetadata(ByteWriter metadata) {
-    metadata.writeVarLong(ownCount);
+    metadata.writeSignedVarLong(ownCount);
     metadata.writeSizedWords(includedCounts);
+    metadata.writeSignedVarLong(ownIncludedCount);
+    ownWindowCounts.writeTo(metadata);
+    provisionalCounts.writeTo(metadata);
   }
 
   /** Starts from zero, without the events that are replayed until {@link #finishReplay}. */
   void restartCount() {
-    ownCount = provisionalCount;
+    ownCount = 0;
     ignoresReplay = true;
+    discardIncludedCounts();
     restartedCandidates.set(0, partialCounts.length);
   }
 
   void finishReplay() {
     ignoresReplay = false;
+    // A replay with an accepted gap may lack events that the rows included.
+    ownCount = Math.max(ownCount, 0);
   }
 
-  void addEvents(long eventCount, boolean isProvisional) {
-    if (ignoresReplay) {
-      return;
+  void addEvents(long eventCount) {
+    if (!ignoresReplay) {
+      ownCount += eventCount;
     }
-    ownCount += eventCount;
-    provisionalCount += isProvisional ? eventCount : 0;
   }
 
-  long getProvisionalCount() {
-    return provisionalCount;
+  void addProvisionalEvents(long endMillis, long eventCount) {
+    provisionalCounts.getCounts(endMillis)[0] += eventCount;
   }
 
-  void addIncludedEvents(long[] countsByCandidate) {
-    Arrays.setAll(
-        includedCounts, candidate -> includedCounts[candidate] + countsByCandidate[candidate]);
+  boolean hasProvisionalEventsAfter(long endMillis) {
+    return provisionalCounts.hasWindowAfter(endMillis);
+  }
+
+  /** Counts own events that the rows of the window with {@code endMillis} have taken. */
+  void addIncludedEvents(long endMillis, long eventCount) {
+    if (hasIncludedCounts()) {
+      ownWindowCounts.getCounts(endMillis)[0] += eventCount;
+      if (ownWindowCounts.countWindows() > MAX_WINDOW_COUNT) {
+        discardIncludedCounts();
+      }
+    }
+  }
+
+  /** Adds the counts of the windows up to {@code horizon} to those of the expired windows. */
+  void expireWindows(Horizon horizon) {
+    long[] slotCounts = slots.removeExpiredSlots(horizon);
+    Arrays.setAll(includedCounts, candidate -> includedCounts[candidate] + slotCounts[candidate]);
+    ownCount += provisionalCounts.takeCount(0, horizon.time());
+    ownIncludedCount += ownWindowCounts.takeCount(0, horizon.time());
+  }
+
+  boolean hasIncludedCounts() {
+    return ownIncludedCount != UNKNOWN;
+  }
+
+  /** Returns {@link ExpiryBackup#includedCounts} for a time at or after the owner's horizon. */
+  long[] computeIncludedCounts(long horizonMillis) {
+    int fanOut = includedCounts.length;
+    long[] counts = new long[fanOut + 1];
+    for (int candidate = 0; candidate < fanOut; candidate++) {
+      counts[candidate] = includedCounts[candidate] + slots.sumVersions(candidate, horizonMillis);
+    }
+    counts[fanOut] = ownIncludedCount + ownWindowCounts.sumCounts(0, horizonMillis);
+    return counts;
+  }
+
+  /**
+   * Takes the counts of a backup. All other events of the windows that end by {@code horizonMillis}
+   * count as expired, whether they are replayed already or not.
+   */
+  void restoreIncludedCounts(long horizonMillis, long[] backupCounts) {
+    int fanOut = includedCounts.length;
+    long[] replayedCounts = computeIncludedCounts(horizonMillis);
+    for (int candidate = 0; candidate < fanOut; candidate++) {
+      includedCounts[candidate] += backupCounts[candidate] - replayedCounts[candidate];
+    }
+    ownCount += replayedCounts[fanOut] - backupCounts[fanOut];
+    ownWindowCounts.takeCount(0, horizonMillis);
+    ownIncludedCount = backupCounts[fanOut];
+    Arrays.fill(partialCounts, UNKNOWN);
   }
 
   /** Takes the total of a partial task whose horizon equals the owner's. */
@@ -82,17 +170,15 @@ final class ExpiredEventCount {
     partialCounts[candidate] = Math.max(partialCounts[candidate], count);
   }
 
-  /**
-   * Returns the count once every partial task has reported. Of the provisional events it includes
-   * only the first {@code durableProvisionalCount}, since a successor may add the others to rows.
-   */
-  OptionalLong computeTotal(long durableProvisionalCount) {
+  /** Returns the count once every partial task has reported. */
+  OptionalLong computeTotal() {
     return Arrays.stream(partialCounts).anyMatch(count -> count == UNKNOWN)
         ? OptionalLong.empty()
-        : OptionalLong.of(
-            ownCount
-                - provisionalCount
-                + durableProvisionalCount
-                + Arrays.stream(partialCounts).sum());
+        : OptionalLong.of(ownCount + Arrays.stream(partialCounts).sum());
+  }
+
+  private void discardIncludedCounts() {
+    ownWindowCounts.takeCount(0, Long.MAX_VALUE);
+    ownIncludedCount = UNKNOWN;
   }
 }

@@ -2,9 +2,11 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.WindowKey;
+import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.KeyTime;
 import dev.braid.state.TaskStore;
@@ -27,10 +29,12 @@ final class PartialExpiry {
   /** By edge, the number of events in the rows above the applied horizon. */
   private final WindowCounts eventCounts;
 
+  private final StoredExpiryBackups backups;
   private long storeHorizonMillis = Horizon.NO_TIME;
   private boolean hasUnconfirmedCheckpoint;
 
   PartialExpiry(
+      TaskContext context,
       TaskStore store,
       WindowPlan window,
       int edgeCount,
@@ -46,24 +50,33 @@ final class PartialExpiry {
     reportedHorizons = appliedHorizons.clone();
     eventCounts = new WindowCounts(window, edgeCount);
     ResidentRowMigration.selectLazyRowFields(store, metadata).ifPresent(eventCounts::restoreFrom);
+    backups = new StoredExpiryBackups(context, store, edgeCount, metadata);
   }
 
   void captureMetadata(ByteWriter metadata) {
     metadata.writeSizedWords(appliedHorizons);
     metadata.writeSizedWords(discardedCounts);
     eventCounts.writeTo(metadata);
+    backups.captureMetadata(metadata);
     hasUnconfirmedCheckpoint = true;
   }
 
   void handleConfirmation() {
     hasUnconfirmedCheckpoint = false;
+    backups.handleConfirmation();
+  }
+
+  /** Returns whether an owner waits for a checkpoint of this task. */
+  boolean needsCheckpoint() {
+    return backups.needsCheckpoint();
   }
 
   boolean hasExpiredObjects() {
     return store.hasExpiredObjects();
   }
 
-  void recordHorizon(int edge, long horizonMillis) {
+  void recordHorizon(int edge, long horizonMillis, ExpiryBackup backup) {
+    backups.recordBackup(edge, backup);
     reportedHorizons[edge] = Math.max(reportedHorizons[edge], horizonMillis);
   }
 
@@ -104,6 +117,8 @@ final class PartialExpiry {
     return new ExpiryReport(
         isDrained ? progressMillis.getAsLong() : Horizon.NO_TIME,
         appliedHorizons[edge],
-        discardedCounts[edge]);
+        discardedCounts[edge],
+        backups.getBackup(edge),
+        backups.getDurableVersion(edge));
   }
 }

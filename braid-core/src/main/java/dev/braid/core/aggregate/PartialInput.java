@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.edge.InputAllowance;
 import dev.braid.core.edge.RowReceiver;
@@ -52,6 +53,8 @@ final class PartialInput implements RowReceiver.Listener {
 
   /** For each edge, the {@link ChangeLog} stamp up to which the slots include every change. */
   private final long[] coveredStamps;
+
+  private ExpiryBackup.Version sentBackupVersion = ExpiryBackup.INITIAL.version();
 
   PartialInput(
       TaskContext context,
@@ -121,6 +124,11 @@ final class PartialInput implements RowReceiver.Listener {
   }
 
   @Override
+  public @Nullable ExpiryBackup getExpiryBackup() {
+    return expiry == null ? null : expiry.getReplication().getBackup();
+  }
+
+  @Override
   public long getCoveredStamp(int edge) {
     return coveredStamps[edge];
   }
@@ -132,6 +140,17 @@ final class PartialInput implements RowReceiver.Listener {
       deadline = Math.min(deadline, applyPendingFrame(edge, nowNanos));
     }
     return deadline;
+  }
+
+  /**
+   * Sends a new backup at once, because the horizon waits until the partial tasks have stored it.
+   */
+  void sendChangedBackup() {
+    ExpiryBackup backup = getExpiryBackup();
+    if (backup != null && backup.version().isAfter(sentBackupVersion)) {
+      sentBackupVersion = backup.version();
+      receiver.sendAllStatuses();
+    }
   }
 
   /** Drops the frame of an earlier subscription, whose sender may have been reset since. */

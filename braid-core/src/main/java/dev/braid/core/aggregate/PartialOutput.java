@@ -3,6 +3,7 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
@@ -178,9 +179,9 @@ final class PartialOutput implements UnconfirmedRows.Table {
   }
 
   @Override
-  public void handleHorizon(int edge, long horizonMillis) {
+  public void handleHorizon(int edge, long horizonMillis, ExpiryBackup backup) {
     if (expiry != null) {
-      expiry.recordHorizon(edge, horizonMillis);
+      expiry.recordHorizon(edge, horizonMillis, backup);
     }
   }
 

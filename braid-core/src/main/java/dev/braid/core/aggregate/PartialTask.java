@@ -20,6 +20,7 @@ import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,12 @@ public final class PartialTask implements Task, Checkpointer.Subject {
             .map(
                 window ->
                     new PartialExpiry(
-                        store, window, ownerIds.size(), deltas::getProgressMillis, metadata))
+                        context,
+                        store,
+                        window,
+                        ownerIds.size(),
+                        deltas::getProgressMillis,
+                        metadata))
             .orElse(null);
     this.changes =
         new ChangeLog(
@@ -155,6 +161,9 @@ public final class PartialTask implements Task, Checkpointer.Subject {
   @Override
   public Checkpointer.Urgency getUrgency() {
     Checkpointer.Urgency urgency = deltas.getUrgency();
+    if (expiry != null && expiry.needsCheckpoint()) {
+      return Collections.max(List.of(urgency, Checkpointer.Urgency.BY_VOLUME));
+    }
     return urgency == Checkpointer.Urgency.NONE && expiry != null && expiry.hasExpiredObjects()
         ? Checkpointer.Urgency.BY_AGE
         : urgency;

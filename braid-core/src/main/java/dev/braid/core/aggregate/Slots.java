@@ -152,6 +152,11 @@ final class Slots {
     return eventCounts;
   }
 
+  /** Returns the sum of the versions of the candidate's slots that end by {@code horizonMillis}. */
+  long sumVersions(int candidate, long horizonMillis) {
+    return Objects.requireNonNull(windowCounts).sumCounts(candidate, horizonMillis);
+  }
+
   long countKeys() {
     return keyCount;
   }

@@ -11,8 +11,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Counters for each unexpired window that has a split key. The rows that they summarize may not be
- * in memory when their window expires (R13).
+ * Counters for each unexpired window. The rows that they summarize may not be in memory when their
+ * window expires (R13).
  */
 final class WindowCounts {
   private final KeyTime windowEnd;
@@ -26,8 +26,26 @@ final class WindowCounts {
 
   /** Returns the counters of the key's window, which the caller may change. */
   long[] getCounts(byte[] key, int offset, int length) {
-    return countsByWindowEnd.computeIfAbsent(
-        windowEnd.getTime(key, offset, length), endMillis -> new long[counterCount]);
+    return getCounts(windowEnd.getTime(key, offset, length));
+  }
+
+  long[] getCounts(long endMillis) {
+    return countsByWindowEnd.computeIfAbsent(endMillis, unused -> new long[counterCount]);
+  }
+
+  boolean hasWindowAfter(long endMillis) {
+    return countsByWindowEnd.higherKey(endMillis) != null;
+  }
+
+  int countWindows() {
+    return countsByWindowEnd.size();
+  }
+
+  /** Returns the sum of one counter of the windows that end by {@code horizonMillis}. */
+  long sumCounts(int counter, long horizonMillis) {
+    return countsByWindowEnd.headMap(horizonMillis, true).values().stream()
+        .mapToLong(counts -> counts[counter])
+        .sum();
   }
 
   /** Clears one counter of the windows that end by {@code horizonMillis}, and returns their sum. */

@@ -62,15 +62,15 @@ final class WindowExpiry {
     long findFirstUnconfirmedTime(KeyTime keyTime);
   }
 
-  private record Capture(long announcedMillis, long sealedMillis, long provisionalCount) {}
+  private record Capture(long announcedMillis, long sealedMillis) {}
 
   private final TaskContext context;
   private final TaskStore store;
-  private final Slots slots;
   private final Owner owner;
   private final WindowPlan window;
   private final KeyTime windowEnd;
   private final ExpiredEventCount expiredCount;
+  private final ExpiryReplication replication;
   private final long[] partialProgressMillis;
   private final long restoredSealedMillis;
 
@@ -106,14 +106,14 @@ final class WindowExpiry {
     int fanOut = context.getTopology().parallelism().fanOut();
     this.context = context;
     this.store = store;
-    this.slots = slots;
     this.owner = owner;
     this.window = window;
     windowEnd = WindowKey.createEndParser(window);
     announcedMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
     sealedMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
     horizonMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
-    expiredCount = new ExpiredEventCount(fanOut, metadata);
+    expiredCount = new ExpiredEventCount(store, slots, window, fanOut, metadata);
+    replication = new ExpiryReplication(context, store, expiredCount, metadata);
     restoredSealedMillis = sealedMillis;
     restoredMaxHorizonMillis =
         metadata
@@ -121,7 +121,7 @@ final class WindowExpiry {
             .map(ByteReader::readSignedVarLong)
             .orElse(sealedMillis);
     withheldMillis = announcedMillis;
-    durable = new Capture(horizonMillis, horizonMillis, 0);
+    durable = new Capture(horizonMillis, horizonMillis);
     partialProgressMillis = new long[fanOut];
     Arrays.fill(partialProgressMillis, Horizon.NO_TIME);
     maxLagMillis =
@@ -137,10 +137,14 @@ final class WindowExpiry {
   boolean admitEvents(byte[] key, int offset, int length, long eventCount) {
     long endMillis = windowEnd.getTime(key, offset, length);
     if (endMillis > sealedMillis) {
+      expiredCount.addIncludedEvents(endMillis, eventCount);
       return true;
     }
-    expiredCount.addEvents(
-        eventCount, endMillis > Math.max(durable.sealedMillis(), restoredSealedMillis));
+    if (endMillis > horizonMillis) {
+      expiredCount.addProvisionalEvents(endMillis, eventCount);
+    } else {
+      expiredCount.addEvents(eventCount);
+    }
     return false;
   }
 
@@ -196,14 +200,13 @@ final class WindowExpiry {
     return horizonMillis;
   }
 
+  ExpiryReplication getReplication() {
+    return replication;
+  }
+
   /** Takes a partial task's report. The rows of its frame must be applied before the next step. */
   void handleReport(int candidate, ExpiryReport report) {
-    if (report.horizonMillis() > sealedMillis) {
-      // Only a rebuild loses a seal. Its replay cannot tell which events were late.
-      expiredCount.restartCount();
-    }
-    // The reported horizon has taken effect, in this epoch or an earlier one.
-    raiseHorizon(report.horizonMillis());
+    raiseHorizon(replication.handleReport(candidate, report, sealedMillis, horizonMillis));
     if (report.progressMillis() != Horizon.NO_TIME) {
       partialProgressMillis[candidate] = report.progressMillis();
     }
@@ -227,7 +230,7 @@ final class WindowExpiry {
       long limitMillis =
           Math.min(durable.sealedMillis(), owner.findFirstUnconfirmedTime(windowEnd) - 1);
       if (!owner.lacksSinkOutput()) {
-        raiseHorizon(window.findLatestStart(limitMillis));
+        raiseHorizon(replication.replicateHorizon(window.findLatestStart(limitMillis)));
       }
     }
     // A manifest that is being written must reference every row above the horizon in its metadata.
@@ -251,7 +254,7 @@ final class WindowExpiry {
         boundMillis - durable.sealedMillis() - window.slideMillis() > maxLagMillis
             || TimeUnit.NANOSECONDS.toMillis(context.getNanos() - lastAdvanceNanos) > maxLagMillis;
     if ((isAdvancing && isOverdue)
-        || expiredCount.getProvisionalCount() > durable.provisionalCount()) {
+        || expiredCount.hasProvisionalEventsAfter(durable.sealedMillis())) {
       return Checkpointer.Urgency.BY_VOLUME;
     }
     return isAdvancing || store.hasExpiredObjects()
@@ -261,11 +264,12 @@ final class WindowExpiry {
 
   void captureMetadata(ByteWriter metadata) {
     announcedMillis = chooseAnnouncement(computeBoundMillis());
-    unconfirmed = new Capture(announcedMillis, sealedMillis, expiredCount.getProvisionalCount());
+    unconfirmed = new Capture(announcedMillis, sealedMillis);
     metadata.writeSignedVarLong(announcedMillis);
     metadata.writeSignedVarLong(sealedMillis);
     metadata.writeSignedVarLong(horizonMillis);
     expiredCount.captureMetadata(metadata);
+    replication.captureMetadata(metadata);
     // With a horizon that has stopped, the successor can serve sealed windows during its fill.
     metadata.writeSignedVarLong(
         owner.lacksSinkOutput() ? Math.max(horizonMillis, restoredMaxHorizonMillis) : sealedMillis);
@@ -293,7 +297,7 @@ final class WindowExpiry {
       statistics.values().put(TaskMetric.EXPIRY_HORIZON_MILLIS, horizonMillis);
     }
     expiredCount
-        .computeTotal(durable.provisionalCount())
+        .computeTotal()
         .ifPresent(total -> statistics.values().put(TaskMetric.EXPIRED_EVENTS, total));
   }
 
@@ -332,7 +336,7 @@ final class WindowExpiry {
       horizonMillis = millis;
       sealedMillis = Math.max(sealedMillis, millis);
       announcedMillis = Math.max(announcedMillis, millis);
-      expiredCount.addIncludedEvents(slots.removeExpiredSlots(new Horizon(windowEnd, millis)));
+      expiredCount.expireWindows(new Horizon(windowEnd, millis));
     }
   }
 

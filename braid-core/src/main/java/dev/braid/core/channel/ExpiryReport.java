@@ -2,6 +2,7 @@ package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a partial task of a view with a retention tells an owner with each frame (R13).
@@ -10,16 +11,29 @@ import dev.braid.base.bytes.ByteWriter;
  *     dev.braid.state.Horizon#NO_TIME}
  * @param horizonMillis the task has no rows of this owner's windows that end at or before this time
  * @param discardedEventCount the number of all its events in those windows, late or not
+ * @param backup the newest backup that the owner has sent, or null if the task has lost it
+ * @param durableVersion no successor of the task can restore a backup before this version
  */
-public record ExpiryReport(long progressMillis, long horizonMillis, long discardedEventCount) {
+public record ExpiryReport(
+    long progressMillis,
+    long horizonMillis,
+    long discardedEventCount,
+    @Nullable ExpiryBackup backup,
+    ExpiryBackup.Version durableVersion) {
   static ExpiryReport readFrom(ByteReader reader) {
     return new ExpiryReport(
-        reader.readSignedVarLong(), reader.readSignedVarLong(), reader.readVarLong());
+        reader.readSignedVarLong(),
+        reader.readSignedVarLong(),
+        reader.readVarLong(),
+        ExpiryBackup.readNullable(reader),
+        ExpiryBackup.Version.readFrom(reader));
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeSignedVarLong(progressMillis);
     writer.writeSignedVarLong(horizonMillis);
     writer.writeVarLong(discardedEventCount);
+    ExpiryBackup.writeNullable(backup, writer);
+    durableVersion.writeTo(writer);
   }
 }

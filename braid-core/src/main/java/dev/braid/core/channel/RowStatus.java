@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.state.Horizon;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A receiver's state on a row edge. It is idempotent, so it is repeated in place of a retry.
@@ -17,6 +18,8 @@ import dev.braid.state.Horizon;
  * @param hasLostRows from a sink: the result partitions lack the {@link RowFrame#confirmedPosition}
  *     of an earlier subscription, so this subscription needs every row
  * @param horizonMillis from an owner: its horizon (R13), or {@link Horizon#NO_TIME}
+ * @param expiryBackup from an owner: what its partial task is to store. Without it, {@code
+ *     horizonMillis} is not sent.
  */
 public record RowStatus(
     Subscription subscription,
@@ -25,7 +28,8 @@ public record RowStatus(
     boolean isLagging,
     ResultPosition resultPosition,
     boolean hasLostRows,
-    long horizonMillis)
+    long horizonMillis,
+    @Nullable ExpiryBackup expiryBackup)
     implements Payload {
   public static RowStatus readFrom(ByteReader reader) {
     return new RowStatus(
@@ -35,7 +39,8 @@ public record RowStatus(
         reader.readBoolean(),
         ResultPosition.readFrom(reader),
         reader.readBoolean(),
-        reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME);
+        reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME,
+        reader.hasRemaining() ? ExpiryBackup.readNullable(reader) : null);
   }
 
   @Override
@@ -46,8 +51,9 @@ public record RowStatus(
     writer.writeBoolean(isLagging);
     resultPosition.writeTo(writer);
     writer.writeBoolean(hasLostRows);
-    if (horizonMillis != Horizon.NO_TIME) {
+    if (expiryBackup != null) {
       writer.writeSignedVarLong(horizonMillis);
+      ExpiryBackup.writeNullable(expiryBackup, writer);
     }
   }
 }

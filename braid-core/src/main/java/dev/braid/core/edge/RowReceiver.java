@@ -1,6 +1,7 @@
 package dev.braid.core.edge;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Payload;
@@ -13,6 +14,7 @@ import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The receiving end of a task's row edges. It passes on the frames of each current subscription in
@@ -32,6 +34,11 @@ public final class RowReceiver implements Subscriptions.Receiver {
     /** Returns {@link RowStatus#horizonMillis}. */
     default long getHorizonMillis() {
       return Horizon.NO_TIME;
+    }
+
+    /** Returns {@link RowStatus#expiryBackup}. */
+    default @Nullable ExpiryBackup getExpiryBackup() {
+      return null;
     }
 
     /** Returns {@link RowStatus#coveredStamp}. */
@@ -125,6 +132,11 @@ public final class RowReceiver implements Subscriptions.Receiver {
     }
   }
 
+  /** Sends the status of every edge now, without waiting for the interval. */
+  public void sendAllStatuses() {
+    subscriptions.sendAllStatuses();
+  }
+
   public long step(long nowNanos) {
     return isOpen ? subscriptions.step(nowNanos) : Clock.NEVER;
   }
@@ -159,6 +171,7 @@ public final class RowReceiver implements Subscriptions.Receiver {
         laggingEdges.get(edge),
         listener.getResultPosition(),
         edgesWithLostRows.get(edge),
-        listener.getHorizonMillis());
+        listener.getHorizonMillis(),
+        listener.getExpiryBackup());
   }
 }

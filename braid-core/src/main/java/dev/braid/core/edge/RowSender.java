@@ -149,7 +149,9 @@ public final class RowSender {
     }
     if (match != Subscribers.Match.STALE) {
       edgesWithLaggingReceiver.set(edge, status.isLagging());
-      table.handleHorizon(edge, status.horizonMillis());
+      if (status.expiryBackup() != null) {
+        table.handleHorizon(edge, status.horizonMillis(), status.expiryBackup());
+      }
     }
     boolean isPositionChecked = status.confirmedSequence() > 0;
     if (match != Subscribers.Match.STALE && isPositionChecked && context.getLease().isValid()) {

@@ -1,6 +1,7 @@
 package dev.braid.core.edge;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.RowStatus;
@@ -46,8 +47,8 @@ public final class UnconfirmedRows {
       return 0;
     }
 
-    /** Learns a receiver's {@link RowStatus#horizonMillis}. */
-    default void handleHorizon(int edge, long horizonMillis) {}
+    /** Learns a receiver's {@link RowStatus#horizonMillis} and {@link RowStatus#expiryBackup}. */
+    default void handleHorizon(int edge, long horizonMillis, ExpiryBackup backup) {}
 
     /** Returns {@link RowFrame#expiry}. {@code isDrained} tells that no row waits for the edge. */
     default @Nullable ExpiryReport createExpiryReport(int edge, boolean isDrained) {

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's acceptance that results may lack the records in {@code [fromOffset, toOffset)} of
- * one partition. All offsets are {@link JobOffsets}.
+ * one partition. All offsets are {@link JobOffsets}. With the cause {@code EXPIRY_LOST}, the range
+ * is empty, and the loss is that of the tasks' expiry.
  *
  * @param tasks the receivers that may skip the range, or none if the source omits it for all
  * @param readOffset where the source resumes reading. Up to {@code toOffset} it only samples the
@@ -27,11 +28,20 @@ public record AcceptedGap(
    * Returns whether one of {@code receivers}, which read the sources of {@code group}, may skip it.
    */
   public boolean affectsAnyTask(int group, List<TaskId> receivers) {
+    if (cause == Diagnosis.Kind.EXPIRY_LOST) {
+      return false;
+    }
     return tasks.isEmpty() ? source.stage() == group : receivers.stream().anyMatch(tasks::contains);
   }
 
   /** Returns what is lost, for the operator. */
   public String describeLoss() {
+    if (cause == Diagnosis.Kind.EXPIRY_LOST) {
+      return "the exact expired_count"
+          + (tasks.get(0).kind() == TaskKind.AGGREGATE
+              ? " (expired windows return if no partial task has the horizon, and a sink that is being added may lack expiring ones)"
+              : "");
+    }
     long to = JobOffsets.toKafkaOffset(toOffset);
     long from = Math.max(0, to - (toOffset - fromOffset));
     String records =

@@ -25,6 +25,11 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
     return rebuildCounts.containsKey(receiver.pack());
   }
 
+  /** Returns whether the operator has accepted that a rebuild of {@code task} loses its expiry. */
+  public boolean permitsExpiryLoss(TaskId task) {
+    return streamGaps(task, 0).anyMatch(gap -> gap.cause() == Diagnosis.Kind.EXPIRY_LOST);
+  }
+
   /** Returns whether {@code receiver} may skip the offsets {@code [fromOffset, toOffset)}. */
   public boolean permitsSkip(TaskId receiver, int partition, long fromOffset, long toOffset) {
     return streamGaps(receiver, partition)

@@ -89,6 +89,7 @@ public final class RepairPlanner {
       }
     }
     receivers.forEach(this::repairReceivers);
+    gaps.addAll(ExpiryLosses.listLosses(job, failures, gaps, wallMillis));
     List<ResultTopic> results = replaceResultTopics();
     return job.withRepairs(
         topics.inputTopicId(),
@@ -152,7 +153,7 @@ public final class RepairPlanner {
       case DIVERGED ->
           beginGeneration(
               source, Diagnosis.ofKind(Kind.DIVERGED), 0, JobOffsets.toKafkaOffset(sentOffset));
-      case EXTERNAL, TOPIC_CHANGED, TOPIC_IN_USE, FUNCTION_FAILED, STATE_OUTDATED -> {}
+      case EXTERNAL, TOPIC_CHANGED, TOPIC_IN_USE, FUNCTION_FAILED, STATE_OUTDATED, EXPIRY_LOST -> {}
     }
   }
 

@@ -26,7 +26,7 @@ record GapReport(
         .toList();
   }
 
-  private static GapReport describeGap(JobTopology job, AcceptedGap gap) {
+  static GapReport describeGap(JobTopology job, AcceptedGap gap) {
     List<TaskId> tasks = gap.tasks().isEmpty() ? List.of(gap.source()) : gap.tasks();
     return new GapReport(
         gap.source().index(),

@@ -1,8 +1,10 @@
 package dev.braid.server.api;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.SinkPlan;
@@ -111,7 +113,7 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
     JobTopology job = plan.job();
     List<GapReport> gaps = GapReport.describeGaps(job, plan.listNewGaps());
     if (!gaps.isEmpty() && !acceptsLoss) {
-      throw HttpException.ofConflict(describeRefusal(job, gaps));
+      throw HttpException.ofConflict(describeRefusal(job, plan.listNewGaps()));
     }
     List<TaskRepair> tasks =
         plan.failures().stream()
@@ -129,14 +131,19 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
                 Response.ofJson(HttpResponseStatus.ACCEPTED, new RepairReport(tasks, gaps)));
   }
 
-  private static String describeRefusal(JobTopology job, List<GapReport> gaps) {
+  private static String describeRefusal(JobTopology job, List<AcceptedGap> gaps) {
     String losses =
         gaps.stream()
             .limit(MAX_GAPS_IN_MESSAGE)
             .map(
                 gap ->
-                    "%.200s would lose, of partition %d, %s"
-                        .formatted(String.join(", ", gap.tasks()), gap.partition(), gap.loss()))
+                    "%.200s would lose%s %s"
+                        .formatted(
+                            String.join(", ", GapReport.describeGap(job, gap).tasks()),
+                            gap.cause() == Diagnosis.Kind.EXPIRY_LOST
+                                ? ""
+                                : ", of partition " + gap.source().index() + ",",
+                            gap.describeLoss()))
             .collect(Collectors.joining("; "));
     return "an exact repair is not possible: %s%s. To accept that, run `braid repair %s --accept-loss`"
         .formatted(losses, gaps.size() > MAX_GAPS_IN_MESSAGE ? "; and more" : "", job.name());

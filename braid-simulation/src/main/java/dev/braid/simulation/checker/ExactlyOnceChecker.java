@@ -6,11 +6,13 @@ import dev.braid.simulation.workload.DecodedRow;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** P1: no row counts an event twice, and in the end every acknowledged event is counted. */
@@ -22,6 +24,9 @@ public final class ExactlyOnceChecker {
   private final Set<KeyHistory> expiredKeys = new HashSet<>();
   private final Map<KeyHistory, DecodedRow> lastReadRows = new HashMap<>();
   private final Map<TopicKey, DecodedRow> lastResultRows = new HashMap<>();
+
+  /** The last rows before Kafka lost them. Those of expired windows cannot be written again. */
+  private final Map<TopicKey, DecodedRow> forgottenResultRows = new HashMap<>();
 
   ExactlyOnceChecker(EventProducer producer, List<SinkPlan> sinks, LateSinks lateSinks) {
     this.lateSinks = lateSinks;
@@ -70,6 +75,10 @@ public final class ExactlyOnceChecker {
 
   /** Declares that the result topics are empty again. */
   public void forgetResults() {
+    lastResultRows.forEach(
+        (key, row) ->
+            forgottenResultRows.merge(
+                key, row, BinaryOperator.maxBy(Comparator.comparingLong(DecodedRow::version))));
     lastResultRows.clear();
   }
 
@@ -92,6 +101,9 @@ public final class ExactlyOnceChecker {
           continue;
         }
         missing = findMissingEvents(lastRow, acknowledged);
+        if (expiredKeys.contains(key)) {
+          missing = findMissingEvents(forgottenResultRows.get(new TopicKey(sink, key)), missing);
+        }
         if (sinks.get(sink).view() == key.getView() && !missing.isEmpty()) {
           return "results" + sink + " of " + key + " lack " + key.describeEvents(missing);
         }

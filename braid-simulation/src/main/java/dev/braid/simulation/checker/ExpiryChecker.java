@@ -7,14 +7,18 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.InputEvent;
 import dev.braid.simulation.workload.KeyHistory;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +38,10 @@ public final class ExpiryChecker {
   private final Map<KeyHistory, Long> highestVersions = new HashMap<>();
   private final Map<TopicKey, Long> resultVersions = new HashMap<>();
   private final Map<TaskValue, Long> reportedValues = new HashMap<>();
-  private boolean expectsRepairs;
+  private final BitSet viewsWithLostCount = new BitSet();
+  private final BitSet viewsWithLostHorizon = new BitSet();
+  private final Set<TaskId> tasksWithLostState = new HashSet<>();
+  private final Set<TaskId> erasedTasks = new HashSet<>();
 
   ExpiryChecker(
       SimulationContext context,
@@ -47,9 +54,43 @@ public final class ExpiryChecker {
     this.sinks = sinks;
   }
 
-  /** Declares that a repair may restart horizons and counts, and empty the result topics. */
-  public void expectRepairs() {
-    expectsRepairs = true;
+  /** Declares that {@code view} has lost events, or its count of expired ones. */
+  public void permitLostCount(int view) {
+    viewsWithLostCount.set(view);
+  }
+
+  /** Declares that an owner of {@code view} may have lost every copy of its horizon. */
+  public void permitLostHorizon(int view) {
+    viewsWithLostHorizon.set(view);
+  }
+
+  /**
+   * Declares that {@code task} has lost its state. If it has no objects left, it looks new unless a
+   * source remembers its acknowledgement. So the loss of an owner's last backup can go unnoticed.
+   */
+  public void recordLostState(JobTopology job, TaskId task, boolean hasObjects) {
+    tasksWithLostState.add(task);
+    if (!hasObjects) {
+      erasedTasks.add(task);
+    }
+    for (TaskId owner : tasksWithLostState) {
+      List<TaskId> candidates =
+          owner.kind() == TaskKind.AGGREGATE ? new KeyRouter(job).listCandidates(owner) : List.of();
+      if (tasksWithLostState.containsAll(candidates)
+          && candidates.stream().anyMatch(erasedTasks::contains)) {
+        permitLostHorizon(owner.stage());
+        permitLostCount(owner.stage());
+      }
+    }
+  }
+
+  public boolean hasLateSink() {
+    return !lateSinks.isEmpty();
+  }
+
+  /** Declares that an added sink may lack {@code key} if its retention had ended by the update. */
+  public void permitLateSinkOmission(KeyHistory key) {
+    lateSinks.permitOmission(key);
   }
 
   public void checkObservation(Observation observation) {
@@ -64,6 +105,10 @@ public final class ExpiryChecker {
       }
       startNanos = read.requestNanos();
     } else if (observation instanceof Observation.Result result) {
+      if (result.row().version() <= resultVersions.getOrDefault(result.getTopicKey(), 0L)) {
+        // The topic is being read again, or the ForwardOnlyChecker reports the row.
+        return;
+      }
       Long previousVersion = resultVersions.put(result.getTopicKey(), result.row().version());
       if (previousVersion == null
           && lateSinks.mayOmit(result.sink(), key)
@@ -72,7 +117,8 @@ public final class ExpiryChecker {
         startNanos = Long.MIN_VALUE;
       }
     }
-    if (!expectsRepairs && expiredNanos.getOrDefault(key, Clock.NEVER) < startNanos) {
+    if (!viewsWithLostHorizon.get(key.getView())
+        && expiredNanos.getOrDefault(key, Clock.NEVER) < startNanos) {
       throw new Violation(ExpiryChecker.class, observation + " follows the window's expiry");
     }
     highestVersions.merge(key, observation.row().version(), Math::max);
@@ -86,7 +132,9 @@ public final class ExpiryChecker {
         continue;
       }
       Long previous = reportedValues.put(new TaskValue(statistics.task(), metric), value);
-      if (!expectsRepairs && previous != null && value < previous) {
+      BitSet exemptViews =
+          metric == TaskMetric.EXPIRED_EVENTS ? viewsWithLostCount : viewsWithLostHorizon;
+      if (!exemptViews.get(statistics.task().stage()) && previous != null && value < previous) {
         throw new Violation(
             ExpiryChecker.class,
             "%s of %s fell from %d to %d".formatted(metric, statistics.task(), previous, value));
@@ -101,7 +149,8 @@ public final class ExpiryChecker {
    */
   public @Nullable String findMiscount(JobTopology topology, ToLongFunction<TaskId> expiredCounts) {
     for (int view = 0; view < topology.plan().views().size(); view++) {
-      if (expectsRepairs || topology.plan().views().get(view).findExpiringWindow().isEmpty()) {
+      if (viewsWithLostCount.get(view)
+          || topology.plan().views().get(view).findExpiringWindow().isEmpty()) {
         continue;
       }
       long reportedCount = 0;
@@ -127,7 +176,8 @@ public final class ExpiryChecker {
     if (context.getNanos() < key.getExpiryNanos()) {
       throw new Violation(ExpiryChecker.class, read + " within the retention");
     }
-    for (int sink = 0; sink < sinks.size() && !expectsRepairs; sink++) {
+    // A row that has lost events may have a lower version than an earlier read.
+    for (int sink = 0; sink < sinks.size() && key.getLostEvents().isEmpty(); sink++) {
       if (sinks.get(sink).view() == key.getView()
           && (!lateSinks.mayOmit(sink, key) || resultVersions.containsKey(new TopicKey(sink, key)))
           && resultVersions.getOrDefault(new TopicKey(sink, key), 0L)

@@ -1,5 +1,6 @@
 package dev.braid.simulation.fault;
 
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.Simulation;
@@ -96,6 +97,9 @@ public enum Damage {
       }
     }
     simulation.getFaults().restartTask(task, 0);
+    JobTopology job = simulation.getTopology();
+    boolean hasObjects = !bucket.listObjects(job.getStoragePrefix(task)).isEmpty();
+    simulation.getCheckers().getExpiry().recordLostState(job, task, hasObjects);
   }
 
   private static void loseAnyState(Simulation simulation, SeededRandom random) {
@@ -114,6 +118,7 @@ public enum Damage {
   private static void markLostEvents(Simulation simulation, int partition, long fromOffset) {
     simulation.getCheckers().getExactlyOnce().permitLostRejections(partition);
     for (KeyHistory key : simulation.getProducer().getKeys()) {
+      simulation.getCheckers().getExpiry().permitLostCount(key.getView());
       key.markLostEvents(
           event -> event.getPartition() == partition && event.getOffset() >= fromOffset);
     }

@@ -3,6 +3,7 @@ package dev.braid.simulation.fault;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.host.TaskReport;
@@ -10,10 +11,12 @@ import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.core.repair.RepairPlanner;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.Simulation;
+import dev.braid.simulation.checker.ExpiryChecker;
 import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.KeyHistory;
@@ -71,20 +74,34 @@ public record RepairOperator(Simulation simulation, SeededRandom random, boolean
   }
 
   private void acceptGap(JobTopology job, AcceptedGap gap) {
-    if (!acceptsLoss) {
+    KeyRouter router = new KeyRouter(job);
+    boolean mayLackExpiryBackup =
+        gap.cause() == Diagnosis.Kind.EXPIRY_LOST
+            && gap.tasks().get(0).kind() == TaskKind.AGGREGATE
+            && router.listCandidates(gap.tasks().get(0)).stream()
+                .allMatch(partial -> job.repairs().countRebuilds(partial) > 0);
+    ExpiryChecker expiry = simulation.getCheckers().getExpiry();
+    boolean mayInterruptFill = gap.cause() == Diagnosis.Kind.EXPIRY_LOST && expiry.hasLateSink();
+    if (!acceptsLoss && !mayInterruptFill && !mayLackExpiryBackup) {
       throw new Violation(
           RepairOperator.class, "Kafka has every record, but the repair needs " + gap);
     }
     recordEvent("accepts " + gap);
     int partition = gap.source().index();
     PartitionGaps gaps = new PartitionGaps(job.selectGroup(gap.source().stage()), partition);
-    KeyRouter router = new KeyRouter(job);
     simulation.getCheckers().getExactlyOnce().permitLostRejections(partition);
     for (KeyHistory key : simulation.getProducer().getKeys()) {
       TaskId owner = router.getOwner(key.getView(), key.encodeKey());
       if (gap.tasks().isEmpty()
           || gap.tasks().contains(owner)
           || !Collections.disjoint(gap.tasks(), router.listCandidates(owner))) {
+        expiry.permitLostCount(key.getView());
+        if (mayInterruptFill) {
+          expiry.permitLateSinkOmission(key);
+        }
+        if (mayLackExpiryBackup) {
+          expiry.permitLostHorizon(key.getView());
+        }
         key.markLostEvents(
             event -> {
               long offset = gaps.findJobOffset(event.getOffset());

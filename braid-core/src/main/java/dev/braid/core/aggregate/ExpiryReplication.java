@@ -1,0 +1,175 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.channel.ExpiryBackup;
+import dev.braid.core.channel.ExpiryBackup.Version;
+import dev.braid.core.channel.ExpiryReport;
+import dev.braid.core.task.Checkpointer;
+import dev.braid.core.task.TaskContext;
+import dev.braid.state.Horizon;
+import dev.braid.state.TaskStore;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps an owner's {@link ExpiryBackup} in the checkpoints of all its partial tasks, and restores
+ * it after a rebuild (R13). A horizon takes effect only once every partial task has stored it, so
+ * any one of them can tell a rebuilt owner which windows may have expired. See
+ * journal/rebuilding-expiry.md.
+ */
+final class ExpiryReplication {
+  private static final int BACKUP_METADATA_VERSION = 3;
+
+  private final TaskContext context;
+  private final ExpiredEventCount expiredCount;
+  private final int rebuildCount;
+  private final int fanOut;
+  private final int sinkCount;
+  private final Map<Integer, ExpiryReport> reportsByCandidate = new TreeMap<>();
+
+  /** Null until every partial task has reported, so that it replaces no backup that is needed. */
+  private @Nullable ExpiryBackup backup;
+
+  private boolean isRestoring;
+
+  ExpiryReplication(
+      TaskContext context,
+      TaskStore store,
+      ExpiredEventCount expiredCount,
+      Optional<ByteReader> metadata) {
+    this.context = context;
+    this.expiredCount = expiredCount;
+    rebuildCount = context.getTopology().repairs().countRebuilds(context.getId());
+    fanOut = context.getTopology().parallelism().fanOut();
+    sinkCount =
+        OwnedRowLayout.listSinks(context.getTopology().plan(), context.getId().stage()).length;
+    isRestoring =
+        selectBackupFields(store, metadata)
+            .map(ByteReader::readBoolean)
+            .orElse(metadata.isEmpty() && rebuildCount > 0);
+  }
+
+  /** Returns {@code metadata} if its format has the fields for backups. */
+  static Optional<ByteReader> selectBackupFields(TaskStore store, Optional<ByteReader> metadata) {
+    return metadata.filter(
+        unused -> Checkpointer.getMetadataVersion(store) >= BACKUP_METADATA_VERSION);
+  }
+
+  void captureMetadata(ByteWriter metadata) {
+    metadata.writeBoolean(isRestoring);
+  }
+
+  /**
+   * Returns whether the owner must not publish yet. Until all partial tasks have stored the backup
+   * that a rebuilt owner has chosen, its successor might choose another one.
+   */
+  boolean isRestoring() {
+    return isRestoring;
+  }
+
+  @Nullable ExpiryBackup getBackup() {
+    return backup;
+  }
+
+  /**
+   * Takes a partial task's report, and returns the owner's horizon, which is at least {@code
+   * horizonMillis}.
+   *
+   * @throws PermanentFailureException if the expiry cannot be restored exactly, unless the operator
+   *     has accepted that
+   */
+  long handleReport(int candidate, ExpiryReport report, long sealedMillis, long horizonMillis) {
+    reportsByCandidate.put(candidate, report);
+    if (reportsByCandidate.size() < fanOut) {
+      return horizonMillis;
+    }
+    long restoredMillis = Math.max(horizonMillis, restoreHorizon(sealedMillis));
+    raiseBackup(restoredMillis);
+    Version version = new Version(rebuildCount, restoredMillis);
+    isRestoring =
+        (isRestoring || restoredMillis > sealedMillis)
+            && reportsByCandidate.values().stream()
+                .anyMatch(each -> version.isAfter(each.durableVersion()));
+    return restoredMillis;
+  }
+
+  /**
+   * Asks the partial tasks to store {@code nextHorizonMillis}, and returns the highest horizon up
+   * to that time that may take effect.
+   */
+  long replicateHorizon(long nextHorizonMillis) {
+    if (backup == null) {
+      return Horizon.NO_TIME;
+    }
+    raiseBackup(nextHorizonMillis);
+    return reportsByCandidate.values().stream()
+        .map(ExpiryReport::durableVersion)
+        .mapToLong(
+            version ->
+                version.rebuildCount() == rebuildCount ? version.horizonMillis() : Horizon.NO_TIME)
+        .reduce(nextHorizonMillis, Math::min);
+  }
+
+  /** Returns the highest horizon that may have taken effect and that the owner has to adopt. */
+  private long restoreHorizon(long sealedMillis) {
+    long appliedMillis =
+        reportsByCandidate.values().stream()
+            .mapToLong(ExpiryReport::horizonMillis)
+            .reduce(Horizon.NO_TIME, Math::max);
+    Optional<ExpiryBackup> newest =
+        reportsByCandidate.values().stream()
+            .map(ExpiryReport::backup)
+            .filter(Objects::nonNull)
+            .reduce((first, second) -> second.version().isAfter(first.version()) ? second : first);
+    long backupMillis = newest.orElse(ExpiryBackup.INITIAL).version().horizonMillis();
+    if (appliedMillis > Math.max(sealedMillis, backupMillis)
+        || (newest.isEmpty() && isRestoring && backup == null)) {
+      checkLossIsAccepted("none of its partial tasks has a backup of its horizon");
+      if (appliedMillis > sealedMillis) {
+        expiredCount.restartCount();
+      }
+      return appliedMillis;
+    }
+    // A backup needs a durable seal, so only a rebuilt or outdated owner has a lower seal.
+    if (backupMillis <= sealedMillis) {
+      return appliedMillis;
+    }
+    if (backupMillis > appliedMillis && newest.orElseThrow().sinkCount() < sinkCount) {
+      checkLossIsAccepted("an added sink may lack the windows that were about to expire");
+    }
+    long[] includedCounts = newest.orElseThrow().includedCounts();
+    if (includedCounts.length == 0 || !expiredCount.hasIncludedCounts()) {
+      checkLossIsAccepted("the number of events in its expired windows is unknown");
+      expiredCount.restartCount();
+    } else {
+      expiredCount.restoreIncludedCounts(backupMillis, includedCounts);
+    }
+    return backupMillis;
+  }
+
+  private void raiseBackup(long horizonMillis) {
+    if (backup == null || horizonMillis > backup.version().horizonMillis()) {
+      backup =
+          new ExpiryBackup(
+              new Version(rebuildCount, horizonMillis),
+              sinkCount,
+              expiredCount.hasIncludedCounts()
+                  ? expiredCount.computeIncludedCounts(horizonMillis)
+                  : new long[0]);
+    }
+  }
+
+  private void checkLossIsAccepted(String cause) {
+    if (!context.getTopology().repairs().permitsExpiryLoss(context.getId())) {
+      throw new PermanentFailureException(
+          "the task cannot restore the expiry of its windows exactly, because " + cause,
+          Diagnosis.ofKind(Diagnosis.Kind.EXPIRY_LOST));
+    }
+  }
+}

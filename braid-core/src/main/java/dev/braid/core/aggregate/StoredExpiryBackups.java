@@ -1,0 +1,80 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.ExpiryBackup;
+import dev.braid.core.channel.ExpiryBackup.Version;
+import dev.braid.core.task.TaskContext;
+import dev.braid.state.TaskStore;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partial task's copy of each owner's {@link ExpiryBackup} (R13). A backup is durable once the
+ * last two confirmed checkpoints of this epoch hold it, since a restore may fall back by one.
+ */
+final class StoredExpiryBackups {
+  /** By edge. An element is null if it was lost in a rebuild, or an earlier release stored none. */
+  private final @Nullable ExpiryBackup[] backups;
+
+  private List<Version> capturedVersions;
+  private List<Version> confirmedVersions;
+  private List<Version> durableVersions;
+
+  StoredExpiryBackups(
+      TaskContext context, TaskStore store, int edgeCount, Optional<ByteReader> metadata) {
+    backups = new ExpiryBackup[edgeCount];
+    if (metadata.isEmpty() && context.getTopology().repairs().countRebuilds(context.getId()) == 0) {
+      Arrays.fill(backups, ExpiryBackup.INITIAL);
+    }
+    Optional<ByteReader> fields = ExpiryReplication.selectBackupFields(store, metadata);
+    for (int edge = 0; fields.isPresent() && edge < edgeCount; edge++) {
+      backups[edge] = ExpiryBackup.readNullable(fields.get());
+    }
+    durableVersions = Collections.nCopies(edgeCount, ExpiryBackup.INITIAL.version());
+    confirmedVersions = durableVersions;
+    capturedVersions = durableVersions;
+  }
+
+  void recordBackup(int edge, ExpiryBackup backup) {
+    if (backups[edge] == null || backup.version().isAfter(getVersion(backups[edge]))) {
+      backups[edge] = backup;
+    }
+  }
+
+  @Nullable ExpiryBackup getBackup(int edge) {
+    return backups[edge];
+  }
+
+  Version getDurableVersion(int edge) {
+    return durableVersions.get(edge);
+  }
+
+  boolean needsCheckpoint() {
+    for (int edge = 0; edge < backups.length; edge++) {
+      if (getVersion(backups[edge]).isAfter(durableVersions.get(edge))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void captureMetadata(ByteWriter metadata) {
+    capturedVersions = Arrays.stream(backups).map(StoredExpiryBackups::getVersion).toList();
+    for (ExpiryBackup backup : backups) {
+      ExpiryBackup.writeNullable(backup, metadata);
+    }
+  }
+
+  void handleConfirmation() {
+    durableVersions = confirmedVersions;
+    confirmedVersions = capturedVersions;
+  }
+
+  private static Version getVersion(@Nullable ExpiryBackup backup) {
+    return (backup == null ? ExpiryBackup.INITIAL : backup).version();
+  }
+}

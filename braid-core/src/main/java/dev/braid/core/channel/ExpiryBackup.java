@@ -1,0 +1,59 @@
+package dev.braid.core.channel;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.Horizon;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of an owner's expiry that a replay of the input cannot derive. Its partial tasks store
+ * it, and return it to the owner after a rebuild (R13).
+ *
+ * @param sinkCount the number of the view's sinks that have the last rows up to the horizon
+ * @param includedCounts the number of events in the last rows of all windows up to the horizon, by
+ *     candidate and then for the owner's own deltas. It is empty if the owner does not know them.
+ */
+public record ExpiryBackup(Version version, int sinkCount, long[] includedCounts) {
+  /** The backup of an owner that has expired no window. */
+  public static final ExpiryBackup INITIAL =
+      new ExpiryBackup(new Version(0, Horizon.NO_TIME), 0, new long[0]);
+
+  /**
+   * Orders the backups of one owner.
+   *
+   * @param rebuildCount how often the owner had been rebuilt
+   * @param horizonMillis the windows that end by this time are sealed, and their last rows are in
+   *     the result topics
+   */
+  public record Version(int rebuildCount, long horizonMillis) {
+    public boolean isAfter(Version other) {
+      return rebuildCount == other.rebuildCount
+          ? horizonMillis > other.horizonMillis
+          : rebuildCount > other.rebuildCount;
+    }
+
+    static Version readFrom(ByteReader reader) {
+      return new Version(reader.readVarInt(), reader.readSignedVarLong());
+    }
+
+    void writeTo(ByteWriter writer) {
+      writer.writeVarLong(rebuildCount);
+      writer.writeSignedVarLong(horizonMillis);
+    }
+  }
+
+  public static @Nullable ExpiryBackup readNullable(ByteReader reader) {
+    return reader.readBoolean()
+        ? new ExpiryBackup(Version.readFrom(reader), reader.readVarInt(), reader.readSizedWords())
+        : null;
+  }
+
+  public static void writeNullable(@Nullable ExpiryBackup backup, ByteWriter writer) {
+    writer.writeBoolean(backup != null);
+    if (backup != null) {
+      backup.version.writeTo(writer);
+      writer.writeVarLong(backup.sinkCount);
+      writer.writeSizedWords(backup.includedCounts);
+    }
+  }
+}

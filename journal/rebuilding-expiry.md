@@ -1,0 +1,48 @@
+# Rebuilding an owner whose windows expire
+
+## The problem
+
+A replay of the input cannot tell which windows had expired, or which events had come too late for them. A rebuilt owner took the
+horizon that its partial tasks happened to have in memory, and counted from zero. So `braid repair` lost the task's share of
+`expired_count` without asking, and after a restart of the partial tasks, expired windows returned with more events than their last row.
+
+## Options
+
+Only the last one was built.
+
+| Option | Verdict |
+| --- | --- |
+| Always ask for `--accept-loss` | Honest, but windows still return. |
+| Expire everything up to the repair's time minus the retention | No window returns, but those of the outage are never published, and a view of old events is lost whole. |
+| A separate object for the horizon | It needs its own fencing, retries and deletion, and is likely to be lost with the checkpoints beside it. |
+| Partial tasks acknowledge a horizon from memory | Corruption is mostly found after a restart of the whole cluster, which empties that memory. |
+| Partial tasks checkpoint a backup before the horizon takes effect | Chosen. Any one of them suffices for a rebuild. |
+
+## The design
+
+The backup is the next horizon, and the number of events that the last rows up to it include. That number is the same in every epoch,
+because the seal is durable. The count of expired events would have needed cursors too. A rebuilt owner replays everything, and whatever
+exceeds that number has expired. It may learn the backup in the middle of its replay, so it keeps one counter for each live window.
+
+Those counters are outside the memory budget and in each checkpoint, and a backlog of small windows has millions. Above 4,096 an owner
+drops them for good. Its rebuild then keeps the horizon and loses the count.
+
+A partial task may report a backup that it has not stored yet. So a rebuilt owner publishes only once all have stored its choice, under
+its new rebuild count. `specs/expiry-backup.pml` fails without that wait.
+
+The coordinator does not know what the partial tasks hold. It asks for `--accept-loss` in advance where it can tell, and otherwise the
+rebuilt owner stops with `EXPIRY_LOST`. The acceptance is stored as a gap without offsets, so it needed no new format or status field.
+
+The cost is two checkpoints of each partial task for each step of a horizon, at most one a second, and that much delay. Each delta of a
+view with a retention also updates a tree map. Neither was measured.
+
+## What the checks found
+
+| Finding | Change |
+| --- | --- |
+| The count fell from 3 to 0, in 2 of 1,500 seeds. It had included late events of windows that were sealed but had no backup, and the rebuilt owner put them into the rows. | An event counts once its window has expired. |
+| A sink was added between a backup and its horizon, and the owner lost its state during the fill. The sink lacked those windows, in 1 of 1,500 seeds. | The rebuilt owner cannot know whether they had expired, so it needs `--accept-loss`. |
+| An owner and its only partial task lost all objects, and no source remembered their acknowledgements. Both looked new. | None. It is an open problem. |
+
+On real processes, `tasks-rebuilt` with windows ended with an `expired_count` of 12,275, which was exact, and no window returned. The owner
+ran 4.7 s after its repair. That was one run on three cores of a busy machine, where P3 failed before the first fault.
