@@ -6,6 +6,7 @@ import dev.braid.blackbox.check.Report;
 import dev.braid.blackbox.cluster.ClusterSettings;
 import dev.braid.blackbox.fault.FaultKind;
 import dev.braid.blackbox.fault.RandomFaults;
+import dev.braid.blackbox.history.HistoryFiles;
 import dev.braid.blackbox.record.Feature;
 import dev.braid.blackbox.scenario.LocalRun;
 import dev.braid.blackbox.scenario.RunSettings;
@@ -49,5 +50,8 @@ class BlackBoxIT {
     assertThat(report.recoveryFindings().getViolatedRules())
         .as("%s%s", report.formatText(), directory)
         .isEmpty();
+    assertThat(HistoryFiles.readHistory(directory.resolve("history"), List.of()).paths())
+        .as("the workload must have split keys")
+        .anyMatch(path -> !path.partials().isEmpty());
   }
 }

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * are used, and a new key replaces it.
  */
 final class Workload {
+  /** Each hot key's share of a partition's events. Braid may not split a key with 15% or less. */
+  private static final double HOT_KEY_SHARE = 0.2;
+
+  private static final double LOCAL_COLD_SHARE = 0.1;
   private static final int SHARED_HOT_KEY_COUNT = 2;
   private static final int SHARED_COLD_KEY_COUNT = 400;
   private static final int LOCAL_COLD_KEY_COUNT = 50;
@@ -53,12 +57,13 @@ final class Workload {
   synchronized PlannedEvent planEvent(List<Integer> partitions, boolean isAborted) {
     int partition = partitions.get(random.nextInt(partitions.size()));
     double draw = random.nextDouble();
+    double hotShare = (SHARED_HOT_KEY_COUNT + 1) * HOT_KEY_SHARE;
     Key key;
-    if (draw < 0.10) {
+    if (draw < SHARED_HOT_KEY_COUNT * HOT_KEY_SHARE) {
       key = drawHotKey("all", SHARED_HOT_KEY_COUNT);
-    } else if (draw < 0.20) {
+    } else if (draw < hotShare) {
       key = drawHotKey("p" + partition, 1);
-    } else if (draw < 0.30) {
+    } else if (draw < hotShare + LOCAL_COLD_SHARE) {
       key = drawColdKey("p" + partition, LOCAL_COLD_KEY_COUNT);
     } else if (draw < 0.998) {
       key = drawColdKey("all", SHARED_COLD_KEY_COUNT);
