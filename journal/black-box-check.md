@@ -261,3 +261,16 @@ local random run were both stopped before they had a verdict.
 | `racks-lost`, `workers-added-and-drained`, `large-state` | **P3 fails.** P1, P2, P4 and P5 pass. |
 
 The last four ran with seed 7301, side by side on 6 cores each. The cause of the failures is not known.
+
+## The workload stopped splitting keys
+
+Once a key needed 15% of a partition to be split ([cold-split-keys.md](cold-split-keys.md)), the workload's hot keys, with 5% and
+10%, were no longer split. Every checker still passed. Only a figure in the report showed it: 2,643 unsplit keys and no split one.
+The key of the bursts has 25%, but it is checked only in the end.
+
+Each hot key now has 20%, and `BlackBoxIT` fails without a split key. Its run then had 16 split keys, and 177 rows that are no
+prefix. More aggregate tasks would lower the threshold too, but 5% takes over 40 of them.
+
+Two exemptions of the simulation were wider than their causes. A restart for a missing object was permitted in every damage seed, and
+one for a lost local segment on any disk that had ever had a fault. Either could have hidden a wrong deletion. Both now apply only to
+the objects and files that a fault has hit.

@@ -154,8 +154,8 @@ public final class TaskMonitor implements TaskObserver {
     // An epoch has to restart if a fault has destroyed the rows that it had spilled to the disk.
     boolean hasLostSpilledRows =
         report.state() != TaskState.FAILED
-            && loop.getWorker().getDisk().wasDamaged()
-            && cause.contains(LostSegmentException.class.getSimpleName());
+            && cause.contains(LostSegmentException.class.getSimpleName())
+            && loop.getWorker().getDisk().getDamagedNames().stream().anyMatch(cause::contains);
     if (!hasLostSpilledRows) {
       simulation.getCheckers().getTaskFailure().checkReport(taskName, report, isSuperseded);
     }

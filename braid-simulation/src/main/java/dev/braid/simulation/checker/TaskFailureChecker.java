@@ -16,12 +16,18 @@ import java.util.function.Predicate;
 public final class TaskFailureChecker {
   private final List<TaskReport> permittedFailures = new ArrayList<>();
   private final Set<TaskId> corruptedTasks = new HashSet<>();
+  private final Set<String> destroyedObjects = new HashSet<>();
   private Predicate<TaskId> mayFail = task -> false;
   private boolean expectsRepairs;
 
   /** Declares that any task may fail, and must run again in the end. */
   public void expectRepairs() {
     expectsRepairs = true;
+  }
+
+  /** Declares that a fault has deleted or corrupted {@code name}, which takes a repair. */
+  public void recordDestroyedObject(String name) {
+    destroyedObjects.add(name);
   }
 
   /** Declares that a fault has made a permanent failure of {@code tasks} the right outcome. */
@@ -56,7 +62,7 @@ public final class TaskFailureChecker {
       return;
     }
     // A running task that finds a destroyed object restarts first, and fails while it restores.
-    if (expectsRepairs && cause.matches("(?s).*: object \\S+ (is corrupt|does not exist).*")) {
+    if (destroyedObjects.stream().anyMatch(name -> cause.contains(": object " + name + " "))) {
       return;
     }
     if (mayFail.test(report.task())) {

@@ -90,6 +90,7 @@ public enum Damage {
     SimulatedBucket bucket = simulation.getBucket();
     for (ObjectStore.ObjectSummary object :
         bucket.listObjects(simulation.getTopology().getStoragePrefix(task))) {
+      simulation.getCheckers().getTaskFailure().recordDestroyedObject(object.name());
       if (deletesObjects) {
         bucket.deleteObject(object.name());
       } else {

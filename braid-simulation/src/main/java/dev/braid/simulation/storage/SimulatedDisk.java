@@ -5,16 +5,19 @@ import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.state.store.DiskCache;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's local disk. It outlives the worker's process, so a restart finds stale content. */
 public final class SimulatedDisk implements DiskCache {
   private final SimulationContext context;
   private final Map<String, byte[]> files = new TreeMap<>();
+  private final Set<String> damagedNames = new TreeSet<>();
   private long failingUntilNanos;
-  private boolean wasDamaged;
 
   public SimulatedDisk(SimulationContext context) {
     this.context = context;
@@ -28,6 +31,9 @@ public final class SimulatedDisk implements DiskCache {
 
   @Override
   public byte @Nullable [] read(String name, int offset, int length) throws IOException {
+    if (isFailing()) {
+      damagedNames.add(name);
+    }
     checkNotFailing();
     byte[] content = files.get(name);
     if (content == null) {
@@ -43,18 +49,19 @@ public final class SimulatedDisk implements DiskCache {
     files.remove(name);
   }
 
-  public boolean wasDamaged() {
-    return wasDamaged;
+  /** Returns the files that a fault has erased or corrupted, or of which it has failed a read. */
+  public Set<String> getDamagedNames() {
+    return Collections.unmodifiableSet(damagedNames);
   }
 
   public void eraseFiles() {
-    wasDamaged = true;
+    damagedNames.addAll(files.keySet());
     files.clear();
   }
 
   /** Truncates about half of the files, as a power loss does, and flips a bit in the others. */
   public void corruptFiles() {
-    wasDamaged = true;
+    damagedNames.addAll(files.keySet());
     SeededRandom random = context.random();
     files.replaceAll(
         (name, content) ->
@@ -64,12 +71,15 @@ public final class SimulatedDisk implements DiskCache {
   }
 
   public void failRequestsFor(long durationNanos) {
-    wasDamaged = true;
     failingUntilNanos = context.getNanos() + durationNanos;
   }
 
+  private boolean isFailing() {
+    return context.getNanos() < failingUntilNanos;
+  }
+
   private void checkNotFailing() throws IOException {
-    if (context.getNanos() < failingUntilNanos) {
+    if (isFailing()) {
       throw new IOException("injected disk failure");
     }
   }
