@@ -94,7 +94,7 @@ class RecordDecoderTest {
           {"c":[1],"c":"last"} | last
           {"c":"x","n":{"c":[{"c":1.5}]}} | x
           {"c":"x","c":null} | rejected: column c is NOT NULL, but its field is null
-          {"C":"x","n":{"c":"x"}} | rejected: column c is NOT NULL, but its field is missing
+          {"n":{"c":"x"}} | rejected: column c is NOT NULL, but its field is missing
           `` | rejected: the record is empty
           ` ` | rejected: the record is not a JSON object
           [{"c":"x"}] | rejected: the record is not a JSON object
@@ -111,12 +111,18 @@ class RecordDecoderTest {
     assertThat(decodeRequiredText(record)).isEqualTo(expected);
   }
 
+  @Test
+  void releasedRulesMatchNoFieldInAnotherLetterCase() {
+    assertThat(decodeColumn(ColumnType.VARCHAR, false, false, "{\"C\":\"x\"}".getBytes(UTF_8)))
+        .isEqualTo("rejected: column c is NOT NULL, but its field is missing");
+  }
+
   @ParameterizedTest
   @CsvSource({"80", "c080", "e282", "eda080", "f4908080", "ff"})
   void invalidUtf8InAnUndeclaredFieldRejectsTheRecord(String hexadecimal) {
     byte[] record = HexFormat.of().parseHex("7b226e223a22" + hexadecimal + "227d");
 
-    assertThat(decodeColumn(ColumnType.VARCHAR, true, false, record))
+    assertThat(decodeUnderAllRules(ColumnType.VARCHAR, true, false, record))
         .isEqualTo("rejected: invalid UTF-8 at byte 6");
   }
 
@@ -129,7 +135,7 @@ class RecordDecoderTest {
       BigInteger number = random.nextBoolean() ? base.add(offset) : base.subtract(offset);
       byte[] record = ("{\"c\":" + number + "}").getBytes(UTF_8);
 
-      assertThat(decodeColumn(ColumnType.BIGINT, true, true, record))
+      assertThat(decodeUnderAllRules(ColumnType.BIGINT, true, true, record))
           .isEqualTo(
               number.bitLength() < Long.SIZE
                   ? number.toString()
@@ -156,7 +162,7 @@ class RecordDecoderTest {
   }
 
   private static String decodeRequiredText(String record) {
-    return decodeColumn(ColumnType.VARCHAR, false, false, record.getBytes(UTF_8));
+    return decodeUnderAllRules(ColumnType.VARCHAR, false, false, record.getBytes(UTF_8));
   }
 
   @ParameterizedTest
@@ -201,11 +207,24 @@ class RecordDecoderTest {
     }
   }
 
+  /** Asserts that the result is the same under the released and the current rules. */
+  private static String decodeUnderAllRules(
+      ColumnType type, boolean nullable, boolean strictTypes, byte[] record) {
+    String result = decodeColumn(type, nullable, strictTypes, record, InputRules.V1);
+    assertThat(decodeColumn(type, nullable, strictTypes, record, InputRules.V2)).isEqualTo(result);
+    return result;
+  }
+
   private static String decodeColumn(
       ColumnType type, boolean nullable, boolean strictTypes, byte[] record) {
+    return decodeColumn(type, nullable, strictTypes, record, InputRules.V1);
+  }
+
+  private static String decodeColumn(
+      ColumnType type, boolean nullable, boolean strictTypes, byte[] record, InputRules rules) {
     List<SourceColumn> columns = List.of(new SourceColumn("c", type, nullable));
     RecordDecoder decoder =
-        new RecordDecoder(new SourcePlan("s", "k", "t", columns, strictTypes), InputRules.V1);
+        new RecordDecoder(new SourcePlan("s", "k", "t", columns, strictTypes), rules);
     Value value = decoder.getColumnValue(0);
     String reason = decoder.decodeRecord(record, 0, record.length);
     if (reason != null || value.isNull) {

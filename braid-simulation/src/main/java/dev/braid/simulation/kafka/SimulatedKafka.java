@@ -71,16 +71,16 @@ public final class SimulatedKafka {
     this.resultListener = resultListener;
   }
 
-  /**
-   * Returns the request path. Its operations are {@code fetch}, {@code listOffsets}, {@code
-   * initialize}, {@code produce}, {@code commit}, {@code scan} and {@code findEpochEnds}, and its
-   * targets are task names. A worker's {@code probe} has an empty target.
-   */
   /** Lets a script delay the answers to a source's offset requests, by the task's name. */
   public Interceptor<String> getOffsetReplies() {
     return offsetReplies;
   }
 
+  /**
+   * Returns the request path. Its operations are {@code fetch}, {@code listOffsets}, {@code
+   * initialize}, {@code produce}, {@code commit}, {@code scan} and {@code findEpochEnds}, and its
+   * targets are task names. A worker's {@code probe} has an empty target.
+   */
   public RemoteService getService() {
     return service;
   }
