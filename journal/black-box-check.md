@@ -274,3 +274,16 @@ prefix. More aggregate tasks would lower the threshold too, but 5% takes over 40
 Two exemptions of the simulation were wider than their causes. A restart for a missing object was permitted in every damage seed, and
 one for a lost local segment on any disk that had ever had a fault. Either could have hidden a wrong deletion. Both now apply only to
 the objects and files that a fault has hit.
+
+## Random runs with all features
+
+Both ran on 8 cores of an overloaded machine, before the workload split keys again.
+
+| Commit | Options | Result |
+| --- | --- | --- |
+| 32a0db7 | `--seed 480113` | P1 to P5 pass, with 966,246 events and 22 faults. |
+| cfd3b0c | `--seed 902277 --s3 --overlap 2` | **P3 fails**, with off-path delays of up to 6.3 s. P1, P2, P4 and P5 pass, with 998,021 events. |
+
+In the second run the store was paused 0.3 s after a coordinator had restarted, and a second coordinator was then paused for 1.6 s.
+Neither grants a lease before it has read the store. The third was killed just before the store returned, so there was no majority
+for 8 s. The checker excused only 0.2 s and its usual margin.
