@@ -277,12 +277,13 @@ the objects and files that a fault has hit.
 
 ## Random runs with all features
 
-Both ran on 8 cores of an overloaded machine, before the workload split keys again.
+All ran on 8 cores of an overloaded machine. Only the third had split keys.
 
 | Commit | Options | Result |
 | --- | --- | --- |
 | 32a0db7 | `--seed 480113` | P1 to P5 pass, with 966,246 events and 22 faults. |
 | cfd3b0c | `--seed 902277 --s3 --overlap 2` | **P3 fails**, with off-path delays of up to 6.3 s. P1, P2, P4 and P5 pass, with 998,021 events. |
+| b316bf7, with the new workload | `--seed 771905` | **P3 fails** for 6 reads, with up to 2.17 s, at a load of 13 for each core. The worker in the examples was still warming up. P1, P2, P4 and P5 pass, with 963,047 events and 221 split keys. |
 
 In the second run the store was paused 0.3 s after a coordinator had restarted, and a second coordinator was then paused for 1.6 s.
 Neither grants a lease before it has read the store. The third was killed just before the store returned, so there was no majority

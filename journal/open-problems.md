@@ -94,6 +94,8 @@ This page lists every known fault and unexplained failure until it is fixed.
 ## Failover
 
 - The black-box scenarios `racks-lost`, `workers-added-and-drained` and `large-state` failed P3 on f62751a with seed 7301. The cause is not known.
+- A coordinator that restarts or is paused during a store outage grants no lease until the store returns, so two such faults stop the cluster
+  even if they do not overlap. [One black-box run](black-box-check.md#random-runs-with-all-features) failed P3 for that reason.
 - Workers that lose their links to the other workers, but still reach the coordinators, delay keys for the whole length of the cut.
 - A worker with 200 ms of delay and 2% packet loss keeps its tasks, and reads are up to 5.7 s stale.
 - Workers that are starved of CPU report Kafka as unreachable, and healthy ones are revoked for it.
