@@ -57,7 +57,7 @@ This page lists every known fault and unexplained failure until it is fixed.
 - A task whose objects were all deleted looks new if no source remembers its acknowledgement. If that happens to the last partial task with an
   owner's backup while that owner has lost its state too, expired windows return without `--accept-loss`.
 - An owner that has had over 4,096 live window times, or a checkpoint of an earlier release, never regains a count that a rebuild can restore.
-- Damage seeds have no windows, because `SeedRun` tests `seed % 5 == 2`. With `Math.floorMod`, 1 of the first 900 from -99998 fails: in -96538,
+- Damage seeds have no windows, because `SeedRun` tests `seed % 5 == 2`. With `Math.floorMod`, 1 of the first 1,000 from -99998 fails: in -96538,
   `MemoryChecker` finds 770 kB against a limit of 686 kB, mostly segments and their indexes. The cause is unknown.
 
 ## Dashboard
