@@ -46,7 +46,7 @@ export function renderTrends(overview) {
   for (const chart of charts) {
     chart.setData({ samples, intervals, startMillis, endMillis });
   }
-  throughput.footer.textContent = `From ${formatCount(countTasks(overview, "source"), "partition")}`;
+  throughput.footer.textContent = `From ${formatCount(overview.task_map.stages[0].task_count, "partition")}`;
   lag.footer.textContent = job.lag_offsets === null ? "Unknown: a source or Kafka is down" : "Not yet read from Kafka";
   freshness.footer.textContent = describeSample(overview.sampled_aggregate_count, countTasks(overview, "aggregate"));
   buffers.footer.replaceChildren(...describeFullestBuffer(overview.buffers));

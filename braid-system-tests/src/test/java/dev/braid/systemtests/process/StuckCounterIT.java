@@ -117,7 +117,7 @@ class StuckCounterIT {
     BROWSER.clickElement("#lookup-json");
     BROWSER.enterText("#lookup-key", "[\"a\",1767225600000]");
 
-    BROWSER.waitForText("#keys tr", "^minutes a 2026-01-01T00:00:00Z .* total 1 ");
+    BROWSER.waitForText("#keys tr", "^minutes a 2026-01-01T00:00:00Z× .* total 1 ");
     assertBadRequest("a/1767225630000", "previous start is 1767225600000");
     assertBadRequest("a/2026-01-01T00:00:30Z", "previous start is 1767225600000");
     assertBadRequest("a/1767225600000?minVersion=2", "accepts min_version, timeout_ms");
