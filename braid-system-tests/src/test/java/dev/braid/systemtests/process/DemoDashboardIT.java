@@ -31,7 +31,7 @@ class DemoDashboardIT {
 
       BROWSER.clickElement("button[aria-label^='kill']");
 
-      BROWSER.waitForText("#summary", "running .* 1 of 1 workers");
+      BROWSER.waitForText("#summary", "running .* 1 of 2 workers");
       BROWSER.waitForCount("#map-cards .card.critical", 2);
       BROWSER.waitForText("#recoveries tr:nth-child(2)", "worker lost");
       BROWSER.waitForText("#keys tr:has(.activity .healthy:last-child)", "sellers");
