@@ -27,11 +27,11 @@ class DemoDashboardIT {
       BROWSER.openPage(
           ADDRESS.matcher(demo.readOutput()).results().findFirst().orElseThrow().group(1));
       // The demo kills the first worker itself.
-      BROWSER.waitForText("#summary", "running .* 2 of 2 workers");
+      BROWSER.waitForText("#summary", "running .* 2 of 3 workers");
 
       BROWSER.clickElement("button[aria-label^='kill']");
 
-      BROWSER.waitForText("#summary", "running .* 1 of 2 workers");
+      BROWSER.waitForText("#summary", "running .* 1 of 3 workers");
       BROWSER.waitForCount("#map-cards .card.critical", 2);
       BROWSER.waitForText("#recoveries tr:nth-child(2)", "worker lost");
       BROWSER.waitForText("#keys tr:has(.activity .healthy:last-child)", "sellers");
