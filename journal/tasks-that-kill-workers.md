@@ -34,16 +34,18 @@ would have survived. `-XX:OnOutOfMemoryError` now sends the process SIGTERM, and
 That signal first started a drain, whose preload ran the faulty record on a second worker and ended it with no report. A worker now waits 300 ms after SIGTERM, and does
 not drain if a thread has failed.
 
-Each failing thread releases a heap reserve. There are three, because the leaking thread may still be running when another fails first. If
-the heartbeat loop is the one that has failed, it runs its own inbox to send the report.
+Each failing thread releases a heap reserve. There are three, because the leaking thread may still be running when another fails first.
 
 The first version reported only after the error. That passed on idle workers of 256 MiB. On three workers of 512 MiB with 5,000 events/s, on busy cores, the
 JVM collected for up to 8 s before the report left. The worker was revoked after 1.8 s, so the task had reached the third worker before the first two
 reports arrived, and all three died. A worker now also reports early: after a collection that leaves the heap three quarters full, if one call has allocated half the
-heap and its task holds a quarter. Coordinators count a report only if its session is revoked within 15 s.
+heap and its task holds a quarter. Coordinators discard a report if its session still sends heartbeats 15 s later.
 
 A leak of 20 KB for each record spans many calls, and still ended all three workers. So a task with a recent crash that loses another worker now waits up to 15 s
 for that worker's report before it is placed again.
+
+On 8 cores, `CrashingTaskIT` lost reports in two ways. The error ended the heartbeat loop and shut down its socket, so the report now also uses a new loop and
+new connections. And the last worker's report expired, because coordinators that hear no worker revoke none, so now only a later heartbeat expires a report.
 
 Tracking costs 90 ns for each step, message or callback of a task, measured in a loop on a busy machine.
 

@@ -26,12 +26,14 @@ final class CrashPlanner {
   private record AwaitedReport(int epoch, long deadlineNanos) {}
 
   private final Clock clock;
+  private final FailureDetector detector;
   private final Map<Long, PendingReport> reportsByTaskKey = new LinkedHashMap<>();
 
   private final Map<Long, AwaitedReport> awaitedByTaskKey = new HashMap<>();
 
-  CrashPlanner(Clock clock) {
+  CrashPlanner(Clock clock, FailureDetector detector) {
     this.clock = clock;
+    this.detector = detector;
   }
 
   void recordReport(CrashReport report) {
@@ -97,11 +99,13 @@ final class CrashPlanner {
         .orElse(0);
   }
 
+  /** Only a heartbeat expires a report, since the last worker's session outlives its process. */
   private boolean isObsolete(PendingReport pending, ClusterState state) {
     CrashReport report = pending.report();
     JobState job = state.findJob(report.jobId());
     if (job == null
-        || (state.isSessionActive(report.session()) && clock.getNanos() >= pending.expiryNanos())) {
+        || (state.isSessionActive(report.session())
+            && detector.getLastHeartbeatNanos(report.session()) >= pending.expiryNanos())) {
       return true;
     }
     CrashRecord stored = job.getPlacement(report.task()).crash();

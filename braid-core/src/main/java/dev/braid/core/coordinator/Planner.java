@@ -44,7 +44,7 @@ final class Planner {
     tasks = new TaskPlanner(clock, settings, detector, brokenLinks, services, reports);
     moves = new MovePlanner(clock, coordinatorSettings, detector, reports, preloads);
     cancellations = new CancelPlanner(reports);
-    crashes = new CrashPlanner(clock);
+    crashes = new CrashPlanner(clock, detector);
     cleaner = new JobCleaner(store, clock, onProgress);
     scheduler = new WriteScheduler(clock, settings);
   }

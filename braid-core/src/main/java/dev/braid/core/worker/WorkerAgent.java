@@ -15,6 +15,7 @@ import dev.braid.core.control.ControlMessage.UnreachableServices;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.control.Envelope;
 import dev.braid.core.control.ExternalService;
+import dev.braid.core.control.MessageCodec;
 import dev.braid.core.control.Messenger;
 import dev.braid.core.control.RestoreShare;
 import dev.braid.core.host.HostAssignment;
@@ -70,7 +71,7 @@ public final class WorkerAgent {
   private final Set<String> brokenLinks = new TreeSet<>();
   private final Map<Integer, Integer> partitionCounts = new TreeMap<>();
   private final Set<Long> preloadedTaskKeys = new TreeSet<>();
-  private WorkerRegistration registration;
+  private volatile WorkerRegistration registration;
   private volatile ClusterState state = ClusterState.EMPTY;
   private volatile @Nullable Session session;
   private boolean hasNewAssignments;
@@ -177,14 +178,24 @@ public final class WorkerAgent {
 
   /** Tells the coordinators that {@code task} is ending this process, and how. */
   public void reportCrash(TaskAssignment task, String cause) {
+    broadcastMessage(createCrashReport(task, cause));
+  }
+
+  /** Returns the message of {@link #reportCrash}. Safe to call from any thread. */
+  public byte[] encodeCrashReport(TaskAssignment task, String cause) {
+    return MessageCodec.encodeEnvelope(
+        new Envelope(
+            state.getClusterId(), registration.node().address(), createCrashReport(task, cause)));
+  }
+
+  private ControlMessage createCrashReport(TaskAssignment task, String cause) {
     Session current = session;
-    broadcastMessage(
-        new ControlMessage.CrashReport(
-            current == null ? WorkerSession.NONE : current.id(),
-            task.jobId(),
-            task.task(),
-            task.epoch(),
-            "%s: %.400s".formatted(registration.node().id(), cause)));
+    return new ControlMessage.CrashReport(
+        current == null ? WorkerSession.NONE : current.id(),
+        task.jobId(),
+        task.task(),
+        task.epoch(),
+        "%s: %.400s".formatted(registration.node().id(), cause));
   }
 
   /** Hands out new assignments, sends what is due, and returns the next deadline on the clock. */

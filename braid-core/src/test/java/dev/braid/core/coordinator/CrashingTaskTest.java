@@ -77,6 +77,22 @@ class CrashingTaskTest {
   }
 
   @Test
+  void reportCountsWhenAllWorkersStayDownPastItsLifetime() {
+    endWorker(task, true);
+    TestWorker worker = findWorker(task);
+    worker.agent.reportCrash(findAssignment(worker, task), "java.lang.StackOverflowError");
+    cluster.runFor(5);
+
+    // Coordinators that receive no heartbeat at all revoke no session.
+    cluster.workers.forEach(each -> each.isAlive = false);
+    cluster.runFor(20_000);
+    IntStream.range(0, 3).forEach(cluster::startWorker);
+    cluster.runFor(20_000);
+
+    assertOnlyTaskHasFailed(task);
+  }
+
+  @Test
   void taskDoesNotReachAThirdWorkerBeforeALateSecondReport() {
     endWorker(task, true);
     TestWorker worker = findWorker(task);

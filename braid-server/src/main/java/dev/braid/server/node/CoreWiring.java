@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /** What workers and coordinators share in connecting the core to their loops and sockets. */
 final class CoreWiring {
   private static final Logger LOG = LoggerFactory.getLogger(CoreWiring.class);
-  private static final int CONTROL_STREAM = 0;
+  static final int CONTROL_STREAM = 0;
 
   private CoreWiring() {}
 

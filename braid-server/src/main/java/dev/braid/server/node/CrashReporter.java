@@ -5,12 +5,15 @@ import dev.braid.core.placement.JobState;
 import dev.braid.core.worker.WorkerAgent;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.runtime.TaskAttribution;
+import dev.braid.server.transport.Transport;
+import dev.braid.server.transport.TransportCounters;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import javax.management.NotificationEmitter;
 import javax.management.NotificationListener;
 import org.slf4j.Logger;
@@ -20,21 +23,30 @@ import org.slf4j.LoggerFactory;
 final class CrashReporter {
   private static final Logger LOG = LoggerFactory.getLogger(CrashReporter.class);
 
-  /** A hung or failed heartbeat loop must not keep the process alive. */
+  /** An unreachable coordinator must not keep the process alive. */
   private static final long SEND_TIMEOUT_SECONDS = 2;
 
-  /** The time in which the heartbeat loop writes the queued report to its sockets. */
+  /** The time in which the coordinators read the report, before its connections close. */
   private static final long FLUSH_DELAY_MILLIS = 100;
+
+  private static final long POLL_INTERVAL_MILLIS = 10;
 
   private final TaskAttribution attribution;
   private final EventLoop heartbeatLoop;
   private final WorkerAgent agent;
+  private final Function<EventLoop, Transport> transportFactory;
+  private boolean isReportSent;
   private Optional<TaskAssignment> failedTask = Optional.empty();
 
-  CrashReporter(TaskAttribution attribution, EventLoop heartbeatLoop, WorkerAgent agent) {
+  CrashReporter(
+      TaskAttribution attribution,
+      EventLoop heartbeatLoop,
+      WorkerAgent agent,
+      Function<EventLoop, Transport> transportFactory) {
     this.attribution = attribution;
     this.heartbeatLoop = heartbeatLoop;
     this.agent = agent;
+    this.transportFactory = transportFactory;
   }
 
   /** Samples on {@code samplingLoop}, and reports until {@code resources} are closed. */
@@ -93,19 +105,13 @@ final class CrashReporter {
     return failedTask;
   }
 
-  private void sendReport(TaskAssignment task, String cause) {
-    CountDownLatch queued = new CountDownLatch(1);
-    if (heartbeatLoop.getIoLoop().inEventLoop()) {
-      // The loop has failed on a full heap, so nothing else would run its inbox.
-      agent.reportCrash(task, cause);
-      heartbeatLoop.runInbox(TimeUnit.MILLISECONDS.toNanos(FLUSH_DELAY_MILLIS));
+  /** Each failed thread tries in turn, since a leaking thread can make an attempt fail. */
+  private synchronized void sendReport(TaskAssignment task, String cause) {
+    if (isReportSent) {
       return;
     }
-    heartbeatLoop.execute(
-        () -> {
-          agent.reportCrash(task, cause);
-          queued.countDown();
-        });
+    // The existing connections need less heap than new ones, if they still work.
+    heartbeatLoop.execute(() -> agent.reportCrash(task, cause));
     JobState job = agent.getClusterState().findJob(task.jobId());
     if (job != null) {
       LOG.error(
@@ -114,12 +120,36 @@ final class CrashReporter {
           job.getTopology().getTaskName(task.task()));
     }
     try {
-      if (queued.await(SEND_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        Thread.sleep(FLUSH_DELAY_MILLIS);
-      }
+      isReportSent = sendOnNewConnections(agent.encodeCrashReport(task, cause));
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /**
+   * Returns whether {@code message} was written to a coordinator. An {@link OutOfMemoryError} can
+   * end the heartbeat loop or shut down its sockets, so this uses neither.
+   */
+  private boolean sendOnNewConnections(byte[] message) throws InterruptedException {
+    EventLoop loop = EventLoop.start("crash-report", SystemClock.INSTANCE);
+    Transport transport = transportFactory.apply(loop);
+    var coordinators = agent.getClusterState().listCoordinatorNodes();
+    for (var coordinator : coordinators) {
+      transport.sendPacket(coordinator.address(), CoreWiring.CONTROL_STREAM, message);
+    }
+    TransportCounters counters = transport.getCounters();
+    long deadlineNanos =
+        SystemClock.INSTANCE.getNanos() + TimeUnit.SECONDS.toNanos(SEND_TIMEOUT_SECONDS);
+    while (counters.sentPackets().sum() + counters.droppedPackets().sum() < coordinators.size()
+        && SystemClock.INSTANCE.getNanos() < deadlineNanos) {
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+    Thread.sleep(FLUSH_DELAY_MILLIS);
+    boolean isSent = counters.sentPackets().sum() > 0;
+    if (isSent) {
+      loop.requestClose(() -> {});
+    }
+    return isSent;
   }
 
   /** Any thread may be the first to find the heap full, so the location of that says nothing. */

@@ -126,9 +126,13 @@ final class NodeRuntime {
 
   /** Creates a transport whose metrics have the label {@code plane}. */
   Transport createTransport(String plane, EventLoop loop, TransportOwner owner) {
-    Transport transport = new Transport(loop, resolver, owner, tls);
+    Transport transport = createUnmeteredTransport(loop, owner);
     metrics.addTransport(plane, transport.getCounters());
     return transport;
+  }
+
+  Transport createUnmeteredTransport(EventLoop loop, TransportOwner owner) {
+    return new Transport(loop, resolver, owner, tls);
   }
 
   /** Names the store, so that a node which was given another one cannot join with empty state. */

@@ -175,7 +175,12 @@ public final class WorkerNode {
     WorkerRoutes.addShutdownRoute(router, () -> heartbeatLoop.submitQuery(agent::prepareShutdown));
     List<EventLoop> loops = taskLoops.hostLoops().stream().map(HostLoop::loop).toList();
     SelfDrain drain = new SelfDrain(runtime.info.id(), runtime.client, agent::getClusterState);
-    CrashReporter crashes = new CrashReporter(attribution, heartbeatLoop, agent);
+    CrashReporter crashes =
+        new CrashReporter(
+            attribution,
+            heartbeatLoop,
+            agent,
+            loop -> runtime.createUnmeteredTransport(loop, new ControlConnections()));
     crashes.startReporting(runtime.networkLoop, resources);
     return runtime.startServing(
         router,

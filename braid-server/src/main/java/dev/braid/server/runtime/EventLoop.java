@@ -190,8 +190,8 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
   }
 
-  /** Runs queued actions for at most {@code durationNanos}. Only the loop's thread may call it. */
-  public boolean runInbox(long durationNanos) {
+  /** Runs queued actions for at most {@code durationNanos}. */
+  private boolean runInbox(long durationNanos) {
     if (inbox.isEmpty()) {
       return false;
     }
