@@ -61,6 +61,7 @@ started again from zero, until [backups](rebuilding-expiry.md) made it exact.
 | **Lost events**, first in seed 8,527, after 5,500 seeds and all scripts had missed it. Expiry dropped the resident table's base while a checkpoint was being encoded, so that checkpoint lacked live rows, or the next brought expired ones back. | The base is dropped at the next snapshot. Six of 100,000 seeds had wrong rows or counts, and pass with this change. |
 | The last late events were counted only after two checkpoints by age. | They cause checkpoints. |
 | Eight windowed seeds of 100,000, all with 4 KiB of memory, do not converge in 60 s. Six do in 600 s. Seeds 41,387 (no retention) and 57,292 do not. | None. The cause is unknown. |
+| In seed 8323432 a window expired 2.3 s early. The source and the owners were on a worker whose clock was 70 s ahead, when the final check produced events with future times. So both kinds of clock were wrong at once. | The check corrects the workers' clocks first. It had corrected only those that were behind. |
 | With one row a frame and 4 KiB of memory, a restarted owner reported no count within 60 s (seed 1352). | None. The seed passes on later code. The likely cause is that the count waits for spilled rows. |
 
 ## Leaving the store

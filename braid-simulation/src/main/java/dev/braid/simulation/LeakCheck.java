@@ -54,12 +54,13 @@ final class LeakCheck {
 
   /** Runs until all windows up to now have expired, which takes events with later times. */
   void runUntilWindowsExpire(WindowShape window) {
+    // With event times in the future, only the workers' wall clocks bound the horizon (R13).
+    simulation.getCluster().listWorkers().stream()
+        .map(worker -> worker.getProcess().getClock())
+        .forEach(clock -> clock.shiftWallClock(-clock.getWallErrorMillis()));
     long endMillis = simulation.getContext().getWallMillis() + window.getSizeMillis();
     // The horizon moves in steps of up to a slide and a part of the retention.
     advanceEventTime(endMillis + window.getSizeMillis() + 2 * window.retentionMillis());
-    simulation.getCluster().listWorkers().stream()
-        .map(worker -> worker.getProcess().getClock())
-        .forEach(clock -> clock.shiftWallClock(Math.max(0, -clock.getWallErrorMillis())));
     for (TaskId task : topology.listTasks()) {
       if (task.kind() == TaskKind.AGGREGATE) {
         runUntil(

@@ -235,6 +235,31 @@ class ExpiryScheduleTest {
   }
 
   @Test
+  void futureEventsOfTheLeakCheckExpireNoLiveWindowAfterWorkerClocksWereAhead() {
+    WindowShape window = new WindowShape(5000, 1, 20_000);
+    job =
+        new ScriptedJob(
+            options -> {
+              options.window = window;
+              options.windowStartMillis = OLD_MILLIS;
+            });
+    job.simulation
+        .getCluster()
+        .listWorkers()
+        .forEach(worker -> worker.getProcess().getClock().shiftWallClock(HOUR_MILLIS));
+    long nowMillis = job.simulation.getContext().getWallMillis();
+    runAtTime(nowMillis, 5 * SECOND, 0, 1);
+
+    new LeakCheck(job.simulation).runUntilWindowsExpire(window);
+
+    assertThat(readWindow(nowMillis).isExpired()).isTrue();
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRY_HORIZON_MILLIS))
+        .isLessThanOrEqualTo(
+            job.simulation.getContext().getWallMillis() - window.retentionMillis());
+    job.assertConverges();
+  }
+
+  @Test
   void backlogWhoseOldestEventsComeLastLosesNone() {
     job = createJob(options -> options.maxFetchOffsetCount = 5);
     var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
