@@ -125,6 +125,26 @@ class RuleSwitchScheduleTest {
   }
 
   @Test
+  void chunkDecodersOfTheReplayAreNotReusedAfterTheSwitch() {
+    startReleasedJob(
+        options -> {
+          options.checkpointIntervalNanos = 600 * SECOND;
+          options.backfillRecords = 2 * BLOCK_SIZE;
+          options.maxFetchOffsetCount = 500;
+        });
+    job.produceKeyEvents(10 * BLOCK_SIZE);
+    var proposals = upgradeAndHoldProposals();
+    job.simulation.runUntil(
+        "the source has replayed a chunk",
+        () -> job.getMetric(SOURCE, TaskMetric.RECORDS_READ_IN_PARALLEL) > 0);
+    job.produceKeyEvents(20 * BLOCK_SIZE);
+
+    proposals.releaseItems();
+
+    assertConvergesWithSwitchAt(13 * BLOCK_SIZE);
+  }
+
+  @Test
   void sourceFallsBackToACheckpointOfTheLastRelease() {
     startReleasedJob(options -> {});
     var puts = job.holdStoreRequests(SOURCE, "put", "");
