@@ -101,6 +101,9 @@ class OperationsIT {
     List<String> names =
         Pattern.compile("braid_[a-z_]+").matcher(rules).results().map(MatchResult::group).toList();
     job.readRunningTasks();
+    // Only views with a retention have the metric of expired events.
+    String windowsFile = BraidScript.CHECKOUT.resolve("examples/trends.sql").toString();
+    CLUSTER.getScript().runCommand("submit", windowsFile).expectSuccess();
 
     Polling.waitUntilAsserted(
         () ->
@@ -110,5 +113,6 @@ class OperationsIT {
                         .map(line -> line.split("[ {]", 2)[0]))
                 .containsAll(names));
     assertThat(names).isNotEmpty();
+    CLUSTER.getScript().runCommand("cancel", "trends", "--delete-state").expectSuccess();
   }
 }
