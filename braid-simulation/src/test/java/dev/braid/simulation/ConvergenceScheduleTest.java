@@ -4,8 +4,10 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
@@ -105,6 +107,33 @@ class ConvergenceScheduleTest {
   }
 
   @Test
+  void preloadYieldsTheRestoreBudgetToARestoreOnAnotherWorker() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options ->
+                options.coordinator = CoordinatorSettings.DEFAULT.withStoreBytesPerSecond(5 << 10));
+    TaskId movedOwner = new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index());
+    produceEvents(job, 6000, 1);
+    job.assertConverges();
+    job.simulation.runFor(10 * SECOND);
+    job.getLoop(job.owner).getWorker().getDisk().eraseFiles();
+    job.restartTasks(job.owner);
+    job.faults.drainWorker(
+        job.getMachine(movedOwner), job.simulation.getCluster().listCoordinators().get(0));
+    job.simulation.runFor(SECOND);
+    int initialRestoreCount = countRangeReads(job, job.owner);
+    int initialPreloadCount = countRangeReads(job, movedOwner);
+
+    job.simulation.runFor(4 * SECOND);
+
+    int preloadCount = countRangeReads(job, movedOwner) - initialPreloadCount;
+    assertThat(countRangeReads(job, job.owner) - initialRestoreCount)
+        .isGreaterThan(3 * preloadCount);
+    job.runUntilEpoch(movedOwner, 2);
+    job.assertConverges();
+  }
+
+  @Test
   void stalledSinkGetsNoTimeForItsTransactions() {
     ScriptedJob job = new ScriptedJob(options -> options.maxFrameBytes = 1);
     produceEvents(job, 1000, 1);
@@ -123,6 +152,10 @@ class ConvergenceScheduleTest {
     for (int index = 0; index < keyCount * eventsPerKey; index++) {
       producer.produceEvent(0, List.of(producer.getEventKey(0, "k" + index / eventsPerKey)), false);
     }
+  }
+
+  private static int countRangeReads(ScriptedJob job, TaskId task) {
+    return job.listStoreRequests(task, "getRange").size();
   }
 
   /** Counts the fetches of partition 0 from now on, with a filter that holds none. */

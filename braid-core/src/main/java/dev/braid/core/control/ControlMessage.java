@@ -17,7 +17,7 @@ public sealed interface ControlMessage {
    * A worker asks every coordinator to extend its lease.
    *
    * @param reportSequence the number of the last task report that the worker has sent
-   * @param pendingRestoreBytes what the worker still has to download
+   * @param pendingRestoreBytes what the worker still has to download, with preloads weighted less
    */
   record Heartbeat(int session, SendTime sendTime, long reportSequence, long pendingRestoreBytes)
       implements ControlMessage {}

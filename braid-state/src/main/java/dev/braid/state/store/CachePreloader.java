@@ -20,6 +20,12 @@ final class CachePreloader implements StatePreloader {
   /** Puts these downloads behind those of every restoring task. */
   private static final long FIRST_POSITION = 1L << 50;
 
+  /**
+   * The restore budget is divided by the workers' pending bytes. A preload counts only this part of
+   * its bytes, so that it also yields to the restoring tasks of other workers.
+   */
+  private static final int PENDING_BYTES_DIVISOR = 16;
+
   private final StoreEnvironment environment;
   private final StoreSpecification specification;
   private final Runnable requestStep;
@@ -75,6 +81,10 @@ final class CachePreloader implements StatePreloader {
     }
   }
 
+  private static long computePendingBytes(SegmentDescriptor descriptor) {
+    return 1L + descriptor.getSizeBytes() / PENDING_BYTES_DIVISOR;
+  }
+
   /** Has a context of its own, because a context stays failed. */
   private final class Refresh {
     final StoreContext context = new StoreContext(environment, specification, requestStep);
@@ -124,7 +134,7 @@ final class CachePreloader implements StatePreloader {
         for (Segment segment : run.segments) {
           if (obsolete.remove(segment.descriptor.getObject()) == null) {
             segment.isDownloadPending = true;
-            context.addPendingBytes(segment.descriptor.getSizeBytes());
+            context.addPendingBytes(computePendingBytes(segment.descriptor));
             segment.downloadPosition = FIRST_POSITION + context.getPendingBytes();
             queue.add(segment);
           }
@@ -137,7 +147,7 @@ final class CachePreloader implements StatePreloader {
 
     private void finishDownload(SegmentDescriptor descriptor) {
       runningDownloadCount--;
-      context.addPendingBytes(-descriptor.getSizeBytes());
+      context.addPendingBytes(-computePendingBytes(descriptor));
       cachedSegments.put(descriptor.getObject(), descriptor);
     }
   }
