@@ -28,7 +28,7 @@ This page lists every known fault and unexplained failure until it is fixed.
   another deployment does not ([final checkpoints](final-checkpoints.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release still takes its storage ([second cluster](second-cluster.md)).
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
-- Seed 472 (windows do not expire in time) and damage seed -31000047 (`complete_through` after a recreated topic) fail on b8861e1. Neither has a cancellation. The causes are not known.
+- A crash report that arrives after the second revocation costs a third worker before the task fails.
 
 ## Sinks
 
@@ -93,6 +93,9 @@ This page lists every known fault and unexplained failure until it is fixed.
 - A scan for spilled rows reads one segment at a time, and waits while its run is downloaded or compacted ([convergence](convergence.md)).
 - In one simulated run with 4 KiB of state memory and 600 segments, a few keys stayed unavailable for 20 s during the download after a
   restart. The cause is not confirmed. Their lookups may have had to read many uncompacted runs in turn.
+- Each worker limits its disk cache to half of the file system's size, whatever is free. Workers that share a disk can fill it ([soak runs](soak-runs.md)).
+- Until an owner has downloaded its state, it expires nothing, and windows whose expiry was announced stay unavailable.
+
 ## Failover
 
 - The black-box scenarios `racks-lost`, `workers-added-and-drained` and `large-state` failed P3 on f62751a with seed 7301. The cause is not known.

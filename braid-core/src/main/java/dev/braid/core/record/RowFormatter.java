@@ -58,27 +58,6 @@ public final class RowFormatter {
     JsonText.writeInteger(row[RowLayout.VERSION], json);
   }
 
-  /** Returns the version in the output of {@link #writeFields} within braces, and otherwise -1. */
-  public static long parseVersion(byte[] rowJson) {
-    int end = rowJson.length - 1;
-    if (end < 0 || rowJson[0] != '{' || rowJson[end] != '}') {
-      return -1;
-    }
-    int start = end;
-    while (JsonText.isDigit(rowJson[start - 1])) {
-      start--;
-    }
-    int prefix = start - VERSION_PREFIX.length;
-    Value version = new Value();
-    version.setText(rowJson, start, end - start);
-    boolean isValid =
-        prefix > 0
-            && (prefix == 1 || rowJson[prefix - 1] == ',')
-            && Arrays.equals(rowJson, prefix, start, VERSION_PREFIX, 0, VERSION_PREFIX.length)
-            && JsonText.parseInteger(version);
-    return isValid ? version.number : -1;
-  }
-
   private void writeSum(OutputColumn.Sum sum, long[] row, ByteWriter json) {
     if (row[sum.countWord()] == 0) {
       Long emptyValue = sum.emptyValue();

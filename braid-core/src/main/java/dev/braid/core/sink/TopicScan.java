@@ -9,7 +9,6 @@ import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
-import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.store.DiskCache;
@@ -183,7 +182,7 @@ final class TopicScan {
           EntryCodec.readEntries(
               new ByteReader(rows.getArray(), rows.getPosition(), rows.getRemaining()),
               layout,
-              (key, offset, length, row, blobs) -> versions.addRecord(key, offset, length, 0, 0));
+              (key, offset, length, row, blobs) -> versions.addRecord(key, offset, length, 0));
     }
     return keyCount;
   }
@@ -193,12 +192,7 @@ final class TopicScan {
     files.checkOpen();
     if (ownerIndexes.get(router.getOwnerIndex(key, 0, key.length))
         && (selectedFrames.isEmpty() || versions.findEntry(key, 0, key.length) != null)) {
-      versions.addRecord(
-          key,
-          0,
-          key.length,
-          RowFormatter.parseVersion(value),
-          KeyHash.hashKey(value, 0, value.length));
+      versions.addRecord(key, 0, key.length, KeyHash.hashKey(value, 0, value.length));
     }
   }
 

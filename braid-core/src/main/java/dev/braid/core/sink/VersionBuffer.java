@@ -16,7 +16,6 @@ final class VersionBuffer {
   /** Zero in a free slot. No entry has this hash. */
   private long[] seededKeyHashes = new long[2];
 
-  private long[] versions = new long[2];
   private long[] valueHashes = new long[2];
   private int entryCount;
 
@@ -36,11 +35,10 @@ final class VersionBuffer {
 
   /** Adds the entry of a record that follows those of all earlier calls. */
   void mergeEntry(VersionEntry later) {
-    VersionEntry earlier = findEntry(later);
-    if (earlier == null && 2 * ++entryCount > keyHashes.length) {
+    if (findEntry(later) == null && 2 * ++entryCount > keyHashes.length) {
       doubleCapacity();
     }
-    storeEntry(earlier == null ? later : earlier.mergeLater(later));
+    storeEntry(later);
   }
 
   void visitSortedEntries(Consumer<VersionEntry> visitor) {
@@ -60,15 +58,13 @@ final class VersionBuffer {
   }
 
   private VersionEntry getEntry(int slot) {
-    return new VersionEntry(
-        keyHashes[slot], seededKeyHashes[slot], versions[slot], valueHashes[slot]);
+    return new VersionEntry(keyHashes[slot], seededKeyHashes[slot], valueHashes[slot]);
   }
 
   private void storeEntry(VersionEntry entry) {
     int slot = findSlot(entry);
     keyHashes[slot] = entry.keyHash();
     seededKeyHashes[slot] = entry.seededKeyHash();
-    versions[slot] = entry.version();
     valueHashes[slot] = entry.valueHash();
   }
 
@@ -83,15 +79,13 @@ final class VersionBuffer {
   }
 
   private void doubleCapacity() {
-    long[][] columns = {keyHashes, seededKeyHashes, versions, valueHashes};
+    long[][] columns = {keyHashes, seededKeyHashes, valueHashes};
     int capacity = 2 * keyHashes.length;
     keyHashes = new long[capacity];
     seededKeyHashes = new long[capacity];
-    versions = new long[capacity];
     valueHashes = new long[capacity];
     for (int slot = 0; slot < capacity / 2; slot++) {
-      VersionEntry entry =
-          new VersionEntry(columns[0][slot], columns[1][slot], columns[2][slot], columns[3][slot]);
+      VersionEntry entry = new VersionEntry(columns[0][slot], columns[1][slot], columns[2][slot]);
       if (entry.seededKeyHash() != 0) {
         storeEntry(entry);
       }

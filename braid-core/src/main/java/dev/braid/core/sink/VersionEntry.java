@@ -9,22 +9,19 @@ import dev.braid.base.bytes.ByteWriter;
  *
  * @param keyHash the key's {@link dev.braid.state.table.KeyHash}
  * @param seededKeyHash a hash of the key with a random seed
- * @param version the highest version of the key's records
  * @param valueHash the hash of the value of its last record
  */
-record VersionEntry(long keyHash, long seededKeyHash, long version, long valueHash) {
-  static final int BYTES = 4 * Long.BYTES;
+record VersionEntry(long keyHash, long seededKeyHash, long valueHash) {
+  static final int BYTES = 3 * Long.BYTES;
 
   static VersionEntry readFrom(byte[] bytes, int offset) {
     ByteReader reader = new ByteReader(bytes, offset, BYTES);
-    return new VersionEntry(
-        reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
+    return new VersionEntry(reader.readLong(), reader.readLong(), reader.readLong());
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeLong(keyHash);
     writer.writeLong(seededKeyHash);
-    writer.writeLong(version);
     writer.writeLong(valueHash);
   }
 
@@ -32,11 +29,5 @@ record VersionEntry(long keyHash, long seededKeyHash, long version, long valueHa
     return keyHash != other.keyHash
         ? Long.compare(keyHash, other.keyHash)
         : Long.compare(seededKeyHash, other.seededKeyHash);
-  }
-
-  /** Combines this entry with the same key's entry for a later range of the topic. */
-  VersionEntry mergeLater(VersionEntry later) {
-    return new VersionEntry(
-        keyHash, seededKeyHash, Math.max(version, later.version), later.valueHash);
   }
 }

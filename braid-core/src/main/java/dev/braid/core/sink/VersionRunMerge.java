@@ -39,7 +39,7 @@ final class VersionRunMerge {
     for (int entryCount = 0; entryCount < maxEntryCount && !heads.isEmpty(); entryCount++) {
       VersionEntry merged = takeEntry();
       for (; !heads.isEmpty() && heads.element().entry().compareKeyTo(merged) == 0; entryCount++) {
-        merged = merged.mergeLater(takeEntry());
+        merged = takeEntry();
       }
       output.addEntry(merged);
     }

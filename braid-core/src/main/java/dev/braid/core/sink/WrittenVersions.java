@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The highest version of each key in a range of the result topic. Its memory does not depend on the
- * number of keys: a full buffer becomes a sorted run on the local disk, and the runs are merged
+ * A hash of the last row of each key in a range of the result topic. Its memory does not depend on
+ * the number of keys: a full buffer becomes a sorted run on the local disk, and the runs are merged
  * into one. See journal/sink-memory.md.
  *
  * <p>One thread at a time may use it. All methods but the getters may block on the disk or throw an
@@ -40,13 +40,13 @@ final class WrittenVersions {
   }
 
   /** Adds a record that follows all records of its key that were added before. */
-  void addRecord(byte[] key, int offset, int length, long version, long valueHash) {
+  void addRecord(byte[] key, int offset, int length, long valueHash) {
     disk.checkOpen();
     if (buffer.getEntryCount() >= maxBufferEntryCount) {
       flushBuffer();
       mergeRuns(findRunsOfOneLevel());
     }
-    buffer.mergeEntry(createEntry(key, offset, length, version, valueHash));
+    buffer.mergeEntry(createEntry(key, offset, length, valueHash));
   }
 
   /**
@@ -73,14 +73,13 @@ final class WrittenVersions {
   }
 
   @Nullable VersionEntry findEntry(byte[] key, int offset, int length) {
-    VersionEntry hashedKey = createEntry(key, offset, length, 0, 0);
+    VersionEntry hashedKey = createEntry(key, offset, length, 0);
     return runs.isEmpty() ? buffer.findEntry(hashedKey) : runs.get(0).findEntry(hashedKey);
   }
 
-  private VersionEntry createEntry(
-      byte[] key, int offset, int length, long version, long valueHash) {
+  private VersionEntry createEntry(byte[] key, int offset, int length, long valueHash) {
     long nonZeroHash = seededHasher.hashBytesToLong(key, offset, length) | 1;
-    return new VersionEntry(KeyHash.hashKey(key, offset, length), nonZeroHash, version, valueHash);
+    return new VersionEntry(KeyHash.hashKey(key, offset, length), nonZeroHash, valueHash);
   }
 
   private void flushBuffer() {

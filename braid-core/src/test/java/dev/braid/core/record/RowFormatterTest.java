@@ -9,8 +9,6 @@ import dev.braid.state.table.Blobs;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RowFormatterTest {
   @Test
@@ -21,7 +19,6 @@ class RowFormatterTest {
         .isEqualTo(
             "{\"seller_id\":\"s\\\"\\u0009\",\"clicks\":850,\"carts\":120,\"payments\":30,"
                 + "\"revenue_cents\":-9223372036854775808,\"version\":1000}");
-    assertThat(RowFormatter.parseVersion(row.getBytes(UTF_8))).isEqualTo(1000);
   }
 
   @Test
@@ -42,24 +39,6 @@ class RowFormatterTest {
   void sumBeyondSixtyFourBitsIsExact() {
     assertThat(formatRow("s", 2, 0, 0, 2, -2, 1)).contains(":18446744073709551614,");
     assertThat(formatRow("s", 2, 0, 0, 2, 0, -1)).contains(":-18446744073709551616,");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "",
-        "{",
-        "}",
-        "{}",
-        "{7}",
-        "{\"version\":}",
-        "{\"version\":-7}",
-        "{\"version\":7",
-        "{\"a\\\"version\":7}",
-        "{\"version\":99999999999999999999}"
-      })
-  void otherContentHasNoVersion(String json) {
-    assertThat(RowFormatter.parseVersion(json.getBytes(UTF_8))).isEqualTo(-1);
   }
 
   private static String formatRow(String key, long... row) {

@@ -29,33 +29,26 @@ class WrittenVersionsTest {
     "16, 20000, 40000",
     "8192, 100000, 150000"
   })
-  void findsTheHighestVersionAndTheLastValueOfEachKey(
-      int bufferEntryCount, int keyCount, int recordCount) {
+  void findsTheLastValueOfEachKey(int bufferEntryCount, int keyCount, int recordCount) {
     Random random = new Random(recordCount);
     WrittenVersions versions = new WrittenVersions(files, bufferEntryCount, random.nextLong());
-    long[] expectedVersions = new long[keyCount];
     long[] expectedValueHashes = new long[keyCount];
     for (int record = 0; record < recordCount; record++) {
       int key = random.nextInt(keyCount);
-      long version = 1L + random.nextInt(1000);
-      expectedVersions[key] = Math.max(expectedVersions[key], version);
       expectedValueHashes[key] = random.nextLong();
-      addRecord(versions, key, version, expectedValueHashes[key]);
+      addRecord(versions, key, expectedValueHashes[key]);
     }
     assertThat(versions.getBufferBytes())
         .isLessThanOrEqualTo(2L * bufferEntryCount * VersionEntry.BYTES);
     prepareLookups(versions);
 
     readCount = 0;
-    long[] foundVersions = new long[keyCount];
     long[] foundValueHashes = new long[keyCount];
     for (int key = 0; key < keyCount; key++) {
       VersionEntry entry = findEntry(versions, key);
-      foundVersions[key] = entry == null ? 0 : entry.version();
       foundValueHashes[key] = entry == null ? 0 : entry.valueHash();
     }
 
-    assertThat(foundVersions).isEqualTo(expectedVersions);
     assertThat(foundValueHashes).isEqualTo(expectedValueHashes);
     assertThat(readCount).as("disk reads of the lookups").isLessThan(2 * keyCount);
     assertThat(writtenBytes).isLessThanOrEqualTo(5L * recordCount * VersionEntry.BYTES);
@@ -97,7 +90,7 @@ class WrittenVersionsTest {
   private WrittenVersions createVersionsOnDisk() {
     WrittenVersions versions = new WrittenVersions(files, 4, 1);
     for (int key = 0; key < 100; key++) {
-      addRecord(versions, key, 1, 1);
+      addRecord(versions, key, 1);
     }
     prepareLookups(versions);
     return versions;
@@ -109,9 +102,9 @@ class WrittenVersionsTest {
     }
   }
 
-  private static void addRecord(WrittenVersions versions, int key, long version, long valueHash) {
+  private static void addRecord(WrittenVersions versions, int key, long valueHash) {
     byte[] bytes = ("s-" + key).getBytes(UTF_8);
-    versions.addRecord(bytes, 0, bytes.length, version, valueHash);
+    versions.addRecord(bytes, 0, bytes.length, valueHash);
   }
 
   private static VersionEntry findEntry(WrittenVersions versions, int key) {
