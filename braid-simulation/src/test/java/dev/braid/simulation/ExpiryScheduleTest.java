@@ -405,6 +405,31 @@ class ExpiryScheduleTest {
     job.assertConverges();
   }
 
+  /** The successor cannot know whether its predecessor has expired a sealed window. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void expiringWindowIsAvailableWithinASecondOfItsOwnersRestart(int checkpointCount) {
+    produceHotWindow();
+    var put = holdOwnerPuts();
+    runWithLateEvents(4 * SECOND);
+    for (int index = 0; index < checkpointCount; index++) {
+      put.releaseItems();
+      put = holdNextCheckpoint();
+    }
+    put.stopMatching();
+    job.restartTasks(job.owner);
+    put.dropItems();
+    job.runUntilRunning(job.owner);
+    assertThat(readWindow(OLD_MILLIS).result().status()).isEqualTo(ReadResult.Status.UNAVAILABLE);
+
+    job.simulation.runFor(SECOND);
+
+    // The fourth checkpoint is the first that contains the window's seal.
+    assertThat(readWindow(OLD_MILLIS).result().status())
+        .isEqualTo(checkpointCount < 4 ? ReadResult.Status.OK : ReadResult.Status.EXPIRED);
+    job.assertConverges();
+  }
+
   @Test
   void reportThatArrivesAfterALaterOneDoesNotLowerTheCount() {
     produceHotWindow();

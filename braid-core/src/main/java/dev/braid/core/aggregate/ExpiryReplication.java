@@ -108,12 +108,20 @@ final class ExpiryReplication {
       return Horizon.NO_TIME;
     }
     raiseBackup(nextHorizonMillis);
+    return Math.min(nextHorizonMillis, computeDurableHorizonMillis());
+  }
+
+  /** Returns the highest horizon whose backup all partial tasks have stored. */
+  long computeDurableHorizonMillis() {
+    if (backup == null) {
+      return Horizon.NO_TIME;
+    }
     return reportsByCandidate.values().stream()
         .map(ExpiryReport::durableVersion)
         .mapToLong(
             version ->
                 version.rebuildCount() == rebuildCount ? version.horizonMillis() : Horizon.NO_TIME)
-        .reduce(nextHorizonMillis, Math::min);
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Returns the highest horizon that may have taken effect and that the owner has to adopt. */

@@ -6,6 +6,7 @@ import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.WindowKey;
+import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.KeyTime;
@@ -66,17 +67,16 @@ final class PartialExpiry {
     backups.handleConfirmation();
   }
 
-  /** Returns whether an owner waits for a checkpoint of this task. */
-  boolean needsCheckpoint() {
-    return backups.needsCheckpoint();
+  /** Returns how urgently the owners' backups or expired objects need a checkpoint. */
+  Checkpointer.Urgency getUrgency() {
+    Checkpointer.Urgency urgency = backups.getUrgency();
+    return urgency == Checkpointer.Urgency.NONE && store.hasExpiredObjects()
+        ? Checkpointer.Urgency.BY_AGE
+        : urgency;
   }
 
-  boolean hasExpiredObjects() {
-    return store.hasExpiredObjects();
-  }
-
-  void recordHorizon(int edge, long horizonMillis, ExpiryBackup backup) {
-    backups.recordBackup(edge, backup);
+  void recordHorizon(int edge, long horizonMillis, ExpiryBackup backup, boolean isBackupUrgent) {
+    backups.recordBackup(edge, backup, isBackupUrgent);
     reportedHorizons[edge] = Math.max(reportedHorizons[edge], horizonMillis);
   }
 

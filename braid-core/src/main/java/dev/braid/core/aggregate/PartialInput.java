@@ -129,6 +129,11 @@ final class PartialInput implements RowReceiver.Listener {
   }
 
   @Override
+  public boolean isBackupUrgent() {
+    return expiry != null && expiry.isBackupUrgent();
+  }
+
+  @Override
   public long getCoveredStamp(int edge) {
     return coveredStamps[edge];
   }

@@ -179,9 +179,10 @@ final class PartialOutput implements UnconfirmedRows.Table {
   }
 
   @Override
-  public void handleHorizon(int edge, long horizonMillis, ExpiryBackup backup) {
+  public void handleHorizon(
+      int edge, long horizonMillis, ExpiryBackup backup, boolean isBackupUrgent) {
     if (expiry != null) {
-      expiry.recordHorizon(edge, horizonMillis, backup);
+      expiry.recordHorizon(edge, horizonMillis, backup, isBackupUrgent);
     }
   }
 

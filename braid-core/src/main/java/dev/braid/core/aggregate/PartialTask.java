@@ -160,13 +160,9 @@ public final class PartialTask implements Task, Checkpointer.Subject {
 
   @Override
   public Checkpointer.Urgency getUrgency() {
-    Checkpointer.Urgency urgency = deltas.getUrgency();
-    if (expiry != null && expiry.needsCheckpoint()) {
-      return Collections.max(List.of(urgency, Checkpointer.Urgency.BY_VOLUME));
-    }
-    return urgency == Checkpointer.Urgency.NONE && expiry != null && expiry.hasExpiredObjects()
-        ? Checkpointer.Urgency.BY_AGE
-        : urgency;
+    return expiry == null
+        ? deltas.getUrgency()
+        : Collections.max(List.of(deltas.getUrgency(), expiry.getUrgency()));
   }
 
   @Override

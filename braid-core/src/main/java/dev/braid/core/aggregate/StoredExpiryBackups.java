@@ -4,9 +4,11 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryBackup.Version;
+import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +22,7 @@ final class StoredExpiryBackups {
   /** By edge. An element is null if it was lost in a rebuild, or an earlier release stored none. */
   private final @Nullable ExpiryBackup[] backups;
 
+  private final BitSet urgentEdges = new BitSet();
   private List<Version> capturedVersions;
   private List<Version> confirmedVersions;
   private List<Version> durableVersions;
@@ -39,7 +42,8 @@ final class StoredExpiryBackups {
     capturedVersions = durableVersions;
   }
 
-  void recordBackup(int edge, ExpiryBackup backup) {
+  void recordBackup(int edge, ExpiryBackup backup, boolean isUrgent) {
+    urgentEdges.set(edge, isUrgent);
     if (backups[edge] == null || backup.version().isAfter(getVersion(backups[edge]))) {
       backups[edge] = backup;
     }
@@ -53,13 +57,17 @@ final class StoredExpiryBackups {
     return durableVersions.get(edge);
   }
 
-  boolean needsCheckpoint() {
+  Urgency getUrgency() {
+    Urgency urgency = Urgency.NONE;
     for (int edge = 0; edge < backups.length; edge++) {
       if (getVersion(backups[edge]).isAfter(durableVersions.get(edge))) {
-        return true;
+        if (urgentEdges.get(edge)) {
+          return Urgency.IMMEDIATE;
+        }
+        urgency = Urgency.BY_VOLUME;
       }
     }
-    return false;
+    return urgency;
   }
 
   void captureMetadata(ByteWriter metadata) {

@@ -173,6 +173,11 @@ final class WindowExpiry {
     return !hasWithheldWindows() && horizonMillis >= restoredMaxHorizonMillis;
   }
 
+  /** Returns whether {@link #findRefusal} finds windows unavailable until the horizon rises. */
+  boolean isBackupUrgent() {
+    return horizonMillis < restoredMaxHorizonMillis;
+  }
+
   long getEndMillis(byte[] key) {
     return windowEnd.getTime(key, 0, key.length);
   }
@@ -206,7 +211,12 @@ final class WindowExpiry {
 
   /** Takes a partial task's report. The rows of its frame must be applied before the next step. */
   void handleReport(int candidate, ExpiryReport report) {
+    long previousDurableMillis =
+        isBackupUrgent() ? replication.computeDurableHorizonMillis() : Long.MAX_VALUE;
     raiseHorizon(replication.handleReport(candidate, report, sealedMillis, horizonMillis));
+    if (isBackupUrgent() && replication.computeDurableHorizonMillis() > previousDurableMillis) {
+      nextAttemptNanos = context.getNanos();
+    }
     if (report.progressMillis() != Horizon.NO_TIME) {
       partialProgressMillis[candidate] = report.progressMillis();
     }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param horizonMillis from an owner: its horizon (R13), or {@link Horizon#NO_TIME}
  * @param expiryBackup from an owner: what its partial task is to store. Without it, {@code
  *     horizonMillis} is not sent.
+ * @param isBackupUrgent from an owner: it refuses reads of some windows until {@code expiryBackup}
+ *     is durable
  */
 public record RowStatus(
     Subscription subscription,
@@ -29,7 +31,8 @@ public record RowStatus(
     ResultPosition resultPosition,
     boolean hasLostRows,
     long horizonMillis,
-    @Nullable ExpiryBackup expiryBackup)
+    @Nullable ExpiryBackup expiryBackup,
+    boolean isBackupUrgent)
     implements Payload {
   public static RowStatus readFrom(ByteReader reader) {
     return new RowStatus(
@@ -40,7 +43,8 @@ public record RowStatus(
         ResultPosition.readFrom(reader),
         reader.readBoolean(),
         reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME,
-        reader.hasRemaining() ? ExpiryBackup.readNullable(reader) : null);
+        reader.hasRemaining() ? ExpiryBackup.readNullable(reader) : null,
+        reader.hasRemaining() && reader.readBoolean());
   }
 
   @Override
@@ -54,6 +58,7 @@ public record RowStatus(
     if (expiryBackup != null) {
       writer.writeSignedVarLong(horizonMillis);
       ExpiryBackup.writeNullable(expiryBackup, writer);
+      writer.writeBoolean(isBackupUrgent);
     }
   }
 }

@@ -41,6 +41,11 @@ public final class RowReceiver implements Subscriptions.Receiver {
       return null;
     }
 
+    /** Returns {@link RowStatus#isBackupUrgent}. */
+    default boolean isBackupUrgent() {
+      return false;
+    }
+
     /** Returns {@link RowStatus#coveredStamp}. */
     default long getCoveredStamp(int edge) {
       return 0;
@@ -172,6 +177,7 @@ public final class RowReceiver implements Subscriptions.Receiver {
         listener.getResultPosition(),
         edgesWithLostRows.get(edge),
         listener.getHorizonMillis(),
-        listener.getExpiryBackup());
+        listener.getExpiryBackup(),
+        listener.isBackupUrgent());
   }
 }

@@ -150,7 +150,8 @@ public final class RowSender {
     if (match != Subscribers.Match.STALE) {
       edgesWithLaggingReceiver.set(edge, status.isLagging());
       if (status.expiryBackup() != null) {
-        table.handleHorizon(edge, status.horizonMillis(), status.expiryBackup());
+        table.handleHorizon(
+            edge, status.horizonMillis(), status.expiryBackup(), status.isBackupUrgent());
       }
     }
     boolean isPositionChecked = status.confirmedSequence() > 0;

@@ -48,7 +48,8 @@ public final class UnconfirmedRows {
     }
 
     /** Learns a receiver's {@link RowStatus#horizonMillis} and {@link RowStatus#expiryBackup}. */
-    default void handleHorizon(int edge, long horizonMillis, ExpiryBackup backup) {}
+    default void handleHorizon(
+        int edge, long horizonMillis, ExpiryBackup backup, boolean isBackupUrgent) {}
 
     /** Returns {@link RowFrame#expiry}. {@code isDrained} tells that no row waits for the edge. */
     default @Nullable ExpiryReport createExpiryReport(int edge, boolean isDrained) {
