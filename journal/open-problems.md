@@ -88,8 +88,6 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## State store
 
-- In seed 8400252 on 65453e9, an owner's sealed windows were unavailable for at least 2.9 s after a planned move, which fails P3. They are
-  past their retention, and answer again once the horizon has passed them. Why it rose late is not confirmed.
 - A scan for spilled rows reads one segment at a time, and waits while its run is downloaded or compacted ([convergence](convergence.md)).
 - In one simulated run with 4 KiB of state memory and 600 segments, a few keys stayed unavailable for 20 s during the download after a
   restart. The cause is not confirmed. Their lookups may have had to read many uncompacted runs in turn.
