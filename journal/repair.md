@@ -98,3 +98,7 @@ with the code, so the evidence for a fix is a scripted schedule or the disappear
 
 The first version of the epoch check made 2 of 20,000 seeds repair the same truncation for ever. A checkpoint's epoch history also covers
 records that were polled ahead of its position, and so could reach into a gap that the position did not.
+
+One of the next 20,000 seeds, -8322752 on 3348754, showed the sink's fault in an owner. Its stored slot counted lost events, no cursor did,
+and so the partial task's new row had a lower version and was dropped. Slots now compare values too, which made the flag `mayDecrease`
+unnecessary. `specs/snapshots.pml` verifies P2 with a slot that every row replaces.

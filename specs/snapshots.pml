@@ -108,7 +108,7 @@ inline finishFrame() {
 }
 
 inline sendRow(sentKey) {
-  owner.slots[sentKey] = max(owner.slots[sentKey], partial.versions[sentKey]);
+  owner.slots[sentKey] = partial.versions[sentKey];
   queuedKeys = queuedKeys & ~bit(sentKey);
   snapshotKeys = snapshotKeys & ~bit(sentKey);
   finishFrame()

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** Kafka loses acknowledged input and reuses its offsets, at times when a reader cannot tell. */
 class TruncationScheduleTest {
-  private final ScriptedJob job =
+  private ScriptedJob job =
       new ScriptedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
 
   @Test
@@ -59,6 +59,30 @@ class TruncationScheduleTest {
 
     job.assertConverges();
     assertThat(job.countPath("SKIP_GAP of SOURCE after TRUNCATED")).isEqualTo(2);
+  }
+
+  /**
+   * Only the owner's checkpoint has the lost events, in a slot, and its own cursor is below them.
+   */
+  @Test
+  void slotWithLostEventsTakesARowOfALowerVersion() {
+    job = new ScriptedJob();
+    job.produceKeyEvents(ScriptedJob.BLOCK_SIZE);
+    job.assertConverges();
+    job.holdStoreRequests(SOURCE, "put", "");
+    job.partials.forEach(partial -> job.holdStoreRequests(partial, "put", ""));
+    job.faults.restartTask(job.owner, 2 * SECOND);
+    job.simulation.runFor(SECOND / 2);
+    job.produceKeyEvents(10);
+    job.simulation.runFor(SECOND / 2);
+    job.faults.restartTask(SOURCE, 6 * SECOND);
+    job.simulation.runFor(4 * SECOND);
+
+    job.partials.forEach(job::restartTasks);
+    Damage.truncatePartition(job.simulation, 0, ScriptedJob.BLOCK_SIZE);
+    job.produceKeyEvents(3);
+
+    job.assertConverges();
   }
 
   @Test

@@ -193,7 +193,7 @@ final class PartialInput implements RowReceiver.Listener {
     int previousCount = pending.rows().size();
     Iterator<Row> rows = pending.rows().iterator();
     for (int rowCount = 0; rowCount < GROUP_ROW_COUNT && rows.hasNext(); rowCount++) {
-      if (applyRow(candidate, rows.next(), pending.frame().mayDecrease())) {
+      if (applyRow(candidate, rows.next())) {
         rows.remove();
       }
     }
@@ -201,13 +201,12 @@ final class PartialInput implements RowReceiver.Listener {
   }
 
   /** Returns false while the row's slot is being loaded. */
-  private boolean applyRow(int candidate, Row row, boolean mayDecrease) {
+  private boolean applyRow(int candidate, Row row) {
     byte[] key = row.key();
     if (expiry != null && expiry.isSealed(key, 0, key.length)) {
       return true;
     }
-    Slots.Replacement outcome =
-        slots.replaceSlot(candidate, key, row.words(), row.blobs(), mayDecrease);
+    Slots.Replacement outcome = slots.replaceSlot(candidate, key, row.words(), row.blobs());
     if (outcome == Slots.Replacement.REPLACED) {
       listener.handleChange(
           store.getLazyTable().acquireRow(key, 0, key.length), key, 0, key.length);

@@ -27,7 +27,7 @@ final class Slots {
   /** The outcome of {@link #replaceSlot}. */
   enum Replacement {
     REPLACED,
-    NOT_NEWER,
+    UNCHANGED,
     /** The key's row is being loaded, and nothing has changed. */
     LOADING
   }
@@ -104,20 +104,19 @@ final class Slots {
     }
   }
 
-  /** Stores a row of {@code candidate} if it is newer than its slot. */
-  Replacement replaceSlot(
-      int candidate, byte[] key, long[] words, byte[][] blobs, boolean mayDecrease) {
+  /**
+   * Stores a row of {@code candidate} if it differs from its slot. By R7 it then has a higher
+   * version, unless the slot counts input that Kafka has lost.
+   */
+  Replacement replaceSlot(int candidate, byte[] key, long[] words, byte[][] blobs) {
     if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)) {
       return Replacement.LOADING;
     }
     SlotList list = SlotList.decodeList(blobBuffer[slotBlobIndex], layout);
     Slot slot = new Slot(candidate, resetCounts[candidate], words, blobs);
     Slot stored = list.findPredecessor(slot).orElse(null);
-    if (stored != null
-        && (mayDecrease
-            ? Arrays.equals(words, stored.words())
-            : slot.getVersion() <= stored.getVersion())) {
-      return Replacement.NOT_NEWER;
+    if (stored != null && Arrays.equals(words, stored.words())) {
+      return Replacement.UNCHANGED;
     }
     writeSlot(key, list, slot);
     return Replacement.REPLACED;

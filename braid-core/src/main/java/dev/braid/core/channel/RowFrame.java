@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  *     delay the confirmation
  * @param isCurrent the sender is current, its snapshot was confirmed, and no row waits for this
  *     edge except those that are being loaded, or were spilled after the snapshot
- * @param mayDecrease the sender's input has an accepted gap, so a row may cover less than an
- *     earlier one
  * @param completeThroughMillis the rows sent so far include every event before this time; zero if
  *     unknown
  * @param scanOffsets in the first frame for a sink, and in a notice that announces it: the result
@@ -36,7 +34,6 @@ public record RowFrame(
     boolean isSnapshotComplete,
     boolean needsImmediateConfirmation,
     boolean isCurrent,
-    boolean mayDecrease,
     long completeThroughMillis,
     long[] scanOffsets,
     ResultPosition confirmedPosition,
@@ -48,7 +45,6 @@ public record RowFrame(
     return new RowFrame(
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
@@ -74,7 +70,6 @@ public record RowFrame(
     writer.writeBoolean(isSnapshotComplete);
     writer.writeBoolean(needsImmediateConfirmation);
     writer.writeBoolean(isCurrent);
-    writer.writeBoolean(mayDecrease);
     writer.writeVarLong(completeThroughMillis);
     writer.writeSizedWords(scanOffsets);
     confirmedPosition.writeTo(writer);

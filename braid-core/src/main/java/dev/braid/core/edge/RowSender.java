@@ -8,11 +8,8 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.RowStatus;
 import dev.braid.core.connector.ResultPosition;
-import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.task.TaskContext;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -311,21 +308,6 @@ public final class RowSender {
     send(edge, true, false, isDrained, completeThroughMillis, NO_OFFSETS, new ByteWriter(0));
   }
 
-  /** An owner's rows include those of its partial tasks, so their gaps count too. */
-  private boolean mayRowsDecrease() {
-    JobTopology job = context.getTopology();
-    if (job.repairs().gaps().isEmpty()) {
-      return false;
-    }
-    TaskId task = context.getId();
-    List<TaskId> contributors = new ArrayList<>(List.of(task));
-    if (task.kind() == TaskKind.AGGREGATE) {
-      contributors.addAll(context.getRouter().listCandidates(task));
-    }
-    return job.repairs().gaps().stream()
-        .anyMatch(gap -> gap.affectsAnyTask(job.findGroup(task.stage()), contributors));
-  }
-
   private boolean isSnapshotSent(int edge) {
     return snapshotRowCounts[edge] == 0 && !edgesWithSpilledSnapshot.get(edge);
   }
@@ -347,7 +329,6 @@ public final class RowSender {
             isSnapshotSent(edge),
             hasMoreRows,
             isCurrent && isDrained,
-            mayRowsDecrease(),
             hasSentAllRows ? completeThroughMillis : 0,
             scanOffsets,
             scanOffsets.length > 0 ? rows.getConfirmedPosition(edge) : ResultPosition.NONE,

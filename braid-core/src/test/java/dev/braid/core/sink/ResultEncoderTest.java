@@ -53,19 +53,7 @@ class ResultEncoderTest {
     return new SinkFrame(
         edge,
         new RowFrame(
-            1,
-            2,
-            false,
-            true,
-            false,
-            false,
-            false,
-            0,
-            new long[0],
-            ResultPosition.NONE,
-            null,
-            0,
-            rows),
+            1, 2, false, true, false, false, 0, new long[0], ResultPosition.NONE, null, 0, rows),
         null);
   }
 }
