@@ -57,8 +57,8 @@ This page lists every known fault and unexplained failure until it is fixed.
 - A task whose objects were all deleted looks new if no source remembers its acknowledgement. If that happens to the last partial task with an
   owner's backup while that owner has lost its state too, expired windows return without `--accept-loss`.
 - An owner that has had over 4,096 live window times, or a checkpoint of an earlier release, never regains a count that a rebuild can restore.
-- Damage seeds have no windows, because `SeedRun` tests `seed % 5 == 2`. With `Math.floorMod`, 1 of the first 1,000 from -99998 fails: in -96538,
-  `MemoryChecker` finds 770 kB against a limit of 686 kB, mostly segments and their indexes. The cause is unknown.
+- Damage seeds have no windows, because `SeedRun` tests `seed % 5 == 2`. With `Math.floorMod`, 1 of the first 1,000 from -99998 failed: in -96538,
+  `MemoryChecker` found mostly segments and their indexes. That was not repeated since it [allows for those](store-overhead.md).
 
 ## Dashboard
 
@@ -82,6 +82,8 @@ This page lists every known fault and unexplained failure until it is fixed.
 - A job of 64 views with 1,440 windows each and keys of 680 bytes exhausts a heap of 512 MiB. One record has 64 MB of deltas, and a batch
   cannot end inside a record. The number of such views that still fits is not measured.
 - With more active keys than fit one batch, an event of a hopping view still costs nearly one delta for each window ([panes](panes.md)).
+- No account covers [segment metadata and free rows in pages](store-overhead.md), so they come out of the heap's reserve. By calculation,
+  100 GB of state on a worker of 512 MiB has about 80 MB of metadata. A table's first page, of up to 128 KiB, is freed only when it is empty.
 - The lookups of a batch read are limited in number, but not by the size of the rows that they load.
 - With 500 partitions on two workers of 512 MiB, the survivor of a kill stayed within its heap, but the job reported no lag in the three
   samples that followed. That recovery was not followed to its end.
