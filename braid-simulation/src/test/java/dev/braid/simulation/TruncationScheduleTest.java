@@ -5,6 +5,7 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,9 @@ class TruncationScheduleTest {
     job.assertConverges();
     job.holdStoreRequests(SOURCE, "put", "");
     job.partials.forEach(partial -> job.holdStoreRequests(partial, "put", ""));
-    job.faults.restartTask(job.owner, 2 * SECOND);
+    job.simulation.getTopology().listTasks().stream()
+        .filter(task -> task.kind() == TaskKind.AGGREGATE)
+        .forEach(task -> job.faults.restartTask(task, 2 * SECOND));
     job.simulation.runFor(SECOND / 2);
     job.produceKeyEvents(10);
     job.simulation.runFor(SECOND / 2);
@@ -79,6 +82,7 @@ class TruncationScheduleTest {
     job.simulation.runFor(4 * SECOND);
 
     job.partials.forEach(job::restartTasks);
+    job.simulation.runFor(SECOND);
     Damage.truncatePartition(job.simulation, 0, ScriptedJob.BLOCK_SIZE);
     job.produceKeyEvents(3);
 
