@@ -18,6 +18,7 @@ a seed's limits and workload but not its trace.
 | The same, and 7004827, 16882, 93477 | A full store took no frame of a partial task, even of one row. | Both inputs have an `InputAllowance` of 8 KiB. | 128 checkpoints before, 9 after |
 | 7004827, 16882, 73462, 89487, 93477 | With a `spillRowCount` below 4, a round of the scan for spilled rows, or of a fill, was one row. Each row paid for its lookups and a transaction in turn: 30 rows a second. | A round has at least 32 rows. With the default limits it mostly has thousands. | 555 transactions before, 16 after |
 | -7000384, -8117459 | A rebuild and an ordinary recovery share one Kafka reader. Whenever the recovery waited for credit, the rebuild moved the reader back, and the recovery then fetched its way forward again: 3 records a second. | The rebuild also yields while the recovery's credit is on its way, for at most 500 ms a piece. | No recovery within 60 s before, 812 fetches after |
+| -8323865, -8327177 | A live receiver fell behind after each batch, and in between a rebuild moved the reader back. The reader then fetched and discarded all records up to that receiver: 1 to 10 records a second. | The reader seeks when it changes from a rebuild to a later offset. Applied from second 25 on, that alone passes both seeds. | 1,697 fetches before, 63 after |
 | 8327372 | A scan for spilled rows waits for the restore's download. One worker restored 900 KB with a budget of 18 KiB/s, while two others took their shares of it to preload the same tasks. | A preload counts a sixteenth of its bytes. Applied from the cluster's restart on, that took the seed from 66 s to 49 s. | 2 GETs of the restore for 8 of the preload before, over 3 for 1 after |
 | 9145787, 9202297 | Once the input was silent, each remaining step of the expiry (R13) waited for the permitted lag of 10 s again. | The lag starts again only if the announcement has risen too. | No script. The seeds took 38 and 40 s before, and 20 and 22 s after. |
 

@@ -4,6 +4,7 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
@@ -103,6 +104,42 @@ class ConvergenceScheduleTest {
 
     assertThat(fetchCount.get()).isLessThan(2000);
     checkpoints.releaseItems();
+    job.assertConverges();
+  }
+
+  @Test
+  void receiverThatFallsBehindDuringARebuildSeeksToItsCursor() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.creditBytes = 1;
+              options.bufferBudgetBytes = 1;
+              options.maxFetchOffsetCount = 2;
+            });
+    TaskId partial = job.partials.get(0);
+    produceEvents(job, 3000, 1);
+    job.simulation.runFor(20 * SECOND);
+    Damage.loseState(job.simulation, partial, false);
+    job.simulation.runUntil(partial + " fails", () -> job.getState(partial) == TaskState.FAILED);
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), false)
+        .startRepairing();
+    job.simulation.runUntil(
+        partial + " replays", () -> job.getState(partial) == TaskState.CATCHING_UP);
+    fetches.releaseItems();
+    job.simulation.runFor(SECOND);
+    long initialDeltaCount = job.getMetric(job.owner, TaskMetric.DELTAS_APPLIED);
+    var credits = job.holdPackets(MessageType.DELTA_STATUS, List.of(job.owner));
+    produceEvents(job, 100, 1);
+    job.simulation.runFor(SECOND);
+    AtomicInteger fetchCount = countFetches(job);
+
+    credits.releaseItems();
+    job.simulation.runUntil(
+        job.owner + " applies 40 deltas",
+        () -> job.getMetric(job.owner, TaskMetric.DELTAS_APPLIED) >= initialDeltaCount + 40);
+
+    assertThat(fetchCount.get()).isLessThan(500);
     job.assertConverges();
   }
 

@@ -71,6 +71,9 @@ final class Backfill {
   /** The size of the last piece, while the buffer may not evict it. */
   private long pinnedBytes;
 
+  /** Whether the reader's last piece was for rebuilt receivers only. */
+  private boolean isReadingForRebuild;
+
   private int permitCount;
   private long refillNanos;
   private long pieceFromOffset;
@@ -147,6 +150,7 @@ final class Backfill {
       if (!tryReservePiece()) {
         return nowNanos + context.getSettings().retryIntervalNanos();
       }
+      closeReaderAfterRebuild(offset, waitedOffset != NONE && findRecoveryOffset() == NONE);
       readPiece(offset, waitedOffset != NONE, failure -> refuseReceivers(offset, failure));
       return Clock.NEVER;
     }
@@ -156,6 +160,14 @@ final class Backfill {
     return Math.min(
         isRecoveryAwaitingCredit() ? pieceExpiryNanos : Clock.NEVER,
         nowNanos < refillNanos ? refillNanos : Clock.NEVER);
+  }
+
+  /** An open reader would fetch and discard all records from the rebuild up to {@code offset}. */
+  private void closeReaderAfterRebuild(long offset, boolean isForRebuild) {
+    if (isReadingForRebuild && !isForRebuild) {
+      reader.closeIfBefore(hotSets.findReadOffset(offset));
+    }
+    isReadingForRebuild = isForRebuild;
   }
 
   void close() {
@@ -174,10 +186,14 @@ final class Backfill {
       return NONE;
     }
     // A rebuild may read for hours, so it yields to ordinary recoveries.
-    long offset = findLowestMissingOffset(receiver -> !receivers.isRebuilt(receiver));
+    long offset = findRecoveryOffset();
     return offset != NONE || isRecoveryAwaitingCredit()
         ? offset
         : findLowestMissingOffset(receivers::isRebuilt);
+  }
+
+  private long findRecoveryOffset() {
+    return findLowestMissingOffset(receiver -> !receivers.isRebuilt(receiver));
   }
 
   /**

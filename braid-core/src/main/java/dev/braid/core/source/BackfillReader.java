@@ -98,6 +98,13 @@ final class BackfillReader {
     return pieceBytes;
   }
 
+  /** Makes the next read from {@code offset} seek instead of skipping records. */
+  void closeIfBefore(long offset) {
+    if (nextOffset < offset) {
+      close();
+    }
+  }
+
   void close() {
     if (reader != null) {
       reader.close();
