@@ -102,3 +102,7 @@ records that were polled ahead of its position, and so could reach into a gap th
 One of the next 20,000 seeds, -8322752 on 3348754, showed the sink's fault in an owner. Its stored slot counted lost events, no cursor did,
 and so the partial task's new row had a lower version and was dropped. Slots now compare values too, which made the flag `mayDecrease`
 unnecessary. `specs/snapshots.pml` verifies P2 with a slot that every row replaces.
+
+Of 10,002 further seeds on c4e0c5c, -61008757 failed. The partition was truncated *inside* an accepted gap, which then omitted the new
+records at those offsets. A gap now also stores the leader epoch at its repair, and the source checks that this epoch reaches the gap's end.
+Its script showed that one check is not enough: the first fetch after a gap names no epoch, so the check is repeated once after that fetch.

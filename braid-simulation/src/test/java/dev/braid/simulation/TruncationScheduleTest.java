@@ -90,6 +90,22 @@ class TruncationScheduleTest {
   }
 
   @Test
+  void truncationInsideAnAcceptedGapOmitsNoNewRecord() {
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
+    job.simulation.getCheckers().getScope().addTask(SOURCE);
+    job.produceColdEvents(0, 8);
+    job.getInputLog().makeUnreadable(2, 8);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.assertConverges();
+
+    Damage.truncatePartition(job.simulation, 0, 4);
+    job.produceKeyEvents(6);
+
+    job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of SOURCE after DIVERGED")).isOne();
+  }
+
+  @Test
   void topicGetsTheNewRowWhenNoTaskRemembersTheLostRecords() {
     job.produceKeyEvents(3);
     job.assertConverges();

@@ -147,6 +147,21 @@ final class AdminSession implements AutoCloseable {
 
   List<Long> listOffsets(TopicDescription topic, OffsetSpec specification, IsolationLevel isolation)
       throws TopicException {
+    return requestOffsets(topic, specification, isolation).stream()
+        .map(ListOffsetsResultInfo::offset)
+        .toList();
+  }
+
+  /** Returns each partition's current leader epoch, or -1 where Kafka states none. */
+  List<Integer> listLeaderEpochs(TopicDescription topic) throws TopicException {
+    return requestOffsets(topic, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED).stream()
+        .map(result -> result.leaderEpoch().orElse(-1))
+        .toList();
+  }
+
+  private List<ListOffsetsResultInfo> requestOffsets(
+      TopicDescription topic, OffsetSpec specification, IsolationLevel isolation)
+      throws TopicException {
     List<TopicPartition> partitions =
         IntStream.range(0, topic.partitions().size())
             .mapToObj(index -> new TopicPartition(topicName, index))
@@ -156,7 +171,7 @@ final class AdminSession implements AutoCloseable {
     Map<TopicPartition, ListOffsetsResultInfo> offsets =
         waitUntilTopicIsKnown(
             () -> admin.listOffsets(request, new ListOffsetsOptions(isolation)).all());
-    return partitions.stream().map(key -> requireNonNull(offsets.get(key)).offset()).toList();
+    return partitions.stream().map(key -> requireNonNull(offsets.get(key))).toList();
   }
 
   boolean hasTransactionalId(String transactionalId) throws TopicException {

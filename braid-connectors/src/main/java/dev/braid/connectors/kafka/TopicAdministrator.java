@@ -69,6 +69,7 @@ public final class TopicAdministrator {
           topic.topicId().toString(),
           session.listOffsets(topic, OffsetSpec.earliest()),
           session.listOffsets(topic, OffsetSpec.latest()),
+          session.listLeaderEpochs(topic),
           newResultTopicIds);
     }
   }

@@ -200,6 +200,12 @@ class InputPartitionIT extends SingleBrokerTestBase {
             callback -> partition.requestOffsetsAndEpochEnd(earlier.leaderEpoch(), callback));
 
     assertThat(earlier.epochEndOffset()).isEqualTo(2);
+    assertThat(
+            fixture
+                .administrator
+                .captureTopics(fixture.createSourcePlan(topic), Map.of())
+                .leaderEpochs())
+        .containsExactly(earlier.leaderEpoch());
     assertThat(current.epochEndOffset()).isEqualTo(Long.MAX_VALUE);
   }
 

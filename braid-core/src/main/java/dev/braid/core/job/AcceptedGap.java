@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     records, because an earlier epoch may have routed them with hot sets that are lost (R1).
  * @param leaderEpoch that of the record before {@code fromOffset}, or null if it is unknown. It
  *     reveals a later truncation below the gap.
+ * @param endLeaderEpoch the partition's leader epoch at the repair, or null. It reveals a later
+ *     truncation inside the gap, which would otherwise omit the new records at those offsets.
  */
 public record AcceptedGap(
     TaskId source,
@@ -23,7 +25,8 @@ public record AcceptedGap(
     long toOffset,
     Diagnosis.Kind cause,
     long acceptedWallMillis,
-    @Nullable Integer leaderEpoch) {
+    @Nullable Integer leaderEpoch,
+    @Nullable Integer endLeaderEpoch) {
   /**
    * Returns whether one of {@code receivers}, which read the sources of {@code group}, may skip it.
    */

@@ -41,6 +41,7 @@ final class ExpiryLosses {
                     0,
                     Kind.EXPIRY_LOST,
                     wallMillis,
+                    null,
                     null))
         .toList();
   }

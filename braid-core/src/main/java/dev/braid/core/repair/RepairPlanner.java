@@ -173,6 +173,9 @@ public final class RepairPlanner {
 
   private void addSourceGap(
       TaskId source, Diagnosis cause, long fromOffset, long readOffset, long toOffset) {
+    boolean omitsPresentOffsets =
+        JobOffsets.getGeneration(toOffset) == getGaps(source).getGeneration();
+    int endLeaderEpoch = topics.leaderEpochs().get(source.index());
     Integer leaderEpoch = cause.leaderEpoch() < 0 ? null : cause.leaderEpoch();
     gaps.add(
         new AcceptedGap(
@@ -183,7 +186,8 @@ public final class RepairPlanner {
             toOffset,
             cause.kind(),
             wallMillis,
-            leaderEpoch));
+            leaderEpoch,
+            omitsPresentOffsets && endLeaderEpoch >= 0 ? endLeaderEpoch : null));
   }
 
   /** A receiver reports only its first loss, so this covers all partitions that may have one. */
@@ -219,7 +223,15 @@ public final class RepairPlanner {
       if (toOffset > fromOffset || isReset) {
         gaps.add(
             new AcceptedGap(
-                source, tasks, fromOffset, toOffset, toOffset, group.cause(), wallMillis, null));
+                source,
+                tasks,
+                fromOffset,
+                toOffset,
+                toOffset,
+                group.cause(),
+                wallMillis,
+                null,
+                null));
       }
     }
   }

@@ -6,10 +6,10 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.task.TaskContext;
 import java.util.ArrayDeque;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,10 +44,16 @@ final class PartitionMonitor {
   private @Nullable PermanentFailureException truncation;
   private final LeaderEpochHistory leaderEpochs;
 
-  /** The check of the record before the last accepted gap, and whether it has passed once. */
+  /** The checks of both ends of the last accepted gap that have not passed yet. */
+  private final ArrayDeque<TruncationCheck> pendingGapChecks = new ArrayDeque<>(2);
+
+  /** The last of those, which is repeated until the source has read a record beyond it. */
   private final TruncationCheck gapCheck;
 
-  private boolean isGapChecked;
+  private boolean hasReadBeyondGap;
+
+  /** Whether the running request is for the first of {@link #pendingGapChecks}. */
+  private boolean isCheckPending;
 
   /** The leader epoch with which {@link #offsets} were requested. */
   private int checkedEpoch = RecordBatch.UNKNOWN_LEADER_EPOCH;
@@ -70,22 +76,25 @@ final class PartitionMonitor {
     this.clocks = clocks;
     this.onOffsets = onOffsets;
     this.leaderEpochs = leaderEpochs;
-    this.gapCheck =
-        gaps.findLastGap()
-            .flatMap(
-                gap ->
-                    Optional.ofNullable(gap.leaderEpoch())
-                        .map(epoch -> new TruncationCheck(gap.fromOffset(), epoch)))
-            .orElse(TruncationCheck.NONE);
-    this.isGapChecked = gapCheck.equals(TruncationCheck.NONE);
+    gaps.findLastGap().ifPresent(this::addGapChecks);
+    this.gapCheck = pendingGapChecks.isEmpty() ? TruncationCheck.NONE : pendingGapChecks.getLast();
+  }
+
+  private void addGapChecks(AcceptedGap gap) {
+    if (gap.leaderEpoch() != null) {
+      pendingGapChecks.add(new TruncationCheck(gap.fromOffset(), gap.leaderEpoch()));
+    }
+    if (gap.endLeaderEpoch() != null) {
+      pendingGapChecks.add(new TruncationCheck(gap.toOffset(), gap.endLeaderEpoch()));
+    }
   }
 
   /**
-   * Returns whether the partition is known to be intact below the last accepted gap. A reader
-   * cannot tell, because it starts after the gap without a leader epoch.
+   * Returns whether the partition is known to be intact up to the end of the last accepted gap. A
+   * reader cannot tell, because it starts after the gap without a leader epoch.
    */
   boolean isGapChecked() {
-    return isGapChecked;
+    return pendingGapChecks.isEmpty() || hasReadBeyondGap;
   }
 
   @Nullable PartitionOffsets getOffsets() {
@@ -111,7 +120,7 @@ final class PartitionMonitor {
 
   /** Returns the newest mark that {@code offset} has reached. Arguments must not decrease. */
   TimeMark findReachedMark(long offset) {
-    if (!areReadRecordsInPartition()) {
+    if (hasPendingGapCheck() || !areReadRecordsInPartition()) {
       return reachedMark;
     }
     while (!pendingMarks.isEmpty() && pendingMarks.getFirst().endOffset() <= offset) {
@@ -134,9 +143,8 @@ final class PartitionMonitor {
       nextRequestNanos = nowNanos + context.getSettings().progressIntervalNanos();
       long wallMillis = Math.max(0, context.getServices().clock().getWallMillis());
       long[] eventMillis = clocks.advanceTimes(wallMillis);
-      TruncationCheck readCheck = leaderEpochs.createCheck();
-      TruncationCheck check =
-          isGapChecked && readCheck.offset() >= gapCheck.offset() ? readCheck : gapCheck;
+      TruncationCheck check = chooseCheck();
+      isCheckPending = hasPendingGapCheck();
       input.requestOffsetsAndEpochEnd(
           check.leaderEpoch(),
           context.createCallback(
@@ -149,6 +157,26 @@ final class PartitionMonitor {
               this::handleFailure));
     }
     return isRequesting ? Clock.NEVER : nextRequestNanos;
+  }
+
+  private TruncationCheck chooseCheck() {
+    if (hasPendingGapCheck()) {
+      return pendingGapChecks.getFirst();
+    }
+    return hasReadBeyondGap ? leaderEpochs.createCheck() : gapCheck;
+  }
+
+  /**
+   * The first fetch after a gap names no leader epoch, so the gap is checked once more after it.
+   */
+  private boolean hasPendingGapCheck() {
+    if (!hasReadBeyondGap && leaderEpochs.createCheck().offset() > gapCheck.offset()) {
+      hasReadBeyondGap = true;
+      if (pendingGapChecks.isEmpty() && !gapCheck.equals(TruncationCheck.NONE)) {
+        pendingGapChecks.add(gapCheck);
+      }
+    }
+    return !pendingGapChecks.isEmpty();
   }
 
   /** Otherwise the source may have passed a mark's offset with records that Kafka has replaced. */
@@ -172,9 +200,14 @@ final class PartitionMonitor {
       PartitionOffsets result, TimeMark mark, long highestSeenOffset, TruncationCheck check) {
     if (!check.isPassed(result)) {
       long offset = result.epochEndOffset();
+      TruncationCheck lastRead = leaderEpochs.createCheck();
+      boolean mayHaveReadReplacements =
+          lastRead.offset() > check.offset() && lastRead.leaderEpoch() > check.leaderEpoch();
       throw describeTruncation(
           "it has lost the records that the job has read from offset " + offset + " on",
-          Diagnosis.ofRange(Diagnosis.Kind.TRUNCATED, offset, offset));
+          mayHaveReadReplacements
+              ? Diagnosis.ofKind(Diagnosis.Kind.DIVERGED)
+              : Diagnosis.ofRange(Diagnosis.Kind.TRUNCATED, offset, offset));
     }
     if (result.endOffset() < highestSeenOffset) {
       // The reader gets the time to report the truncation first, since it learns the exact offset.
@@ -189,7 +222,9 @@ final class PartitionMonitor {
               new Diagnosis(Diagnosis.Kind.DIVERGED, 0, 0, 0, result.endOffset()));
       return;
     }
-    isGapChecked = true;
+    if (isCheckPending) {
+      pendingGapChecks.removeFirst();
+    }
     checkedEpoch = check.leaderEpoch();
     // After a truncation above the source's position, these would hold back all later marks.
     pendingMarks.removeIf(earlier -> earlier.endOffset() > mark.endOffset());

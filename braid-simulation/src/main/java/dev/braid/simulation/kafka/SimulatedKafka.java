@@ -145,6 +145,7 @@ public final class SimulatedKafka {
         Objects.requireNonNullElse(newInputTopicId, job.input().topicId()),
         inputLogs.stream().map(InputLog::getStartOffset).toList(),
         inputLogs.stream().map(InputLog::getEndOffset).toList(),
+        inputLogs.stream().map(InputLog::getLeaderEpoch).toList(),
         RepairPlanner.listSinksWithoutTopic(failures).stream()
             .collect(Collectors.toMap(sink -> sink, sink -> requireNonNull(newResultTopicId))));
   }
