@@ -106,3 +106,5 @@ unnecessary. `specs/snapshots.pml` verifies P2 with a slot that every row replac
 Of 10,002 further seeds on c4e0c5c, -61008757 failed. The partition was truncated *inside* an accepted gap, which then omitted the new
 records at those offsets. A gap now also stores the leader epoch at its repair, and the source checks that this epoch reaches the gap's end.
 Its script showed that one check is not enough: the first fetch after a gap names no epoch, so the check is repeated once after that fetch.
+The next 10,000 seeds found two more faults. In -63006145 the new check held `complete_through` back when no record followed the gap. In
+-63003899 a receiver's cursor lay inside a gap, where no epoch is known, and so hid a truncation before the gap. Earlier epochs now bound it.

@@ -91,17 +91,37 @@ class TruncationScheduleTest {
 
   @Test
   void truncationInsideAnAcceptedGapOmitsNoNewRecord() {
-    job.simulation.getCheckers().getTaskFailure().expectRepairs();
-    job.simulation.getCheckers().getScope().addTask(SOURCE);
     job.produceColdEvents(0, 8);
-    job.getInputLog().makeUnreadable(2, 8);
-    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
-    job.assertConverges();
+    repairUnreadableRecords(2, 8);
 
     Damage.truncatePartition(job.simulation, 0, 4);
     job.produceKeyEvents(6);
 
     job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of SOURCE after DIVERGED")).isOne();
+  }
+
+  @Test
+  void completeThroughAdvancesWhenAGapEndsTheInputAfterAnElection() {
+    job.produceColdEvents(0, 8);
+    job.getInputLog().electLeader();
+
+    repairUnreadableRecords(2, 8);
+
+    assertThat(job.countPath("SKIP_GAP of SOURCE after UNREADABLE")).isOne();
+  }
+
+  @Test
+  void cursorInsideAGapStillRevealsATruncationBeforeIt() {
+    job.produceColdEvents(0, 5);
+    job.assertConverges();
+    job.faults.restartTask(SOURCE, 2 * SECOND);
+    job.simulation.runFor(SECOND);
+    Damage.truncatePartition(job.simulation, 0, 2);
+    job.produceKeyEvents(5);
+
+    repairUnreadableRecords(4, 7);
+
     assertThat(job.countPath("SKIP_GAP of SOURCE after DIVERGED")).isOne();
   }
 
@@ -118,6 +138,14 @@ class TruncationScheduleTest {
     Damage.truncatePartition(job.simulation, 0, 0);
     job.produceKeyEvents(3);
 
+    job.assertConverges();
+  }
+
+  private void repairUnreadableRecords(int fromOffset, int toOffset) {
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
+    job.simulation.getCheckers().getScope().addTask(SOURCE);
+    job.getInputLog().makeUnreadable(fromOffset, toOffset);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
     job.assertConverges();
   }
 }

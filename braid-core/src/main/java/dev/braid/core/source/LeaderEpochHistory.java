@@ -95,11 +95,7 @@ final class LeaderEpochHistory {
 
   /** Throws if {@code cursor - 1} was read in another epoch than {@code leaderEpoch}. */
   void checkCursor(long cursor, int leaderEpoch) {
-    // Leader epochs never fall, so the first range also bounds those of the offsets before it.
-    int knownEpoch =
-        !startOffsets.isEmpty() && cursor <= startOffsets.getLong(0)
-            ? Math.min(leaderEpoch, leaderEpochs.getInt(0))
-            : findEpochBefore(cursor);
+    int knownEpoch = findClosestPossibleEpoch(cursor, leaderEpoch);
     if (knownEpoch != leaderEpoch && Math.min(knownEpoch, leaderEpoch) != UNKNOWN_LEADER_EPOCH) {
       throw new PermanentFailureException(
           "%s was truncated and has regrown: the job read offset %d in leader epochs %d and %d"
@@ -124,6 +120,24 @@ final class LeaderEpochHistory {
     startOffsets.clear();
     leaderEpochs.clear();
     endOffset = 0;
+  }
+
+  /** Leader epochs never fall, so known ranges also bound the epochs of unknown offsets. */
+  private int findClosestPossibleEpoch(long cursor, int leaderEpoch) {
+    if (!startOffsets.isEmpty() && cursor <= startOffsets.getLong(0)) {
+      return Math.min(leaderEpoch, leaderEpochs.getInt(0));
+    }
+    int knownEpoch = findEpochBefore(cursor);
+    if (knownEpoch != UNKNOWN_LEADER_EPOCH) {
+      return knownEpoch;
+    }
+    int possibleEpoch = leaderEpoch;
+    for (int range = 0;
+        range < startOffsets.size() && startOffsets.getLong(range) < cursor;
+        range++) {
+      possibleEpoch = Math.max(possibleEpoch, leaderEpochs.getInt(range));
+    }
+    return possibleEpoch;
   }
 
   private void discardOldestRange() {

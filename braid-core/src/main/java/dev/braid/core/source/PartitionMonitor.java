@@ -181,7 +181,7 @@ final class PartitionMonitor {
 
   /** Otherwise the source may have passed a mark's offset with records that Kafka has replaced. */
   private boolean areReadRecordsInPartition() {
-    TruncationCheck check = leaderEpochs.createCheck();
+    TruncationCheck check = chooseCheck();
     return offsets == null
         || check.equals(TruncationCheck.NONE)
         || check.leaderEpoch() >= offsets.leaderEpoch()
