@@ -45,9 +45,18 @@ public final class JobClient {
         SUBMIT_TIMEOUT,
         () -> {
           Optional<Reply> reply =
-              getWorker().sendPost("/v1/jobs", createSubmission(), SUBMIT_TIMEOUT);
+              getWorker().sendPost("/v1/jobs", createSubmission(additions), SUBMIT_TIMEOUT);
           if (reply.filter(value -> value.status() == 400).isPresent()) {
             throw new IOException("Job '" + job.name() + "' was refused: " + reply.get().body());
+          }
+          // The job lacks the last addition if its cancellation has overtaken that update.
+          if (reply.filter(value -> value.status() == 409).isPresent() && !additions.isEmpty()) {
+            List<Feature> attempted = List.copyOf(additions);
+            getWorker()
+                .sendPost(
+                    "/v1/jobs",
+                    createSubmission(attempted.subList(0, attempted.size() - 1)),
+                    SUBMIT_TIMEOUT);
           }
           return hasState("starting", "running", "recovering", "degraded");
         });
@@ -60,7 +69,8 @@ public final class JobClient {
   boolean updateJob(Feature addition) throws IOException, InterruptedException {
     additions.addIfAbsent(addition);
     Optional<Reply> reply =
-        sendRequest(worker -> worker.sendJson("PUT", jobPath, createSubmission(), UPDATE_TIMEOUT));
+        sendRequest(
+            worker -> worker.sendJson("PUT", jobPath, createSubmission(additions), UPDATE_TIMEOUT));
     if (reply.filter(value -> value.status() == 400).isPresent()) {
       throw new IOException("The update " + addition + " was refused: " + reply.get().body());
     }
@@ -142,11 +152,11 @@ public final class JobClient {
     return sendCommand(jobPath + "/repair");
   }
 
-  private Map<String, Object> createSubmission() {
+  private Map<String, Object> createSubmission(List<Feature> includedAdditions) {
     TrackedJob job = settings.job();
     return Map.of(
         "name", job.name(),
-        "sql", job.formatSql(additions),
+        "sql", job.formatSql(includedAdditions),
         "parameters", Map.of("kafka", job.bootstrapServers()),
         "parallelism", settings.parallelism());
   }
