@@ -45,18 +45,10 @@ public final class JobClient {
         SUBMIT_TIMEOUT,
         () -> {
           Optional<Reply> reply =
-              getWorker().sendPost("/v1/jobs", createSubmission(additions), SUBMIT_TIMEOUT);
+              getWorker()
+                  .sendPost("/v1/jobs", createSubmission(listStoredAdditions()), SUBMIT_TIMEOUT);
           if (reply.filter(value -> value.status() == 400).isPresent()) {
             throw new IOException("Job '" + job.name() + "' was refused: " + reply.get().body());
-          }
-          // The job lacks the last addition if its cancellation has overtaken that update.
-          if (reply.filter(value -> value.status() == 409).isPresent() && !additions.isEmpty()) {
-            List<Feature> attempted = List.copyOf(additions);
-            getWorker()
-                .sendPost(
-                    "/v1/jobs",
-                    createSubmission(attempted.subList(0, attempted.size() - 1)),
-                    SUBMIT_TIMEOUT);
           }
           return hasState("starting", "running", "recovering", "degraded");
         });
@@ -150,6 +142,17 @@ public final class JobClient {
   /** Returns whether a repair without loss was confirmed. */
   public boolean repairJob() throws InterruptedException {
     return sendCommand(jobPath + "/repair");
+  }
+
+  /**
+   * A job resumes only with its stored SQL, which lacks the updates that its cancellation overtook.
+   */
+  private List<Feature> listStoredAdditions() throws InterruptedException {
+    List<String> topics =
+        getStatus().map(status -> status.path("sinks").findValuesAsText("topic")).orElse(List.of());
+    return additions.stream()
+        .filter(addition -> topics.contains(settings.job().getTopic(addition.toString())))
+        .toList();
   }
 
   private Map<String, Object> createSubmission(List<Feature> includedAdditions) {
