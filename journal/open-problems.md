@@ -50,6 +50,7 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Windows, repairs and the simulation
 
+- Seed 64044627 exceeds the limit of 60 s, because its restore is limited to 20 KiB/s. It converges exactly when given longer.
 - After a burst of input that leaves a partition empty, nothing expires until more events arrive, since silence makes no partition idle.
 - An owner that crashes before or during an added sink's fill answers `unavailable` for its sealed windows, and serves no export, until the
   fill ends. `expired_count` can be null during any fill.

@@ -143,6 +143,20 @@ On `f38108c` the last 8 remain: 14307, 16882, 37188, 67017, 73462, 85052, 89487 
 4 KiB, and 37188 has two jobs and one byte of credit. With a longer timeout, as a diagnosis, those seven converged exactly after 90
 to 190 simulated seconds. In 89487 an export needs 87 s. [Seeds that converge slowly](convergence.md) explains them.
 
+## After the memory budget
+
+The timeouts above are explained in [convergence.md](convergence.md), and the damage seeds in [repair.md](repair.md).
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| 3b971f0 | 60,000 | 22 reads of expiring windows waited for a backup, and 4 exceeded the memory check ([store-overhead.md](store-overhead.md)). |
+| c4e0c5c | 100,002 from 61000000 | None |
+| 30c1971 | 100,000 from 64000000 | 64044627 timed out. |
+| 30c1971 | 10,000 from -64010000 | None |
+
+In 64044627 the whole cluster restores at 20 KiB/s, and one owner's download alone takes about 50 of the 60 s. With a longer timeout, as a
+diagnosis, it converges exactly.
+
 ## Cost
 
 A seed simulates about 9 s. In a profile the event queue is the largest single cost, so there was
