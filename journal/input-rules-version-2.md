@@ -77,3 +77,5 @@ f62751a against itself gave 0.97 to 1.02, at 115 to 230 ns a record.
 
 Two guesses were wrong, and were reverted. Inlining the string path into the member loop gave 1.05 to 1.16. Treating unused columns as
 undeclared gained about 1% on ordered fields, and cost 8% on shuffled ones.
+
+On an idle machine, `braid run` over 40 million clean events, in 7 alternating runs, took a median of 15.3 user seconds (14.5 to 18.1) on f91713b and 15.7 (15.1 to 19.0) on f62751a.

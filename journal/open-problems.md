@@ -38,6 +38,7 @@ This page lists every known fault and unexplained failure until it is fixed.
   minutes behind HTTP reads under a load that the owners sustain.
 - A sink whose local disk has failed or is too small catches up in quadratic time ([sink memory](sink-memory.md)).
 - Any producer failure discards a sink's scan, so a sink that fails more often than a long scan takes makes no progress.
+- The one-hour [soak run](soak-runs.md) has not passed. Its rows were exact, but the broker exited once, probably on a full disk, and one topic stayed up to 24 million events behind.
 
 ## Result topics and status
 
@@ -106,6 +107,11 @@ This page lists every known fault and unexplained failure until it is fixed.
 - A worker with 200 ms of delay and 2% packet loss keeps its tasks, and reads are up to 5.7 s stale.
 - Workers that are starved of CPU report Kafka as unreachable, and healthy ones are revoked for it.
 - A key that was never split waits for an empty partial task, or for a source, that is down during its owner's recovery.
+- **Three black-box runs on idle 8-core machines broke a promise, and the causes are unknown.** P1, P2 and P5 passed in all three.
+  - `run --seed 127764 --overlap 2 --features windows,added-view,added-sink` on 2a7358f failed P4: two tasks restarted that no fault had hit, at a load of 3.4 per core.
+  - `run --seed 553901 --features windows,export,added-view,added-sink` on 2a7358f failed P3: 4,519 events were late in the topic and 1,017 over HTTP, with examples of 2.2 to 3.3 s.
+  - `run --seed 338471 --s3` with all features on 3348754 failed P3: 83 events off the failed path took up to 2.4 s to reach the topic, just after the warm-up.
+- Black-box seeds 902277 (6.3 s) and 771905 (2.17 s, on an overloaded machine) also failed P3.
 
 ## Scale
 
