@@ -290,6 +290,7 @@
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <environmentVariables>
               <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+              <LOCAL_KAFKA_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LOCAL_KAFKA_JAVA_OPTIONS>
             </environmentVariables>
           </configuration>
         </plugin>

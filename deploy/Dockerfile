@@ -1,12 +1,14 @@
 # The build context is an unpacked distribution:
 #   scripts/package-distribution /tmp/braid
 #   docker build -f deploy/Dockerfile -t braid:0.3.0 /tmp/braid
-FROM eclipse-temurin:17-jre-noble
+FROM eclipse-temurin:25-jre-noble
 
 RUN useradd --uid 7400 --user-group --create-home --home-dir /var/cache/braid braid
-COPY lib /opt/braid/lib
+COPY lib/*.jar /opt/braid/lib/
 COPY bin /opt/braid/bin
 COPY examples /opt/braid/examples
+# A class cache fits only the JVM build that wrote it.
+RUN /opt/braid/bin/braid-train-cache
 
 USER 7400:7400
 WORKDIR /opt/braid
@@ -14,6 +16,6 @@ ENV PATH=/opt/braid/bin:$PATH \
     BRAID_DATA_DIRECTORY=/var/cache/braid
 EXPOSE 7400 7401
 
-# The script replaces itself with the JVM, so SIGTERM reaches the node and a worker drains.
-ENTRYPOINT ["/opt/braid/bin/braid"]
+# SIGTERM reaches the node, so a worker drains.
+ENTRYPOINT ["/opt/braid/bin/lib/container-init.sh"]
 CMD ["--help"]

@@ -401,7 +401,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Check that this worker holds a lease, or this coordinator grants leases
+      summary: Check that this worker holds a lease, or this coordinator grants leases, and that it is not cut off from workers
       security: []
       responses:
         "200": { description: It does., content: { text/plain: {} } }
@@ -443,7 +443,7 @@ components:
       description: A refusal or a failure. An unknown query parameter gets 400. 401 is a missing or unknown token, and 403 one of too low a level.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Unavailable:
-      description: Try again. A change may still take effect.
+      description: Try again, on another node if this one is cut off from the workers. A change may still take effect.
       headers: { Retry-After: { schema: { type: integer } } }
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
 
@@ -529,7 +529,7 @@ components:
             properties:
               cause:
                 enum: [kafka_unreachable, kafka_refused, kafka_throttled, input_blocked, sink_blocked, store_stalled,
-                  lease_lapsed, result_topic_deletes_rows, source_stalled, sink_stalled]
+                  lease_lapsed, result_topic_deletes_rows, expired_rows_lost, source_stalled, sink_stalled]
               task: { type: [string, "null"] }
               task_count: { type: integer }
               duration_ms: { $ref: "#/components/schemas/OptionalCount" }
@@ -550,7 +550,7 @@ components:
         lag_offsets: { $ref: "#/components/schemas/OptionalCount" }
         complete_through: { type: [string, "null"], format: date-time }
         records_read: { $ref: "#/components/schemas/OptionalCount" }
-        rejected_count: { type: integer, format: int64 }
+        rejected_count: { type: integer, format: int64, description: Records that any view has rejected. Each counts once. }
         rejected_count_is_current: { type: boolean }
         expired_count: { $ref: "#/components/schemas/OptionalCount" }
         expiry:
@@ -628,7 +628,7 @@ components:
         partition: { type: integer }
         from_offset: { type: integer, format: int64 }
         to_offset: { type: integer, format: int64, description: Where counting resumes in the present topic. }
-        cause: { enum: [state_lost, deleted, unreadable, truncated, diverged, topic_changed, expiry_lost] }
+        cause: { enum: [state_lost, deleted, unreadable, truncated, diverged, topic_changed, expiry_lost, expired_rows_lost] }
         loss: { type: string }
         tasks: { type: array, items: { type: string }, description: A source task stands for all its receivers. }
         accepted_at: { type: string, format: date-time }
@@ -686,7 +686,7 @@ components:
               rack: { type: string }
               address: { type: string }
               url: { type: string }
-              state: { enum: [live, draining, drained, suspected, revoked] }
+              state: { enum: [live, quarantined, draining, drained, suspected, revoked] }
               loop_count: { type: integer }
               task_count: { type: integer }
         coordinators:

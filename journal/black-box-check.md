@@ -49,6 +49,10 @@ checker had passed its first runs. [docs/black-box.md](../docs/black-box.md) is 
 | An added view counts what a new job would, and restarts no task | jobs.md | `--features added-view` |
 | An added sink writes every row with rising versions, and restarts the owners as a planned move does | jobs.md | `--features added-sink` |
 | A rebuild keeps every promise, and restarts no other task | operations.md | `tasks-rebuilt` |
+| Tasks leave workers that are cut off from the others or from Kafka, or that have a slow network. Cut-off workers refuse reads. | promises.md, coordination.md | `workers-cut-off`, `group-cut`. The goals of 5 s and 15 s are printed, and not asserted. |
+| No healthy worker is revoked | P4 | `LocalRecoveryChecker`, if the worker has tasks |
+| A recovery waits at most 2 s for a source or partial task that is down, except for split keys | promises.md | Only its safety. A recovering task's events are on a failed path, so only the simulation bounds them. |
+| A starved worker is relieved, and a copied store's sinks stop | promises.md, kafka.md | Not covered |
 | A used result topic and a changed view are refused | jobs.md | Tried by hand only |
 | `start_from`, accepted gaps, a recreated result topic's repair, the space that expiry frees | jobs.md, operations.md, storage.md | Not covered |
 | TLS and tokens | security.md | Used on real machines. Refusals are not covered. |
@@ -248,6 +252,10 @@ showed all 500 keys exact in all three result topics. It now retries each key by
 | `KafkaStalls` | No, by design: for 60 s after a broker's fault, a stall of one partition excuses all. Its evidence is independent of Braid, and restarts are no longer excused. |
 | `--batch-timeout` | Yes. Waiting counts toward the unchanged limit, and a second reader keeps the number of samples. |
 | The simulation's 600 s to converge, for windows with the smallest credit and 64 KiB of memory | It applies only to a new workload. |
+| `LeakCheck` corrects all clocks first | No. The old check was wrong, since it made event times and wall clocks ahead at once, which R13 does not cover. But the correction removed the valid half too: windows that expire while a worker's clock is ahead. The check now leaves such clocks alone, and waits until its events' times are true. |
+| `MainJobIT`'s bad amount belongs to a payment | Yes. It still expects three rejections with their offsets, and exact totals, across a restart. No view reads a cart's amount, so that record now counts, which `failureBehindAFilterRejectsNothing` checks for a failed expression. |
+| `TopicChangeTest` holds `listOffsets` | Yes for the backfill: the assertion is the same, and only the hold lets the backfill see the reused offsets first. The original schedule was lost, though. It is a test of its own again, with the monitor's message. |
+| The black box resumes with the stored additions (f91713b, 2a7358f) | No. It asked Braid which updates to expect, so a job that had lost a confirmed update would have resumed without complaint. The resumption now includes every update that got a 200. |
 
 ## Scenarios at f38108c
 
@@ -288,3 +296,65 @@ All ran on 8 cores of an overloaded machine. Only the third had split keys.
 In the second run the store was paused 0.3 s after a coordinator had restarted, and a second coordinator was then paused for 1.6 s.
 Neither grants a lease before it has read the store. The third was killed just before the store returned, so there was no majority
 for 8 s. The checker excused only 0.2 s and its usual margin.
+
+## Markers, replay tasks and fence notices together
+
+Reading these side by side gave two schedules, and the simulation a third. Each failed as a script before its fix.
+
+| Schedule | Result | Entry |
+| --- | --- | --- |
+| A partition is added between an owner's revocation and its fence notice. | A key with a row became absent. | [Silent workers](silent-workers.md#the-second-write) |
+| A partition is truncated while its source's restore is stuck. | The repair counted events twice. | [Replay tasks](replay-tasks.md#two-faults-of-a-replay-without-the-sources-checkpoint) |
+| An owner's objects are deleted while the source's restore is stuck. | The owner started from zero. | The same |
+
+A fourth suspicion was wrong: a split key does not regress when its owner and partial tasks restart in turn beside an early successor that is stuck.
+
+## Second review of changed tests
+
+No checker of the black box has changed since da05373.
+
+| Change | As strict as before? |
+| --- | --- |
+| Brokers and the recorder run without C2. | The limits and the workload are the same, but the environment is easier, since the nodes get more of the machine. So a pass does not show that an earlier failure of P3 was fixed. A slower broker also raises the median that P3's limit adds to. The machine still reached a load of 4.9 for each core. |
+| `group-cut` is a new default fault. | It adds a case, but changes the sequence of every seed. To repeat an earlier seed, pass the other 22 faults to `--faults` in the order of `FaultKind`. With the default of 4 workers, its group has only one. |
+| The job resumes with every confirmed update. | Stricter. It has now run, with `cancel-job`. |
+| `slotWithLostEventsTakesARowOfALowerVersion` holds fetches, and splits one more event. | Yes. Both restore the state that it was written for, and it catches `r9-slot-keeps-lost-events`. |
+| `TestWorker` reports the stop of a failed or held epoch that is withdrawn. | Yes. `TaskRunner` does so too, and `r7-replay-outlives-a-cancellation` shows that the wait for that report is tested. |
+| `SimulatedKafka.applyRetention` takes the loop's oldest open connection. | Yes. It still deletes the source's whole reported margin. |
+| A rejoined worker takes an equal part of the next failure's tasks, and no longer a whole share (`WorkerFailureTest`). | Yes, for the new placement. The time limit is the same, and the count now has an upper bound too. |
+| `NetworkCutTest` replaces `workerWithTheMostBrokenLinksIsMovedOnceWithinTheBackoff`. | Stricter in time and in the set of revoked workers. The back-off is gone by design. It no longer counts the restarted tasks, which `NetworkCutIT` checks as P4. |
+
+One weakness is older, but now matters more. P3 and P4 excuse every planned move that Braid itself reports, and `run` rebalances after 5 s. With
+`--overlap 2`, seed 902277 had no sample outside the faults, and seed 640219 had 1,062 restarts of its 60 tasks. Needless moves would pass.
+
+## Runs after the faster failover
+
+These are all 37 runs of that check, one at a time on idle virtual machines with 8 cores. P1, P2, P4 and P5 passed in each, and P3 in 35.
+Random runs had all features, except that 127764 had no `export`. The earlier seeds ran without `group-cut`, so with their original sequences.
+
+| Commit | Runs | P3 |
+| --- | --- | --- |
+| 38259153 | 553901 | **Fails** for 271 events over HTTP, with up to 3.9 s (1, 2) |
+| 38259153 | 902277 `--s3 --overlap 2` | **Fails**: `complete_through` was up to 3.0 s old (3) |
+| 38259153 | 127764 `--overlap 2`, 771905, 640219 `--s3 --overlap 3`, 285533 `--overlap 2 --workers 5` | Pass |
+| 38259153 | Seed 8101: `workers-cut-off`, `source-held`, `partial-held`, `paused-worker`, `tasks-rebuilt`, `majority-lost`, `rolling-restart`, `sink-killed`, `backlog` | Pass |
+| c0b32fbc | Seed 7301: `racks-lost`, `workers-added-and-drained`, `large-state`, `disk-faults` | Pass |
+| 3b956fd9 | 553901, 127764 `--overlap 2`, 918346 `--s3 --overlap 2`, 430877 `--workers 5` | Pass |
+| 3b956fd9 | Seed 7301: all scenarios above but `disk-faults` | Pass |
+| 79144241 | 338471 `--s3`, 756102 `--overlap 2 --workers 5` | Pass |
+
+1. A healthy worker was still in quarantine when another was isolated. It took itself for cut off, and refused all reads for 2.2 s. 036b7422 fixed that.
+2. A worker got 12 tasks about 5 s after its start. Its warm-up had completed no recovery on the saturated machine. For about 3 s, most polls through it
+   took 450 to 750 ms, and were unavailable for nearly all keys, other workers' too. This is not fixed, and the later pass was on another machine.
+   The 3.9 s occurred during a third fault, `drain-worker`, which was not analysed.
+3. This is the schedule of the earlier run of that seed. The paused coordinator now resumes without the store, so the majority was missing for 2.8 s and not 8 s.
+
+The following figures are from 3b956fd9. Each is the worst event on a failed path, unless it says otherwise.
+
+| Fault | Over HTTP | In the topic |
+| --- | --- | --- |
+| Two of five workers are cut off. | 2.4 s | 2.3 s |
+| A worker loses Kafka, and 3 s after its repair one gets 200 ms of delay. Their tasks ran elsewhere after 2.4 and 4.8 s. | 4.3 s | 4.0 s |
+| `paused-worker` | 1.5 s | 1.5 s |
+| `racks-lost`, at 1 MB/s | 1.2 s | **38 s**, and 42 s on c0b32fbc |
+| `backlog`, until the key is readable after its owner and a source restart | **6.5 s**, and 2.8 s on 38259153 | |

@@ -25,6 +25,15 @@ a seed's limits and workload but not its trace.
 With only the backfill's fix applied to `f62751a`, -7000384 passes. The first two fixes took the slowest of 800 seeds with windows from
 313 s to under 12 s, so the timeout of 600 s for the smallest credit and memory is gone.
 
+### The end of a restore waited for preloads
+
+Seed 64044627 looked like a limit of its 20 KiB/s. But its owners had 713 KB to download, which takes 39 s at 90% of that, and they took 57 s.
+Shares were proportional to the bytes left, so a restore's share fell as it advanced. From second 40 of the restore on, a standby's preload got
+more than half of the budget, and the last 2.6 KB took 7 s. Shares now follow the size of the whole download. Applied from the cluster's restart on, that ends
+the restore after 44 s, and the seed passes with its 60 s. In `RestoreBudgetTest`, a preload delayed a restore by 52% before, and by under 10% after.
+
+The first suspect was the 10,000 fetches of 1,900 evicted indexes in that restore. They cost requests, but do not count against the budget.
+
 ## What the limits force
 
 Three costs remain that are round trips and no waits. For these the check was wrong, since its limit ignored the amount of work.

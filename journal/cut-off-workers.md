@@ -1,5 +1,7 @@
 # Workers that are cut off from Kafka, the store or each other
 
+[Health reports](health-reports.md) have since replaced the timeouts and the handling of broken links below.
+
 ## The problem
 
 On [real machines](real-machines.md) a worker without any broker kept its lease, so its sources and sinks waited for the

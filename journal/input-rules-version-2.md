@@ -33,7 +33,13 @@ milliseconds, because `"202701061200"` would silently become 1976.
 **Spellings of times use a fixed grammar.** The JDK's formatters and time zone database change between releases. So `+01:00[Europe/Paris]`
 is read by its offset, and a region or an abbreviation alone is refused. `13/06/2027` is refused like `01/06/2027`: accepting it would
 count a producer's records only from the 13th of each month. `CAST(n AS TIMESTAMP)` still takes milliseconds. It leaves no operation
-in a stored plan, so no version of the rules could change it.
+in a stored plan, so no version of the rules could change it. The released docs also promise "as epoch milliseconds" for that cast, and
+`CAST(CAST(t AS BIGINT) AS TIMESTAMP)` would no longer return `t` for 36 days of 1970.
+
+**The job counts a record once, although each update's views have their own sources.** Such a source evaluates the earlier groups' views
+on the records that it rejects or finds unmatched, with their start offsets, rules and gaps, and keeps a second count of those that they
+count too. The job's total is the sum of the differences. Exchanging the rejected offsets would need memory without a bound, and the
+maximum of the groups' counts is wrong whenever two groups reject different records.
 
 **Noise needs many digits and a small error.** These simpler tests fail:
 

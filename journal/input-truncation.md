@@ -38,4 +38,17 @@ and would then publish less than before.
 
 If the source and every task that had applied the lost records fail too, and no checkpoint covers those records, nothing
 of them is left to compare. Noticing that would need a durable write before each publication. A checkpoint of the first
-release has no epochs, so its cursors are unchecked until they advance.
+release has no epochs, so its cursors are unchecked until they advance. The checkpoint of a task that is down
+is compared [only when that task returns](changed-checks.md#a-violation-of-p2-in-topicchangetest).
+
+## A second truncation below an accepted gap
+
+One of 10,000 damage seeds counted three events twice. A source whose checkpoint lay inside an accepted gap forgot all its leader epochs, also
+those before the gap. After a second truncation, its backfill sent the new records under their reused offsets before the check of the gap had
+failed. The next repair then read them again. A source now forgets only the epochs from the gap's start on. Holding the backfill until the gap
+is checked would have passed that seed too, but not a truncation just after the check.
+
+Another seed lost records silently. After a `diverged` gap, reading resumes at a Kafka offset for which no leader epoch was stored. If the
+partition was truncated below that offset and regrew while the source was down, the new records below it were skipped. Such a gap now stores the
+partition's leader epoch at the repair. The first suspect was the replay task, which had sent the frame across the gap. Seeds with
+only truncations and frequent outages of sources reached this case in 2 of 2,000 runs, and ordinary damage seeds in about 1 of 40,000.

@@ -4,10 +4,10 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Decoding
 
-- The job's `rejected_count` and `unmatched_count` omit what only views of a later update have counted, because their sources read the
-  topic separately. `view_rejections` and `added_views` have those records.
+- The job's `rejected_count` omits records that only an added view rejected before an upgrade to checkpoint version 3, since the earlier
+  checkpoints do not say which of their records other views rejected too. During that upgrade, a record that only one version of the rules
+  rejects can be counted twice or not at all, if an added view's source reads it before it learns the earlier views' rule switch.
 - A stored job keeps the rows that the earlier rules misread, such as windows in 1970. Only a new view reads those records again.
-- `CAST(n AS TIMESTAMP)` takes every number as milliseconds. Only a `TIMESTAMP` column detects the unit.
 
 ## Input rules and hot keys
 
@@ -17,7 +17,11 @@ This page lists every known fault and unexplained failure until it is fixed.
   those counters into each checkpoint. They grow with windows, not with keys.
 - While an owner cannot load one split key's row, because both its disk cache and the object store fail, the other rows from that
   partial task wait too.
-- An owner whose checkpoint is older than a partial task's last 1,024 changed keys waits for a scan of that task's whole table.
+- The marked keys of an owner that lacks a change older than a partial task's last 1,024 changed keys wait for a scan of that task's whole table.
+- With a retention, an owner that restarts while any of its partial tasks is down serves no export and none of its sealed windows, if its
+  checkpoint has sealed windows that have not expired ([markers](split-key-markers.md)).
+- After an upgrade or an accepted gap, all keys of an owner stay marked for one partial task as long as a partition stays silent inside that block.
+- An owner of a view with a retention that a repair has ever rebuilt waits for all its partial tasks at every restart.
 - The resident table's code for writing large tables serves only tests, since tasks now empty that table when they start.
 
 ## Jobs and clusters
@@ -32,47 +36,47 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Sinks
 
-- When a result partition loses the last row of a window that has since expired, that row is not written again. Losses from before an upgrade
-  to checkpoint version 3 are not found either ([result truncation](result-truncation.md)).
-- Each spilled row costs a lookup on disk, and input is not slowed for it. With far more keys than fit in memory, a result topic can stay
-  minutes behind HTTP reads under a load that the owners sustain.
-- A sink whose local disk has failed or is too small catches up in quadratic time ([sink memory](sink-memory.md)).
-- Any producer failure discards a sink's scan, so a sink that fails more often than a long scan takes makes no progress.
-- The one-hour [soak run](soak-runs.md) has not passed. Its rows were exact, but the broker exited once, probably on a full disk, and one topic stayed up to 24 million events behind.
+- Result records that Kafka lost before an upgrade to checkpoint version 3 are not found ([result truncation](result-truncation.md)).
+- Input is not slowed for a sink. With far more keys than fit in memory, an owner applies deltas faster than their rows can be
+  loaded and written, so a result topic falls behind HTTP reads while the cores are saturated ([catching up](sink-catch-up.md)).
+- A sink whose local disk has failed or is too small repeats its scan for each frame, if that scan exceeds its buffer. The scan no longer grows
+  with the backlog, so that takes quadratic time only after a partition has lost records or an owner was rebuilt ([sink memory](sink-memory.md)).
+- If a sink fails together with an owner, it reads back all records since that owner's checkpoint, so the topic recovers later than HTTP reads.
+- A sink task that restarts repeats its scan. That scan is long only after its partition has lost records or an owner was rebuilt.
+- A restored owner does not know which runs are recent, so its first scans for spilled rows read all of them ([soak runs](soak-runs.md)).
 
 ## Result topics and status
 
-- A copy of a store under the same URI, or of an earlier release's store whose original is idle, is detected only once the sinks fence
-  each other. Until then both write, so a key's versions can fall, and its last row can be an old one ([copied stores](copied-stores.md)).
+- [Claims](copied-stores.md#claims) cannot tell a copy from the original if its coordinators have the stored identity tokens, as clones of a running
+  virtual machine do. Nor can they exclude an earlier release that is down or stalled while its copy writes the first rows, or that is idle while
+  its copy writes deleted rows again. Only the sinks' mutual fencing detects those.
 - A sink cannot end a transaction of another producer id: a foreign one, or its own after Kafka has expired the transactional id. That
   takes `kafka-transactions.sh abort`.
-- Rows that a result topic's retention has deleted are written again only if one coordinator process sees both the wrong settings and
-  their correction. Otherwise the topic must be deleted and repaired.
 
 ## Windows, repairs and the simulation
 
-- Seed 64044627 exceeds the limit of 60 s, because its restore is limited to 20 KiB/s. It converges exactly when given longer.
 - After a burst of input that leaves a partition empty, nothing expires until more events arrive, since silence makes no partition idle.
 - An owner that crashes before or during an added sink's fill answers `unavailable` for its sealed windows, and serves no export, until the
   fill ends. `expired_count` can be null during any fill.
+- About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
+  flaps with outages of under 1.6 s, which delays keys by over 5 s or gets a healthy worker revoked. Most others have a worker that is slow, but not slow enough to be relieved.
 - The simulation does not check P3 and P4 for the tasks that an update adds.
-- A task whose objects were all deleted looks new if no source remembers its acknowledgement. If that happens to the last partial task with an
-  owner's backup while that owner has lost its state too, expired windows return without `--accept-loss`.
+- Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's second checkpoint after the
+  upgrade, the deletion of all its objects and all those of its partial tasks can therefore go unnoticed.
 - An owner that has had over 4,096 live window times, or a checkpoint of an earlier release, never regains a count that a rebuild can restore.
-- Damage seeds have no windows, because `SeedRun` tests `seed % 5 == 2`. With `Math.floorMod`, 1 of the first 1,000 from -99998 failed: in -96538,
-  `MemoryChecker` found mostly segments and their indexes. That was not repeated since it [allows for those](store-overhead.md).
 
 ## Dashboard
 
 - The cluster stores no expected worker count. The header misses a lost worker that ran none of the selected job's tasks, or that was
   lost before the answering coordinator started.
 - The limits of 100 failures and 100 planned moves apply to all jobs together.
-- Only the simulation tests `source_stalled`, `sink_stalled` and a checkpoint's `store_stalled`.
+- Only the simulation tests `source_stalled` and `sink_stalled`. The faults that the tests of real processes inject have a more specific cause, which hides those two.
 
 ## Kafka input
 
-- The fetch budget can be exceeded by one Kafka batch for each request in flight, and by one record for each reader. Hundreds of paused
-  sources with records of 1 MB can therefore still exhaust a small heap. Scans of result topics do not draw on that budget.
+- If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
+  records until one of those tasks returns. Before markers, an owner's wait for its partial tasks [hid some of these cases](changed-checks.md#a-violation-of-p2-in-topicchangetest).
+- The fetch budget can be exceeded by one Kafka batch for each request in flight, of which a broker has at most twelve.
 - The connector alone reads a backlog of 16 partitions from one local broker [about a third slower](shared-fetches.md) than with a
   connection for each partition.
 - A worker with a sink still requests the whole result topic's metadata every 2 s. A worker with a source does so for the input topic while
@@ -81,37 +85,72 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Memory
 
-- A job of 64 views with 1,440 windows each and keys of 680 bytes exhausts a heap of 512 MiB. One record has 64 MB of deltas, and a batch
-  cannot end inside a record. The number of such views that still fits is not measured.
 - With more active keys than fit one batch, an event of a hopping view still costs nearly one delta for each window ([panes](panes.md)).
-- No account covers [segment metadata and free rows in pages](store-overhead.md), so they come out of the heap's reserve. By calculation,
-  100 GB of state on a worker of 512 MiB has about 80 MB of metadata. A table's first page, of up to 128 KiB, is freed only when it is empty.
-- The lookups of a batch read are limited in number, but not by the size of the rows that they load.
-- With 500 partitions on two workers of 512 MiB, the survivor of a kill stayed within its heap, but the job reported no lag in the three
-  samples that followed. That recovery was not followed to its end.
+- No account covers [free rows in pages](store-overhead.md). A table's first page, of up to 128 KiB, is freed only when it is empty.
+- Segment metadata cannot be evicted, and nothing refuses the state that makes it fill a heap. By calculation, that takes over 600 GB on a worker of 512 MiB.
 
 ## State store
 
-- A scan for spilled rows reads one segment at a time, and waits while its run is downloaded or compacted ([convergence](convergence.md)).
+- A task deletes nothing until its restore is complete, and each restart abandons its compactions. Under the soak's kills the store grew to 16 GB, where the rows' keys have 5.4 GB,
+  and [filled its file system](soak-runs.md#the-second-hour). A full store takes no checkpoint, so nothing is deleted until it gets more space.
+- After a restore, a scan for spilled rows waits for nearly the whole download ([catching up](sink-catch-up.md)).
 - In one simulated run with 4 KiB of state memory and 600 segments, a few keys stayed unavailable for 20 s during the download after a
   restart. The cause is not confirmed. Their lookups may have had to read many uncompacted runs in turn.
-- Each worker limits its disk cache to half of the file system's size, whatever is free. Workers that share a disk can fill it ([soak runs](soak-runs.md)).
 - Until an owner has downloaded its state, it expires nothing, and windows whose expiry was announced stay unavailable.
 
 ## Failover
 
-- The black-box scenarios `racks-lost`, `workers-added-and-drained` and `large-state` failed P3 on f62751a with seed 7301. The cause is not known.
-- A coordinator that restarts or is paused during a store outage grants no lease until the store returns, so two such faults stop the cluster
-  even if they do not overlap. [One black-box run](black-box-check.md#random-runs-with-all-features) failed P3 for that reason.
-- Workers that lose their links to the other workers, but still reach the coordinators, delay keys for the whole length of the cut.
-- A worker with 200 ms of delay and 2% packet loss keeps its tasks, and reads are up to 5.7 s stale.
-- Workers that are starved of CPU report Kafka as unreachable, and healthy ones are revoked for it.
-- A key that was never split waits for an empty partial task, or for a source, that is down during its owner's recovery.
-- **Three black-box runs on idle 8-core machines broke a promise, and the causes are unknown.** P1, P2 and P5 passed in all three.
-  - `run --seed 127764 --overlap 2 --features windows,added-view,added-sink` on 2a7358f failed P4: two tasks restarted that no fault had hit, at a load of 3.4 per core.
-  - `run --seed 553901 --features windows,export,added-view,added-sink` on 2a7358f failed P3: 4,519 events were late in the topic and 1,017 over HTTP, with examples of 2.2 to 3.3 s.
-  - `run --seed 338471 --s3` with all features on 3348754 failed P3: 83 events off the failed path took up to 2.4 s to reach the topic, just after the warm-up.
-- Black-box seeds 902277 (6.3 s) and 771905 (2.17 s, on an overloaded machine) also failed P3.
+- A coordinator that restarts during a store outage grants no lease until the store returns, so a second coordinator's fault stops the cluster even if the
+  two do not overlap. The same holds after a pause of 3 s or more if the others form no majority ([paused coordinators](paused-coordinators.md)).
+- Only sources replay before a silent worker is revoked. Owners and partial tasks just load their checkpoints ([silent workers](silent-workers.md)).
+- A worker that goes silent within 10 s of getting tasks, or after stalls or starvation, is revoked only after 1.8 to 3.6 s, which misses the goal of 1.4 s.
+- A cut between workers that flaps with outages below the timeout (1.5 s, or 2.5 s for one pair) is never resolved, and keys can be 7 s late. With the next entry,
+  it fails about 5 of 3,000 failover seeds ([partial failures](health-reports.md)).
+- Quarantined workers count for neither side of a cut, so repeated cuts can leave all tasks on a minority. In `run --seed 41 --workers 5 --faults group-cut`,
+  two workers kept them, and reads were up to 8.1 s late, probably through the other three. In that run, on 4 cores, planned moves between two cuts delayed events by 5.7 s.
+- A starved worker is not relieved if its threads lag by less than 500 ms, or while the whole cluster is starved.
+- **Every run on 30 machines failed P3** ([30 machines](thirty-machines.md)). The recovery of ten workers saturates the other 20, so events off the failed paths take up to 5.9 s.
+  In a burst, those on the paths took 8.7 s over HTTP and 16 s in the topic. One burst was also late for 40 s around smaller faults, probably because of Kafka.
+- The recorder can take its last sample during a planned move, which then fails the check of P1 that every task runs. That happened in one of those runs.
+- On those machines a kill misses its goal in two of three runs, with up to 2.4 s in the topic. An isolated worker took 4.1 s in the topic in a burst.
+- After a cut that includes a coordinator, the job's `recoveries` can report the whole length of the cut as `running_after_ms`.
+- Workers that return stay nearly empty while faults follow each other within 60 s, for up to 10 minutes.
+- A worker without Kafka loses all its tasks, also those that need no Kafka. One that misses only some brokers keeps all, as do all workers if more than half miss Kafka.
+- A coordinator that is cut off from most workers and from its peers reports their tasks as recovering to a client that asks it directly. If the first
+  coordinator misses most workers, it still plans all moves, and so relieves none of them.
+- Overload sheds no compactions or buffer refills. Starvation on real processes has been tested only by hand.
+- A recovering task still waits for a source that kept ending workers, and for one without a checkpoint if Kafka has deleted the block before
+  the task's cursor ([replay tasks](replay-tasks.md)). It also reads the whole backlog of a source that restarts without an emit limit, as after a long outage.
+- An owner that has recovered beside a source without a checkpoint has no `complete_through`, and expires nothing, until that source returns.
+- A replay task without its source's checkpoint cannot tell that a receiver has restored a backup, which is older than what it had acknowledged.
+  If no other source refuses that receiver, it is replayed from that backup instead of failing. This was found by reading the code.
+- **Earlier black-box failures have not recurred, but their causes are unknown.** P1, P2 and P5 passed in all. The [later runs](black-box-check.md#runs-after-the-faster-failover)
+  left the nodes more CPU time, so they do not show that these are fixed.
+  - `run --seed 127764 --overlap 2 --features windows,added-view,added-sink` on 2a7358f failed P4: two tasks restarted that no fault had hit, at a load of 3.4 per core. It has passed six times since.
+  - `run --seed 553901` with all features on 2a7358f failed P3, with 4,519 events late in the topic. Its later failure was only over HTTP.
+  - `racks-lost` and `large-state` failed P3 on f62751a with seed 7301. Each passed twice in the later runs.
+- `run --seed 902277 --s3 --overlap 2` fails P3, because a coordinator restarts just before a store outage and another is then paused. The checker does not excuse that documented exception.
+- In seed 553901 on 38259153, reads off the failed paths were 3.9 s late while a worker was drained and killed. That was not analysed.
+- The black box excuses every planned move that Braid reports, so it would not notice needless ones.
+- In `racks-lost`, at its store bandwidth of 1 MB/s, some events on a failed path take about 40 s to reach the topic, against 1.2 s over HTTP.
+
+## Placement
+
+- The black-box scenario `workers-added-and-drained` fails P3 on saturated cores, during its initial load ([load placement](load-placement.md)). It passed twice on an idle machine with 8 cores.
+- The prediction of a task's load is linear. Batching makes a task cheaper on a busy worker, so a target can end up above its predicted utilization.
+- No task moves between the event loops of one worker, and an overloaded worker with packed sources is relieved only by the other source workers.
+- A drain still waits for a held or failed source or partial task before it moves the tasks that depend on that one.
+- Placement by speed is tested only with reported values, and not on machines with different cores.
+
+## New workers and restores
+
+- A worker that gets tasks within seconds of its start, or on a machine without idle CPU time, has not [warmed up](new-jvm.md). Reads through it
+  can then break P3. Black-box seed 338471, with `--s3` and all features on 40797f9c, had 55 such events of up to 3.5 s, at a load of 5.7 per core.
+  Seed 553901 on 38259153 showed the same. The black box's nodes use no class cache, and no warm-up covers HTTP reads or a sink's scan.
+- On 8 shared cores, active keys [miss their goal](../docs/performance.md#a-killed-worker) with 3 GB of state, and narrowly in the topic with less.
+  A quarter of the rack loss takes 2.8 s against 2 s. The full rack loss has not been repeated.
+- One of six runs of `braid-benchmark recovery --task-mb 75` with the new warm-ups was exact, but took 31 s for active keys and 26 s off the path.
+  Its logs were not kept, and the cause is unknown.
 
 ## Scale
 

@@ -36,3 +36,10 @@ Panes alone saved no delta, because the usual batch is full after 11 keys. So a 
 
 On three shared cores, the backlog above now takes 115 s with heaps of 512 MiB and 70 s with 2 GiB, in one run each. The 4,000
 rows that I compared were exact. `braid run` prints the 2.8 million rows of its case in 11 s with 256 MiB.
+
+## One record that exceeds the heap
+
+With 64 such views and a key of 680 bytes, one record has 64 MB of deltas, and it ended workers of 512 MiB. A batch cannot end inside a
+record, because R2 moves a cursor by whole offsets. Rejecting the record would make results depend on the heap, and refusing the job at
+submission would also refuse the many jobs whose keys are short. So the source fails, with the cause, once one record's deltas exceed the
+`decoding` area. A larger heap and `braid repair` then continue without loss.

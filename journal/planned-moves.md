@@ -89,5 +89,5 @@ and ended the warm-up job. In the logs of a black-box run that happened after 2 
 
 - The state write, the LIST and the GET run one after another. If the stop report named the last checkpoint and
   also reached the target, the GET could overlap the write.
-- Rebalancing counts tasks, not their load.
+- A new worker's share is a count of tasks. Only an overload moves tasks [by their load](load-placement.md).
 - A large compaction that ends between the last refresh and the handover is restored lazily.

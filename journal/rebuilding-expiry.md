@@ -44,7 +44,28 @@ view with a retention also updates a tree map. Neither was measured.
 | A sink was added between a backup and its horizon, and the owner lost its state during the fill. The sink lacked those windows, in 1 of 1,500 seeds. | The rebuilt owner cannot know whether they had expired, so it needs `--accept-loss`. |
 | Their script no longer caught the two mutations that expire windows before the seal is durable. The successor restores such a horizon from the backup. | Both now also remove the restore of the backup's counts. |
 | A moved owner refused reads of sealed windows for over 2 s, in 22 of 60,000 seeds. It refuses them until its horizon reaches the restored seal, and the two checkpoints of each partial task were a second apart. | Such an owner marks its backup as urgent. Its partial tasks then checkpoint without the minimum interval, and their report raises the horizon at once. |
-| An owner and its only partial task lost all objects, and no source remembered their acknowledgements. Both looked new. | None. It is an open problem. |
+| An owner and its only partial task lost all objects, and no source remembered their acknowledgements. Both looked new. | See [below](#deleted-objects). |
 
 On real processes, `tasks-rebuilt` with windows ended with an `expired_count` of 12,275, which was exact, and no window returned. The owner
 ran 4.7 s after its repair. That was one run on three cores of a busy machine, where P3 failed before the first fault.
+
+## Deleted objects
+
+A task without any object cannot tell a deletion from a crash before its first checkpoint. A partial task then reported that nothing had
+expired, and an owner started from zero without a repair. A script that deletes the objects of the sources too showed both: the expired
+window returned with version 29, where its last row had 24.
+
+| Option | Verdict |
+| --- | --- |
+| Every restart without a checkpoint needs a repair | A crash in a job's first minute would stop it. |
+| Sources store which receivers have acknowledged | Whoever deletes a job's prefix deletes that too. |
+| One flag for each view | An owner that has never checkpointed would fail because another one has. |
+| A flag in each owner's placement | Chosen. The job does not exist without the cluster state, and a change costs one task entry. |
+
+An owner asks for the flag after two confirmed checkpoints, and no horizon takes effect before it sees the flag. A seal takes two more
+checkpoints, so that normally adds no delay. A coordinator sets the flag only for the current epoch, so every successor starts with it, and
+a rebuild clears it. An owner with the flag and no checkpoint stops with `STATE_LOST`.
+
+A partial task needs no flag. It reports "nothing has expired" only in its first epoch, and "unknown" after any restart without a
+checkpoint. That can ask for `--accept-loss` although nothing was lost, but only during the rebuild of its owner.
+`specs/expiry-deletion.pml` checks both rules.

@@ -264,3 +264,39 @@ million events. The input had a retention of 2 minutes, and all data took at mos
 The cores were 76% busy by `/proc/stat`: Braid used 27%, the broker and the load 34%, and unrelated work the rest. The load was once
 19 s behind its schedule. No worker was revoked, all 32 tasks kept epoch 1, no node logged a warning, and the lag was 0 at the end.
 The counts were not checked.
+
+## The third round
+
+With the [proof of exit](proof-of-exit.md) and the changes for [silent workers](silent-workers.md), among all other work since the last release. The runs alternated on the
+idle machine, at 500,000 events/s and with windows of 30 s, with the command in [the manual](../docs/performance.md). In the second pair the VM waited 296 and 71 CPU-seconds for its host.
+
+| | `f62751a` | `c0b32fb` |
+| --- | --- | --- |
+| Steady p99, HTTP | 67, 80, 31 | 33, 36, 34 |
+| Steady p99, topic | 140, 246, 126 | 130, 132, 130 |
+| A source restarts, HTTP | 103, 163, 87 | 67, 73, 82 |
+| Pause, HTTP | 2,345, 2,171, 2,107 | 1,094, 1,134, 1,128 |
+| Pause, topic | 2,625, 2,374, 2,248 | 1,306, 1,278, 1,350 |
+| Pause, fenced after the last heartbeat | 1,850, 1,864, 1,869 | 1,067, 1,067, 1,068 |
+| Kill, HTTP | 931, 1,018, 916 | 244, 232, 293 |
+| Kill, topic | 1,092, 1,212, 1,198 | 331, 386, 409 |
+| Kill, fenced after the last heartbeat | 904, 906, 905 | 48, 205, 92 |
+| Kill, off the path, topic | 215, 165, 156 | 189, 200, 201 |
+| Steady cores | 3.18, 3.69, 2.40 | 2.84, 3.08, 2.80 |
+
+### Superseded figures
+
+These are from before that round, and were not repeated. With a changing hot key on `9ffe5f7`, a kill took 852 (848–921) over HTTP and 1,076 (1,057–1,081) in the topic
+at a share of 25%. At 90%, two runs took 963 and 980 over HTTP, and 1,019 and 1,029 in the topic. At peak load:
+
+```
+bin/braid-benchmark freshness --rate 2000000 --steady 2s --window 6s --faults pause-worker --directory /dev/shm
+bin/braid-benchmark freshness --rate 2800000 --warm-up 20s --steady 3s --window 5s --faults kill-worker --directory /dev/shm
+```
+
+| The hottest key's worker | Commit | HTTP | Topic | Off the path, HTTP | Off the path, topic |
+| --- | --- | --- | --- | --- | --- |
+| Runs, one run | `5c04bac` | | | 97 | 219 |
+| Is killed, one run | `5c04bac` | 1,146 | 1,405 | 193 | 321 |
+| Is killed at 2.8 million, two runs | `9ffe5f7` | 1,365, 1,413 | 1,957, 1,944 | 267, 285 | 564, 500 |
+| Is paused | `9ffe5f7` | 2,922 (2,587–2,976) | **3,250** (2,912–**3,484**) | 185 (180–222) | 318 (292–428) |

@@ -39,10 +39,47 @@ be faster, but would repeat the version of every quiet key.
 A recreated topic is now the same case: its positions belong to an older generation, so they count as lost. That removed the owner's
 separate handling of it.
 
+## A partition that loses its head
+
+Rows that retention had deleted were first written again only if one coordinator process saw both the wrong settings and their
+correction. A stored flag would still miss settings that were wrong between two checks, or while the cluster was down, and
+`DeleteRecords`. So the evidence is the log start offset, which is stored together with the rebuild that it causes.
+
+A topic of a view with a retention loses its head in normal operation. There the age of the first remaining record decides. If it is
+younger than a window's lifetime, the deleted ones may have been too. After a long silence that causes one rebuild for each deletion, which
+is right, since windows do not expire in silence.
+
+## Rows of windows that have expired
+
+An owner cannot write a row again that it has expired, and at first the job said `running` although the topic lacked it. The simulation's
+checker excused every such row. It now excuses only those in a range of windows that the operator has accepted.
+
+| Option | Verdict |
+| --- | --- |
+| Derive the rows again from the input | A replay cannot tell which late events a window had taken before its seal, so the row could differ from the one that consumers have read. |
+| Report every truncation once anything has expired | With a retention of a day, the loss of ten seconds of live rows would need an operator. |
+| Store the position at each step of the horizon | That position is a whole retention later than the rows, so most reports would still be false. |
+| Store, for each partition, the earliest window end that was confirmed above each offset | Chosen. `WindowOffsets` keeps up to 16 entries, and merges old ones first. |
+| Fail the sink or the owner | That would stop the rows that can be written again. The loss travels in the running owner's task report instead. |
+
+The acceptance is a gap with a range of windows, so a restart that finds the same loss needs no second one, and a lower truncation does.
+Three details each have a schedule in `ExpiredRowLossTest` and a mutation:
+
+- A successor adopts its predecessor's horizon from the partial tasks. If its checkpoint still listed a window's row as unconfirmed, it
+  dropped that row without knowing where it had been written. The horizon now also waits until the confirmations are in two checkpoints.
+  Those are usually the checkpoints of the seal, so only a lagging sink adds any.
+- After a loss, an owner has no confirmed position until its next confirmation. It now has the sink check the last retained entry, which
+  finds a second, lower truncation in between.
+- The [backup of the horizon](rebuilding-expiry.md) has one entry for each partition and the unaccepted losses, so a rebuild forgets neither.
+
+A damage seed found one more case. Since markers, a successor can hear of a truncation before its partial tasks have reported its predecessor's
+horizon. It then took the lost rows for live ones, and discarded them unreported when it adopted that horizon. It now reports a loss up to the
+highest horizon that a predecessor can have had, which may name a sealed window whose row it still writes again.
+
 ## What remains
 
 - A consumer that had read a lost row gets that version a second time. It never gets a lower one.
-- A window that expired in the owner before the loss was noticed cannot be written again.
+- A topic that a repair has replaced gets no rows of expired windows. That is not reported again, since its sinks have failed before.
 - Changed rows of the affected owners wait for the scan of the whole partition.
 - A checkpoint of version 1 or 2 has no leader epoch. Until the owner's next checkpoint, only a log that is still shorter than its
   offsets is detected, and a loss from before the upgrade is not.

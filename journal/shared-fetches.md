@@ -73,3 +73,16 @@ It is about 1% of an event's [whole cost](cost-per-event.md).
 In `bin/braid-benchmark throughput`, with 2 workers and 10M events, the difference was within the noise. Warm jobs read 0.86M
 and 1.44M events/s before, and 1.07M and 1.35M now. With one partition, four warm jobs read 1.00M to 1.29M before, and 1.01M to 1.26M
 now. The freshness benchmark saturated the three cores with both versions, so it gave no comparison.
+
+## Large records and result scans
+
+A paused source kept its last batch, which has at least one record. So hundreds of sources with records of 1 MB exceeded any budget.
+Refusing further batches would let paused sources block the backfill that they wait for. Instead, a record that exceeds the reader's
+share is a batch by itself, and is not decompressed before it is asked for. A source passes such a batch in the step that polls it, and
+releases it. Batches that are read ahead for chunks count toward the area `decoding`, and a backfill keeps no large record while it waits.
+
+A sink scanned all its partitions at once, with two responses for each. Each of those fetches now reserves its size first.
+
+Two runs had 500 partitions on two workers of 512 MiB, of which one was killed a second after its first source ran. One backlog had 15M
+uncompressed events of 170 bytes, and the other 20,000 records of 1 MB with zstd. They shared one VM of 8 cores. In both, the result topic was
+exact about 12 s after the kill, the survivor stayed within its heap, and the job reported its lag during the recovery.

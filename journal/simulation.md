@@ -155,7 +155,23 @@ The timeouts above are explained in [convergence.md](convergence.md), and the da
 | 30c1971 | 10,000 from -64010000 | None |
 
 In 64044627 the whole cluster restores at 20 KiB/s, and one owner's download alone takes about 50 of the 60 s. With a longer timeout, as a
-diagnosis, it converges exactly.
+diagnosis, it converges exactly. The [cause](convergence.md#the-end-of-a-restore-waited-for-preloads) was a preload's share of that budget.
+
+## After markers and replay tasks
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| 7c3cee8 | 10,000 from -710000, the first with windows | One double count ([input-truncation.md](input-truncation.md#a-second-truncation-below-an-accepted-gap)) |
+| c120b1f | 10,000 from -750000 | None |
+| About f3506e7 | 10,000 from -810000 | A double count by a replay task, a silent loss after a `diverged` gap, and an accepted loss that the checker did not know of |
+| 3b956fd | 100,000 from 80000000 | 80010189 failed P3. |
+| 3b956fd | 10,000 from -80010000 | None |
+
+In 80010189 a partial task was held 4 ms after the job had started on a backlog. The owner withheld a split key until that task's first snapshot,
+although a first epoch has no earlier rows to cover. A first epoch now withholds no key, and both ranges passed with that change.
+
+Each wrong answer above occurred in one of 10,000 damage seeds or fewer. Temporary builds that drew mostly truncations and outages of sources reached them
+in about one of 500, and also found a [silent loss of an expired row](result-truncation.md#rows-of-windows-that-have-expired). After the fixes, 4,000 such seeds passed.
 
 ## Cost
 

@@ -10,8 +10,10 @@ driver. MinIO's data was in memory, and all else shared 24 GB of disk.
 | After both | The same, for 15 minutes | 89M events and 20 faults. All 42M rows were exact, and no node exited. One worker had 75 full collections in the first six minutes. |
 | The same | `--seed 11`, for 20 minutes | 45M events and 24 faults. All 23M rows were exact, and no node exited. |
 | 9a7edd2 with the first checks of truncated input | `--seed 21`, for an hour | **Failed**, as described below. |
+| 5ca68de with the [merged scan and settled ranges](sink-catch-up.md) | `--seed 21`, for an hour | **Passed**, as described below. |
+| 9d2575d, with markers, replay tasks and the new failure detection | `--seed 21`, for an hour | **Passed**, but its store became full. |
 
-## The run of one hour
+## The hour that failed
 
 It had 118M events and 73 faults: 28 kills of workers, 10 of coordinators and 10 of the broker, 8 holds of the sinks, 4 pauses of the broker
 and 13 of the store. All 22,980,004 rows were exact in the topics and over HTTP, no version fell, and no worker exited by itself.
@@ -23,6 +25,27 @@ The topic of the items also never caught up after the fourth overload, in the se
 events/s, and needed almost four minutes once the load and the faults had ended. The sellers' topic recovered. The probable cause is
 that each spilled row costs a lookup on disk, and that each fault restarts the scans. So the run had only four cycles of overload, and
 spent the rest of the hour in one long backlog.
+
+## The hour that passed
+
+It had the same 73 faults, and 81M events. All 22,933,057 rows were exact in the topics and over HTTP, no version fell, and no node exited by
+itself. The disk caches now heed the free space, of which at least 3.6 GB remained.
+
+| | Failed | Passed |
+| --- | --- | --- |
+| Cycles of overload | 4 | 20, at 22,000 to 123,000 events/s |
+| Largest backlog of the items' topic | 24M events | 4.6M events |
+| From the end of the load until the topics were complete | Almost 4 minutes | About 20 s |
+
+The run had fewer events, because it derives its rates from what the topics received in the last cycle, outages included. Without a fault the
+topic kept up with 60,000 events/s, and drained a backlog at up to 100,000. After a kill it drained at only 15,000 to 50,000. The eight cores
+were then saturated: the state of a third of the owners was downloaded twice, a new JVM compiled, and a restored owner's scan read all its runs.
+
+## The second hour
+
+It had 90M events and 73 faults. All 22,949,657 rows were exact in the topics and over HTTP, and no node exited by itself. But MinIO's 16 GB were full at the end,
+and the job had reported `store_stalled` since about the 55th minute. One owner had 2.4 GB in the store, of which 1.1 GB looked like the output of an abandoned compaction. Tasks kept
+publishing, but the final reads of the items took almost seven minutes.
 
 ## Mistakes of the setup
 

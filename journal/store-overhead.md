@@ -22,4 +22,14 @@ rows that let a full store make progress, and the free rows of pages. The code c
 `StoreOverhead` adds the measured bytes of the segment classes to the limit, up to 1 KiB for each object in the bucket and on the worker's
 disk. It adds those of rows and lookups, up to 1 MiB for each task. The maximums are estimates with slack, and are not proven bounds.
 So the seeds no longer detect an excess of rows below that size. `WorkerMemoryTest` has production's budget and segment sizes, and its limit is unchanged.
-The missing accounts remain an [open problem](open-problems.md#memory).
+
+## Metadata and wide rows
+
+By calculation, 100 GB of state on a worker of 512 MiB had 100 MB of metadata, which is most of the heap's reserve. So metadata now
+counts, and compactions write larger segments once it takes an eighth of the budget. Counting it from the first segment failed six
+tests whose segments of 4 KiB made the metadata exceed their whole budget. It therefore counts from 4 MiB for each worker on.
+
+The limit on lookups assumed small rows. An average of recent rows would miss the first batch of wide ones, so the limit uses the length
+of the block that a lookup is about to read. A lookup past the limit is cancelled, and not queued, because its reader may have gone.
+
+Free rows in pages remain an [open problem](open-problems.md#memory).

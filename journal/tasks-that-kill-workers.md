@@ -53,3 +53,9 @@ Tracking costs 90 ns for each step, message or callback of a task, measured in a
 
 The limit is two workers, so that a cluster of three keeps one. The count is shared by a job's tasks: otherwise a bad function on 8 partitions
 would end 16 workers, where it now ends 9. The warm-up copies a running job on every new worker, so it is skipped for a job that has ended one.
+
+## A lost first report
+
+On a machine at three times its cores' load, `CrashingTaskIT` once lost all three workers. The first worker logged the leaking task, but the stored
+records show that its report never arrived. The probable cause is that the report found no heap: a thread made one attempt, and three failed threads had
+released all reserves at once. A thread now makes three attempts, there are five reserves, and a dropped report is sent again. I did not reproduce the failure.

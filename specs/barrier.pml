@@ -1,5 +1,5 @@
 /*
- * Epochs, the barrier, emit limits and the hot-key merge: R1, R2, R5, R6, R7 and R9.
+ * Epochs, the barrier, emit limits, replay tasks and the hot-key merge: R1, R2, R5, R6, R7 and R9.
  *
  * One key has EVENT_COUNT events in one partition. The odd offsets are hot and go through the
  * partial task. Each of the three tasks may be replaced, up to twice. A replaced
@@ -18,6 +18,9 @@
  * CHECK OWNER_FAILURES=2 DIRECT_PREDECESSOR_ONLY NO_OWNER_BARRIER NO_SNAPSHOT_WAIT
  * CHECK PARTIAL_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=4 NO_ROW_LEASE
  * CHECK SOURCE_FAILURES=2,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS ANY_EMIT_LIMIT LIMIT_BINDS_LATE LIMIT_BELOW_HEAD
+ * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS,REPLAYS HEAD_IGNORES_REPLAY REPLAY_OUTLIVES_START REPLAY_PASSES_SOURCE_HEAD
+ * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=2,REPLAYS REPLAY_BEFORE_FENCE REPLAY_BESIDE_LIVE_SOURCE
+ * CHECK SOURCE_FAILURES=2,OWNER_FAILURES=1,EVENT_COUNT=1,REPLAYS REPLAY_OUTLIVES_EPOCH
  */
 
 #ifndef EVENT_COUNT
@@ -60,6 +63,10 @@ byte endOffset;
 byte sentOffset[EPOCH_COUNT];
 byte initialHead[EPOCH_COUNT] = NONE;
 
+/* The head of each epoch's replay task, or NONE while it has none, and how far those have sent. */
+byte replayHead[EPOCH_COUNT] = NONE;
+byte replayedOffset[EPOCH_COUNT];
+
 /* The source's newest manifest. */
 byte storedLimit = NONE;
 byte storedLimitEpoch;
@@ -75,10 +82,11 @@ bool isPartialPublishing[EPOCH_COUNT];
 byte publishedRow;
 
 #define getHead(epoch) max(initialHead[epoch], sentOffset[epoch])
+#define hasHead(epoch) (initialHead[epoch] != NONE || replayHead[epoch] != NONE)
 #ifdef NO_HEAD_LEASE
-#define mayAnswerHead(epoch) (initialHead[epoch] != NONE)
+#define mayAnswerHead(epoch) hasHead(epoch)
 #else
-#define mayAnswerHead(epoch) (initialHead[epoch] != NONE && hasLease(SOURCE, epoch))
+#define mayAnswerHead(epoch) (hasHead(epoch) && hasLease(SOURCE, epoch))
 #endif
 
 #ifdef EPOCH_DEPENDENT_ROUTING
@@ -102,6 +110,12 @@ end:
     initialHead[epoch] =
         (epoch == 0 -> 0 : min(endOffset, (storedLimitEpoch == epoch - 1 -> storedLimit : NONE)))
 #endif
+#ifndef HEAD_IGNORES_REPLAY
+    initialHead[epoch] = max(initialHead[epoch], replayedOffset[epoch]);
+#endif
+#ifndef REPLAY_OUTLIVES_START
+    replayHead[epoch] = NONE
+#endif
   }
 endLoop:
   do
@@ -113,7 +127,10 @@ endLoop:
        sentOffset[epoch] < issuedLimit &&
 #endif
        sentOffset[epoch] < min(endOffset, confirmedLimit);
-       sentOffset[epoch]++
+       sentOffset[epoch]++;
+#ifndef REPLAY_BESIDE_LIVE_SOURCE
+       replayHead[epoch] = (sentOffset[epoch] >= initialHead[epoch] -> NONE : replayHead[epoch])
+#endif
      }
 #ifdef EMIT_LIMITS
   :: d_step { /* Issues the PUT that sets a limit, or the one that lifts it. */
@@ -141,9 +158,38 @@ endLoop:
   od
 }
 
+#ifdef REPLAY_OUTLIVES_EPOCH
+#define mayReplay(epoch) exists(SOURCE, epoch)
+#else
+#define mayReplay(epoch) hasLease(SOURCE, epoch)
+#endif
+
+/* A source that is held, has failed or is stuck is one that takes no further step. */
+proctype Replay(byte epoch) {
+end:
+  do
+  :: d_step {
+#ifndef REPLAY_BEFORE_FENCE
+       mayStart(SOURCE, epoch) &&
+#endif
+       mayReplay(epoch) && replayHead[epoch] == NONE;
+#ifdef REPLAY_PASSES_SOURCE_HEAD
+       replayHead[epoch] = endOffset
+#else
+       replayHead[epoch] =
+           (initialHead[epoch] != NONE -> getHead(epoch) : (epoch == 0 -> 0 : endOffset))
+#endif
+     }
+  :: d_step {
+       mayReplay(epoch) && replayHead[epoch] != NONE && replayedOffset[epoch] < replayHead[epoch];
+       replayedOffset[epoch]++
+     }
+  od
+}
+
 inline applyOffset(sourceEpoch) {
   d_step {
-    cursor < sentOffset[sourceEpoch];
+    cursor < max(sentOffset[sourceEpoch], replayedOffset[sourceEpoch]);
     value = value + (getReceiver(cursor, sourceEpoch) == task -> 1 << (2 * cursor) : 0);
     cursor++;
     exportRow()
@@ -156,7 +202,7 @@ inline takeHead(sourceEpoch) {
     mayStart(task, epoch) &&
 #endif
     head == NONE && mayAnswerHead(sourceEpoch);
-    head = getHead(sourceEpoch);
+    head = min(getHead(sourceEpoch), replayHead[sourceEpoch]); /* Either may answer. */
     exportRow()
   }
 }
@@ -271,6 +317,9 @@ inline endLease(task, epoch) {
 init {
   atomic {
     run Source(0); run Source(1); run Source(2);
+#ifdef REPLAYS
+    run Replay(0); run Replay(1); run Replay(2);
+#endif
     run Receiver(PARTIAL, 0); run Receiver(PARTIAL, 1); run Receiver(PARTIAL, 2);
     run Receiver(OWNER, 0); run Receiver(OWNER, 1); run Receiver(OWNER, 2)
   }

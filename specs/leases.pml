@@ -1,6 +1,6 @@
 /*
- * Majority leases: R12. Once a majority of the coordinators has confirmed a revocation, the
- * revoked worker never holds a lease again.
+ * Majority leases: R12. Once a majority of the coordinators has confirmed a revocation, or the
+ * session's end has been reported, the worker never holds that session's lease again.
  *
  * One worker and three coordinator slots. The process in any slot may restart and forget
  * everything, RESTART_COUNT times in all. Slot 0 may also get a replacement, process 3, while its
@@ -8,9 +8,17 @@
  * delayed or repeated. Time advances in ticks, and every timer counts down. A coordinator's clock
  * may run fast, by one tick in a lease period.
  *
+ * With SESSION_END, the worker may also end its session or die, and it or its exit watcher reports
+ * that. Its connections and its pipe to the watcher may close at any time, and the end of another
+ * session may be reported: an earlier one of this worker, or that of the task's waiting successor.
+ * A successor starts on a coordinator's notice, without a second write to the store.
+ *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
  * CHECK RESTART_COUNT=1 LEASE_FROM_RECEIPT NO_DRIFT_MARGIN SINGLE_GRANT SINGLE_CONFIRMATION CONFIRM_BEFORE_EXPIRY
  * CHECK RESTART_COUNT=1 CONFIRM_AFTER_RESTART GRANT_BEFORE_READ REPLACEMENT_AS_RESTART COUNT_REPLACED_PROCESS
+ * CHECK RESTART_COUNT=1 STATE_FROM_PEERS
+ * CHECK RESTART_COUNT=0,SESSION_END=1 CLOSED_CONNECTION_FENCES CLOSED_PIPE_FENCES ANY_REPORT_FENCES
+ * CHECK RESTART_COUNT=0,SESSION_END=1 REPORT_KEEPS_LEASE GRANT_AFTER_END NOTICE_AT_REVOCATION
  */
 
 #define LEASE_TICKS 3
@@ -38,9 +46,9 @@ byte restartCount;
 /* A bit for each slot that has confirmed. A confirmation never expires. */
 byte confirmedSlots;
 #ifdef SINGLE_CONFIRMATION
-#define isFenced (confirmedSlots != 0)
+#define isConfirmed (confirmedSlots != 0)
 #else
-#define isFenced ((confirmedSlots & (confirmedSlots - 1)) != 0)
+#define isConfirmed ((confirmedSlots & (confirmedSlots - 1)) != 0)
 #endif
 
 /* Messages in flight, with the validity that is left to their heartbeat. */
@@ -50,6 +58,17 @@ byte heartbeatTicks, grantTicks[4];
 /* The worker. */
 bool workerKnowsReplacement;
 byte slotTicks[4], leaseTicks;
+
+/* The worker has ended the session, or its process has exited. */
+bool hasEnded;
+
+/* The sessions that the reports in flight name. */
+#define OWN_SESSION 1
+#define OTHER_SESSION 2
+byte reportedSessions = OTHER_SESSION;
+
+/* A successor has been told that the session is fenced. */
+bool hasSuccessorStarted;
 
 inline readStore(process) {
   knowsRevocation[process] = isRevocationStored;
@@ -90,6 +109,8 @@ endLoop:
        restartCount++;
 #ifdef GRANT_BEFORE_READ
        knowsRevocation[process] = false;
+#elif defined(STATE_FROM_PEERS)
+       knowsRevocation[process] = knowsRevocation[(process + 1) % 3] || knowsRevocation[(process + 2) % 3];
 #else
        readStore(process);
 #endif
@@ -100,6 +121,9 @@ endLoop:
 #endif
      }
   :: d_step { /* The worker receives this process's grant. */
+#ifndef GRANT_AFTER_END
+       !hasEnded &&
+#endif
        isGrantInFlight[process];
 #ifdef LEASE_FROM_RECEIPT
        grantTicks[process] = VALID_TICKS;
@@ -128,11 +152,53 @@ endLoop:
   od
 }
 
+proctype SessionEnd() {
+end:
+  do
+  :: d_step { /* The worker reads its revocation, and reports the end itself. */
+       isRevocationStored;
+       hasEnded = true;
+#ifndef REPORT_KEEPS_LEASE
+       leaseTicks = 0;
+#endif
+       reportedSessions = reportedSessions | OWN_SESSION
+     }
+  :: d_step { hasEnded = true; leaseTicks = 0 } /* The process exits. */
+  :: d_step { /* The pipe closes, and the watcher asks the kernel whether the process has exited. */
+#ifndef CLOSED_PIPE_FENCES
+       hasEnded;
+#endif
+       reportedSessions = reportedSessions | OWN_SESSION
+     }
+#ifdef CLOSED_CONNECTION_FENCES
+  :: d_step { isRevocationStored; hasSuccessorStarted = true }
+#endif
+  :: d_step { /* A coordinator takes a report. */
+#ifdef ANY_REPORT_FENCES
+       reportedSessions != 0;
+#else
+       reportedSessions & OWN_SESSION;
+#endif
+       hasSuccessorStarted = true
+     }
+  :: d_step { /* A coordinator sends its notice. */
+#ifndef NOTICE_AT_REVOCATION
+       isConfirmed &&
+#endif
+       isRevocationStored;
+       hasSuccessorStarted = true
+     }
+  od
+}
+
 init {
   byte index;
   atomic {
     isAdmitted[0] = true; isAdmitted[1] = true; isAdmitted[2] = true;
-    run Coordinator(0); run Coordinator(1); run Coordinator(2); run Coordinator(REPLACEMENT)
+    run Coordinator(0); run Coordinator(1); run Coordinator(2); run Coordinator(REPLACEMENT);
+#ifdef SESSION_END
+    run SessionEnd()
+#endif
   }
 end:
   do
@@ -154,6 +220,6 @@ end:
        }
        index = 0
      }
-  :: assert(!isFenced || leaseTicks == 0)
+  :: assert(!(isConfirmed || hasSuccessorStarted) || leaseTicks == 0)
   od
 }

@@ -6,10 +6,15 @@
  * a mark in its place. A frame holds one row. The owner restarts, or the sink subscribes again,
  * FAILURE_COUNT times in all. Replaced epochs that keep running are left to sink.pml.
  *
+ * With KEEPS_PROGRESS, a sink's scan skips the settled ranges, and a restarted owner continues its scan.
+ * Both may be forgotten at any time, so the largest size does without them.
+ *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
- * CHECK KEY_COUNT=2,VERSION_COUNT=2,FAILURE_COUNT=2 SPILL_NOT_SAVED MARK_NOT_CLEARED QUEUE_UNMARKED_ROW SCAN_BEFORE_CONFIRMATION
- * CHECK KEY_COUNT=2,VERSION_COUNT=2,FAILURE_COUNT=2 END_WITH_NEW_MARKS OFFSETS_RISE_IN_SPILL SNAPSHOT_ENDS_IN_SPILL SNAPSHOT_ENDS_WITH_SPILL
- * CHECK KEY_COUNT=2,VERSION_COUNT=2,FAILURE_COUNT=2 ADVANCE_TO_CONFIRMED_OFFSET SAVE_NEWEST_OFFSET
+ * CHECK KEY_COUNT=2,VERSION_COUNT=2,FAILURE_COUNT=2,KEEPS_PROGRESS=0 SPILL_NOT_SAVED MARK_NOT_CLEARED QUEUE_UNMARKED_ROW SCAN_BEFORE_CONFIRMATION
+ * CHECK KEY_COUNT=2,VERSION_COUNT=2,FAILURE_COUNT=2,KEEPS_PROGRESS=0 END_WITH_NEW_MARKS OFFSETS_RISE_IN_SPILL SNAPSHOT_ENDS_IN_SPILL SNAPSHOT_ENDS_WITH_SPILL
+ * CHECK KEY_COUNT=2,VERSION_COUNT=2,FAILURE_COUNT=2,KEEPS_PROGRESS=0 ADVANCE_TO_CONFIRMED_OFFSET SAVE_NEWEST_OFFSET
+ * CHECK KEY_COUNT=2,VERSION_COUNT=2,FAILURE_COUNT=1,KEEPS_PROGRESS=1 SETTLE_UNCONFIRMED_FRAME RESUMED_SCAN_IS_THE_LAST
+ * CHECK KEY_COUNT=2,VERSION_COUNT=1,FAILURE_COUNT=3,KEEPS_PROGRESS=1 SETTLE_ACROSS_SUBSCRIPTIONS
  */
 
 #define NONE 15
@@ -42,6 +47,10 @@ bool isFirstFrame = true, isAwaitingConfirmation, isSnapshotSpilled, isCheckpoin
 #else
 #define newRowOffset (isSpilled -> spillOffset : confirmedOffset)
 #endif
+
+/* The offsets that a sink's scan skips, as a bit mask, and where this subscription's range of them starts. */
+byte settledOffsets, settledFromOffset = NONE;
+#define settleRange() settledOffsets = settledOffsets | (bit(endOffset) - bit(min(settledFromOffset, endOffset)))
 
 /* The marks that a scan is sure to find. */
 byte storedMarkedKeys;
@@ -80,6 +89,11 @@ inline writeRow(rowKey, rowVersion) {
 
 inline resetEdge() {
   failureCount++;
+  inspectOwner();
+  settledOffsets = settledOffsets & ~(bit(scanOffset) - 1);
+#ifndef SETTLE_ACROSS_SUBSCRIPTIONS
+  settledFromOffset = NONE;
+#endif
   inFlightKey = NONE;
   inFlightOffset = NONE;
   isFirstFrame = true;
@@ -104,7 +118,11 @@ inline sendFrame(sentKey) {
 #ifndef SNAPSHOT_ENDS_IN_SPILL
         isSnapshotSpilled = isSpilled;
 #endif
-        forEachKey { writtenVersion[element] = (lastOffset[element] >= scanOffset -> lastVersion[element] : 0) }
+        forEachKey {
+          writtenVersion[element] =
+            (lastOffset[element] >= scanOffset && !(settledOffsets & bit(lastOffset[element])) -> lastVersion[element] : 0)
+        }
+        settledOffsets = (failureCount < FAILURE_COUNT -> settledOffsets : 0)
      :: !isFirstFrame && isSnapshotSpilled && spillOffset >= subscriptionOffset ->
 #ifndef SNAPSHOT_ENDS_WITH_SPILL
         snapshotKeys = queuedKeys;
@@ -181,6 +199,9 @@ end:
        :: else
        fi;
        forEachKey { writtenVersion[element] = (isFrameSnapshotComplete -> 0 : writtenVersion[element]) }
+#ifdef SETTLE_UNCONFIRMED_FRAME
+       settleRange();
+#endif
        frameVersion = NONE;
        isFrameSnapshotComplete = false
      }
@@ -190,6 +211,9 @@ end:
        if
        :: isAwaitingConfirmation && frameVersion == NONE ->
           isAwaitingConfirmation = false;
+          /* No scan follows the last subscription, so its range would only add states. */
+          settledFromOffset = (KEEPS_PROGRESS && failureCount < FAILURE_COUNT -> min(settledFromOffset, endOffset) : NONE);
+          settleRange();
           subscriptionOffset = (isSnapshotSpilled -> min(subscriptionOffset, endOffset) : NONE);
           inFlightKey = NONE;
           inFlightOffset = NONE
@@ -226,7 +250,7 @@ end:
        storedOffset = 0;
        scanKeys = storedMarkedKeys & markedKeys
      }
-  :: d_step { /* The sink stalls, so the scan is abandoned. */
+  :: d_step { /* The scan is abandoned, as it is by a restart before its first key. */
        isScanning;
        isScanning = false;
        scanKeys = 0;
@@ -275,14 +299,17 @@ end:
          resetEdge();
          storedMarkedKeys = markedKeys;
          hasStoredMarks = isSpilled;
-         storedOffset = (isSpilled -> scanOffset : 0);
+         isScanning = KEEPS_PROGRESS && isScanning;
+         scanKeys = (isScanning -> scanKeys : 0);
+         scannedOffset = (isScanning -> scannedOffset : 0);
+#ifdef RESUMED_SCAN_IS_THE_LAST
+         hasStoredMarks = isSpilled && !isScanning;
+#endif
+         storedOffset = (isScanning -> scannedOffset : (isSpilled -> scanOffset : 0));
          capturedOffset = 0;
-         scannedOffset = 0;
          unsavedMarkKeys = 0;
-         scanKeys = 0;
          hasNewMarks = false;
          hasCapturedMarks = false;
-         isScanning = false;
          isCheckpointUnconfirmed = false
        }
        do /* Before it fails, the old epoch may write any versions that the topic lacks. */

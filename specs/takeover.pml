@@ -10,9 +10,14 @@
  * The assumption, from the moment that a slot's takeover is stored: a read of its old process takes
  * at most a tick, unless a pause of over a tick interrupts it. SLOW_READS removes the assumption.
  *
+ * With RESUME, a process that was then paused for as long as the delay is exempt: it may wake
+ * without the store. And a paused process may grant again without a read, once its read has timed
+ * out, if its pauses were shorter than the delay or both other old processes grant.
+ *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
  * CHECK REPLACED_COUNT=2 SHORT_DELAY DELAY_FROM_REGISTRATION TAKEOVER_OF_MINORITY COUNT_UNADMITTED_PEER
  * CHECK REPLACED_COUNT=2 CONFIRM_AT_ADMISSION GRANT_AFTER_PAUSE READ_FROM_BEFORE_PAUSE SLOW_READS
+ * CHECK REPLACED_COUNT=2,RESUME=1 RESUME_BEFORE_TIMEOUT RESUME_WITHOUT_PEERS RESUME_WITH_ONE_PEER
  */
 
 #define LEASE_TICKS 1
@@ -49,6 +54,11 @@ byte known[6], expiryTicks[6];
 byte read[3], pollTicks[3], readTicks[3];
 bool isPaused[3], needsRead[3], isReadOutdated[3];
 #define isOldRunning(slot) (!(known[slot] & bit(slot)))
+#define isGranting(slot) (isOldRunning(slot) && !isPaused[slot] && !needsRead[slot])
+
+/* The paused time since the process last granted, and the time until its read has timed out. */
+byte pausedTicks[3], timeoutTicks[3];
+bool isExempt[3];
 
 /* Each replacement. */
 byte delayTicks[3];
@@ -82,7 +92,10 @@ inline endRead(seesReplacement) {
   :: seesReplacement -> /* The process exits. */
      known[slot] = (known[slot] & REVOKED) | bit(slot);
      needsRead[slot] = false;
-     pollTicks[slot] = 0
+     pollTicks[slot] = 0;
+     pausedTicks[slot] = 0;
+     timeoutTicks[slot] = 0;
+     isExempt[slot] = false
   :: else -> needsRead[slot] = needsRead[slot] && isReadOutdated[slot]
   fi;
   read[slot] = NO_READ;
@@ -94,7 +107,7 @@ proctype OldProcess(byte slot) {
 end:
   do
   :: d_step {
-       isOldRunning(slot) && !isPaused[slot] && !needsRead[slot] && !(known[slot] & REVOKED);
+       isGranting(slot) && !(known[slot] & REVOKED);
        grantLease(slot)
      }
   :: d_step { !(stored & bit(slot)); known[slot] = stored }
@@ -108,6 +121,8 @@ end:
   :: d_step { /* A pause that will be noticed. Without the assumption, no step is ever due. */
        (assumedSlots & bit(slot)) && isOldRunning(slot) && !isPaused[slot];
        isPaused[slot] = true;
+       timeoutTicks[slot] = 0;
+       isExempt[slot] = false;
 #ifndef GRANT_AFTER_PAUSE
        needsRead[slot] = true;
 #endif
@@ -117,7 +132,29 @@ end:
        pollTicks[slot] = 0;
        readTicks[slot] = 0
      }
-  :: d_step { isPaused[slot]; isPaused[slot] = false }
+  :: d_step {
+       isPaused[slot];
+#ifdef RESUME
+       timeoutTicks[slot] = READ_TICKS + 1;
+       isExempt[slot] = pausedTicks[slot] == DELAY_TICKS;
+#endif
+       isPaused[slot] = false
+     }
+#ifdef RESUME
+  :: d_step { /* Resumes without a read. */
+#ifndef RESUME_BEFORE_TIMEOUT
+       timeoutTicks[slot] == 0 &&
+#endif
+#if defined(RESUME_WITH_ONE_PEER)
+       (pausedTicks[slot] < DELAY_TICKS || isGranting((slot + 1) % 3) || isGranting((slot + 2) % 3)) &&
+#elif !defined(RESUME_WITHOUT_PEERS)
+       (pausedTicks[slot] < DELAY_TICKS || (isGranting((slot + 1) % 3) && isGranting((slot + 2) % 3))) &&
+#endif
+       needsRead[slot] && !isPaused[slot];
+       needsRead[slot] = false;
+       pausedTicks[slot] = 0
+     }
+#endif
   od
 }
 
@@ -174,7 +211,7 @@ endLoop:
 
 /* No time passes while an old process has a poll or a read that is due. */
 #define isDue(slot) \
-  ((assumedSlots & bit(slot)) && isOldRunning(slot) && !isPaused[slot] && \
+  ((assumedSlots & bit(slot)) && isOldRunning(slot) && !isPaused[slot] && !isExempt[slot] && \
    (read[slot] != NO_READ -> readTicks[slot] : pollTicks[slot]) == 0)
 
 init {
@@ -196,6 +233,10 @@ end:
          decrement(slotTicks[element]);
          decrement(pollTicks[element]);
          decrement(readTicks[element]);
+#ifdef RESUME
+         decrement(timeoutTicks[element]);
+         pausedTicks[element] = pausedTicks[element] + (isPaused[element] && pausedTicks[element] < DELAY_TICKS);
+#endif
 #ifdef DELAY_FROM_REGISTRATION
          decrement(delayTicks[element])
 #else

@@ -7,6 +7,10 @@ braid_home=$(CDPATH='' cd -P "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)
 snapshot_root=$braid_home/.launcher
 # JVM options of the caller. BRAID_JAVA_OPTIONS follows them, and so overrides them.
 jvm_options=()
+# Whether the JVM is a worker or a coordinator.
+is_node=false
+
+source "$braid_home/bin/lib/class-cache.sh"
 
 readonly LOCK_TIMEOUT_SECONDS=900
 readonly SNAPSHOT_RETENTION_DAYS=30
@@ -103,23 +107,41 @@ prepare_snapshot() {
   release_build_lock
 }
 
-# Usage: launch_module MODULE MAIN_CLASS [ARGUMENT]...
-launch_module() {
-  local module=$1 main_class=$2 java_command=${JAVA_HOME:+$JAVA_HOME/bin/}java snapshot class_path user_options
-  shift 2
+# Sets `java_command`, `user_options`, `class_path` and the variables of the class cache for module $1.
+prepare_module() {
+  local snapshot
+  java_command=${JAVA_HOME:+$JAVA_HOME/bin/}java
   command -v "$java_command" >/dev/null ||
     exit_with_error "$java_command not found: install JDK 17 or later, or correct JAVA_HOME"
   if [[ -f $braid_home/pom.xml ]]; then
-    prepare_snapshot "$module"
+    prepare_snapshot "$1"
     class_path=$(<"$snapshot/classpath")
   else
-    class_path="$braid_home/lib/*"
+    # The JVM would expand a wildcard in the file system's order, but a class cache needs a fixed one.
+    class_path=$(printf '%s\n' "$braid_home"/lib/*.jar | LC_ALL=C sort | paste -s -d : -)
+  fi
+  read -ra user_options <<<"${BRAID_JAVA_OPTIONS:-}"
+  locate_class_cache "$java_command" "$class_path"
+}
+
+# Usage: launch_module MODULE MAIN_CLASS [ARGUMENT]...
+launch_module() {
+  local main_class=$2
+  prepare_module "$1"
+  shift 2
+  if [[ $is_node == true ]] && compgen -G "${cache_file%.cache}*" >/dev/null; then
+    select_cache_variant "$java_command" "${jvm_options[@]}" ${user_options[@]+"${user_options[@]}"}
+  fi
+  if [[ -r $cache_file && $is_node == true ]]; then
+    jvm_options+=("$cache_read_flag=$cache_file")
+  elif [[ -r $cache_file ]]; then
+    # A command that starts a local cluster passes this on to its nodes.
+    jvm_options+=("-Dbraid.classCacheOption=$cache_read_flag=$cache_file")
   fi
   # The JVM decodes arguments and file names by the locale, and the default locale has only ASCII.
   case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in
     C | POSIX) export LC_ALL=C.UTF-8 ;;
   esac
-  read -ra user_options <<<"${BRAID_JAVA_OPTIONS:-}"
   exec "$java_command" ${jvm_options[@]+"${jvm_options[@]}"} ${user_options[@]+"${user_options[@]}"} \
     -cp "$class_path" "$main_class" "$@"
 }

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 from scale_runs.faults import PROCESS_SIGNALS, TASK_HOLD_SECONDS, Fault
 from scale_runs.inventory import format_node_id
@@ -115,17 +116,14 @@ class Clients:
             for fault in self.options.faults
             if fault.kind in TASK_HOLD_SECONDS
         ]
+        if self.options.fault_log:
+            arguments += [f"--fault-log={self.options.fault_log}"]
         return self.run_scale_command("measure", arguments)
 
     def record_history(self) -> int:
         """Records a second job on the same workers, and checks it against the promises."""
         options = self.options
         history_directory = str(self.services.data_directory / f"{options.name}-history")
-        faults_file = options.output_directory / f"{options.name}-faults.jsonl"
-        with open(faults_file, "w") as file:
-            for fault in options.faults:
-                window = fault.describe_window(self.inventory, options.start_at)
-                print(json.dumps(window), file=file)
         readers = ",".join(
             f"{format_node_id(host, 0)}={self.services.format_url(host)}"
             for host in self.list_reader_hosts()
@@ -136,9 +134,21 @@ class Clients:
         arguments += ["--job", f"{options.name}-history", *options.record_option]
         self.sleep_until(-RECORDER_LEAD_SECONDS)
         exit_code = self.run_program("braid-blackbox", "record", arguments)
-        arguments = [history_directory, f"--faults={faults_file}"]
+        arguments = [history_directory, f"--faults={self.write_faults_file()}"]
         arguments += ["--clock-error", options.clock_error]
         return exit_code or self.run_program("braid-blackbox", "check", arguments)
+
+    def write_faults_file(self) -> Path:
+        """Writes the scheduled and the logged faults for `braid-blackbox check`."""
+        options = self.options
+        faults_file = options.output_directory / f"{options.name}-faults.jsonl"
+        with open(faults_file, "w") as file:
+            for fault in options.faults:
+                window = fault.describe_window(self.inventory, options.start_at)
+                print(json.dumps(window), file=file)
+            if options.fault_log:
+                file.write(options.fault_log.read_text())
+        return faults_file
 
     def inject_fault(self, fault: Fault) -> int:
         self.sleep_until(fault.second)

@@ -26,6 +26,7 @@ class Options(argparse.Namespace):
     start_at: int
     load: str
     faults: list[Fault]
+    fault_log: Path | None
     measure_option: list[str]
     record_option: list[str]
     clock_error: str
@@ -53,6 +54,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add("--sellers", type=int, help="the load's number of sellers, each with 20 items")
     add("--load", default="", metavar="START:SECONDS:RATE,...")
     add("--faults", default="", dest="fault_list", metavar="SECOND:KIND:TARGET,...")
+    add("--fault-log", type=Path, metavar="FILE", help="faults that you injected, read at the end")
     add("--measure-option", action="append", default=[], help="for `braid-scale measure`")
     add("--record-option", action="append", default=[], help="for `braid-blackbox record`")
     add("--clock-error", default="50ms", help="for `braid-blackbox check`")

@@ -102,7 +102,8 @@ final class BenchmarkOptions {
       names = "--workload",
       paramLabel = "NAME",
       converter = WorkloadConverter.class,
-      description = "Throughput: celebrity (the default), cold-uuid, keyed, wide or one-partition.")
+      description =
+          "Throughput: celebrity (the default), cold-uuid, keyed, wide or one-partition. Freshness takes its keys and partitions.")
   private WorkloadKind workloadKind = WorkloadKind.CELEBRITY;
 
   @Option(
@@ -155,6 +156,13 @@ final class BenchmarkOptions {
       description =
           "The cores of all of an engine's processes. 0 pins nothing. Default: ${DEFAULT-VALUE}.")
   private int engineCoreCount = 8;
+
+  @Option(
+      names = "--worker-cores",
+      paramLabel = "RANGE",
+      split = ",",
+      description = "Makes Braid's workers uneven: the engine cores of each, such as 0-1,2,3,3.")
+  private List<String> workerCores = new ArrayList<>();
 
   @Option(
       names = "--jvm-option",
@@ -228,7 +236,7 @@ final class BenchmarkOptions {
         workerMemoryMebibytes == null
             ? settings
             : settings.withWorkerMemoryMebibytes(workerMemoryMebibytes),
-        CpuAllocation.allocateCores(engineCoreCount));
+        CpuAllocation.allocateCores(engineCoreCount).restrictWorkers(workerCores));
   }
 
   Workload createFreshnessWorkload() {
@@ -254,6 +262,7 @@ final class BenchmarkOptions {
               .formatted(pastHotKeyCount, sellerCount));
     }
     return new FreshnessOptions(
+        workloadKind.getPartitioning(),
         Objects.requireNonNullElse(warmUp, Duration.ofSeconds(isQuick ? 6 : 15)),
         Objects.requireNonNullElse(steadyWindow, Duration.ofSeconds(isQuick ? 4 : 15)),
         Objects.requireNonNullElse(faultWindow, Duration.ofSeconds(isQuick ? 5 : 30)),

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One Kafka process and its directory. The process outlives this JVM, and another instance on the
@@ -89,7 +90,15 @@ public final class KafkaBroker {
     if (!Files.exists(dataDirectory.resolve("meta.properties"))) {
       formatStorage(settingsFile);
     }
-    startJava(jvm, "-Xmx2g", "-XX:MaxGCPauseMillis=20", "kafka.Kafka", settingsFile.toString());
+    String options =
+        "-Xmx2g -XX:MaxGCPauseMillis=20 "
+            + System.getenv().getOrDefault("LOCAL_KAFKA_JAVA_OPTIONS", "");
+    startJava(
+        jvm,
+        Stream.concat(
+                Stream.of(options.strip().split(" +", -1)),
+                Stream.of("kafka.Kafka", settingsFile.toString()))
+            .toArray(String[]::new));
   }
 
   /** Waits until the broker serves clients, for which a majority of the cluster must run. */

@@ -11,8 +11,10 @@ import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -24,8 +26,11 @@ import java.util.stream.IntStream;
 public final class PortRanges {
   private static final int FIRST_PORT = 10_000;
 
-  /** Linux's default. From here on, any outgoing connection may take a stopped node's port. */
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+  private static final int MIN_END_PORT = 15_000;
+  private static final int MAX_END_PORT = 32_768;
+
+  /** From here on, any outgoing connection may take the port of a starting or stopped node. */
+  private static final int FIRST_EPHEMERAL_PORT = readFirstEphemeralPort();
 
   private static final int MAX_ATTEMPT_COUNT = 1000;
 
@@ -57,6 +62,15 @@ public final class PortRanges {
       return true;
     } catch (IOException e) {
       return false;
+    }
+  }
+
+  private static int readFirstEphemeralPort() {
+    try (Scanner range =
+        new Scanner(Files.newBufferedReader(Path.of("/proc/sys/net/ipv4/ip_local_port_range")))) {
+      return Math.max(MIN_END_PORT, Math.min(range.nextInt(), MAX_END_PORT));
+    } catch (IOException notLinux) {
+      return MAX_END_PORT;
     }
   }
 

@@ -47,7 +47,7 @@ final class Convergence {
       }
       simulation.runFor(POLL_INTERVAL_NANOS);
     }
-    checkers.getNeverWrong().checkPrefixes();
+    checkers.checkUnsplitKeys();
     return true;
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.simulation;
 
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
 import dev.braid.base.memory.MemoryArea;
@@ -13,6 +14,7 @@ import dev.braid.simulation.checker.TaskFailureChecker;
 import dev.braid.simulation.cluster.WorkerProcess;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.SimulatedClock;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.KeyHistory;
@@ -54,13 +56,20 @@ final class LeakCheck {
 
   /** Runs until all windows up to now have expired, which takes events with later times. */
   void runUntilWindowsExpire(WindowShape window) {
-    // With event times in the future, only the workers' wall clocks bound the horizon (R13).
-    simulation.getCluster().listWorkers().stream()
-        .map(worker -> worker.getProcess().getClock())
-        .forEach(clock -> clock.shiftWallClock(-clock.getWallErrorMillis()));
-    long endMillis = simulation.getContext().getWallMillis() + window.getSizeMillis();
+    List<SimulatedClock> clocks =
+        simulation.getCluster().listWorkers().stream()
+            .map(worker -> worker.getProcess().getClock())
+            .toList();
+    clocks.forEach(clock -> clock.shiftWallClock(Math.max(0, -clock.getWallErrorMillis())));
+    long nowMillis = simulation.getContext().getWallMillis();
+    long endMillis = nowMillis + window.getSizeMillis();
     // The horizon moves in steps of up to a slide and a part of the retention.
-    advanceEventTime(endMillis + window.getSizeMillis() + 2 * window.retentionMillis());
+    long eventMillis = endMillis + window.getSizeMillis() + 2 * window.retentionMillis();
+    // R13 tolerates event times in the future, or wall clocks that are ahead, but not both.
+    if (clocks.stream().anyMatch(clock -> clock.getWallErrorMillis() > 0)) {
+      simulation.runFor((eventMillis - nowMillis) * MILLISECOND);
+    }
+    advanceEventTime(eventMillis);
     for (TaskId task : topology.listTasks()) {
       if (task.kind() == TaskKind.AGGREGATE) {
         runUntil(

@@ -38,8 +38,11 @@ public record Scenario(
    *     that throttle even a healthy job, and gives it three coordinators or more
    */
   static Scenario drawScenario(
-      SeededRandom random, boolean isTimed, boolean hasAllAggregates, boolean hasWindows) {
-    int workerCount = random.chooseInt(2, 3, 3, 4, 6);
+      SeededRandom random,
+      int workerCount,
+      boolean isTimed,
+      boolean hasAllAggregates,
+      boolean hasWindows) {
     ClusterShape cluster =
         new ClusterShape(
             workerCount,

@@ -3,6 +3,7 @@ package dev.braid.simulation;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
 import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.FailoverSchedule;
 import dev.braid.simulation.fault.FaultSchedule;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.kafka.InputLog;
@@ -29,10 +30,14 @@ public record SeedRun(
     Coverage coverage,
     @Nullable Violation violation) {
 
+  /** Every seed from this one on runs a {@link FailoverSchedule}. */
+  static final long FIRST_FAILOVER_SEED = 1_000_000_000;
+
   private static final int SEEDS_PER_RUN_WITH_ALL_AGGREGATES = 4;
   private static final int SEEDS_PER_RUN_WITH_WINDOWS = 5;
   private static final int SEEDS_PER_RUN_WITH_LIFE_CYCLE = 3;
   private static final int SEEDS_PER_RUN_WITH_UPGRADE = 7;
+
   private static final double SINGLE_FAULT_SHARE = 0.2;
   private static final long MAX_DAMAGE_DELAY_NANOS = 8 * SECOND;
 
@@ -46,19 +51,49 @@ public record SeedRun(
       long seed, @Nullable Consumer<String> output, boolean includesDetails) {
     SimulationContext context = SimulationContext.createContext(seed, output, includesDetails);
     Violation violation = null;
+    boolean hasAllAggregates = seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0;
+    boolean hasWindows = Math.floorMod(seed, SEEDS_PER_RUN_WITH_WINDOWS) == 2;
     try {
-      runPhases(
-          context,
-          seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0,
-          seed % SEEDS_PER_RUN_WITH_WINDOWS == 2,
-          seed < 0,
-          seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0,
-          Math.floorMod(seed, SEEDS_PER_RUN_WITH_UPGRADE) == 3);
+      if (seed >= FIRST_FAILOVER_SEED) {
+        runFailovers(context, hasAllAggregates, hasWindows);
+      } else {
+        runPhases(
+            context,
+            hasAllAggregates,
+            hasWindows,
+            seed < 0,
+            seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0,
+            Math.floorMod(seed, SEEDS_PER_RUN_WITH_UPGRADE) == 3);
+      }
     } catch (Violation found) {
       violation = found;
     }
     return new SeedRun(
         seed, context.trace().getHash(), context.getNanos(), context.coverage(), violation);
+  }
+
+  private static void runFailovers(
+      SimulationContext context, boolean hasAllAggregates, boolean hasWindows) {
+    SeededRandom random = context.random().split();
+    Scenario scenario =
+        Scenario.drawScenario(
+            random, random.chooseInt(3, 5, 5, 7, 9), true, hasAllAggregates, hasWindows);
+    Simulation simulation = new Simulation(scenario, context);
+    RandomWorkload workload = createWorkload(simulation, scenario.job());
+    simulation.submitJob();
+    workload.startProducing();
+    new FailoverSchedule(simulation).runFaults();
+    workload.stopProducing();
+    simulation.runUntilConverged();
+  }
+
+  private static RandomWorkload createWorkload(Simulation simulation, JobShape job) {
+    return new RandomWorkload(
+        simulation.getContext(),
+        simulation.getKafka(),
+        simulation.getProducer(),
+        job.viewCount(),
+        job.window() != null);
   }
 
   private static void runPhases(
@@ -70,15 +105,11 @@ public record SeedRun(
       boolean hasUpgrade) {
     SeededRandom random = context.random().split();
     boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE) && !hasDamage && !hasUpgrade;
-    Scenario scenario = Scenario.drawScenario(random, hasSingleFault, hasAllAggregates, hasWindows);
+    Scenario scenario =
+        Scenario.drawScenario(
+            random, random.chooseInt(2, 3, 3, 4, 6), hasSingleFault, hasAllAggregates, hasWindows);
     Simulation simulation = new Simulation(scenario, context);
-    RandomWorkload workload =
-        new RandomWorkload(
-            context,
-            simulation.getKafka(),
-            simulation.getProducer(),
-            scenario.job().viewCount(),
-            hasWindows);
+    RandomWorkload workload = createWorkload(simulation, scenario.job());
     ReleaseUpgrade upgrade = hasUpgrade ? new ReleaseUpgrade(simulation) : null;
     if (hasUpgrade) {
       simulation.getKafka().getInputLogs().forEach(InputLog::enableSlowPhases);

@@ -29,6 +29,7 @@ import dev.braid.state.store.LostSegmentException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -146,8 +147,17 @@ public final class TaskMonitor implements TaskObserver {
     }
     String storagePrefix = simulation.getTopology().getStoragePrefix(report.task());
     if (report.state() == TaskState.CATCHING_UP) {
-      loop.findRestoredCheckpoint(storagePrefix)
-          .ifPresent(checkpoint -> countRestore(report.task(), checkpoint));
+      Optional<RestoredCheckpoint> checkpoint = loop.findRestoredCheckpoint(storagePrefix);
+      if (checkpoint.isPresent()) {
+        countRestore(report.task(), checkpoint.get());
+      } else if (report.epoch() > 1) {
+        simulation
+            .getCheckers()
+            .getExpiry()
+            .recordRestartWithoutState(simulation.getTopology(), report.task());
+      }
+    } else if (report.state().isPublishing()) {
+      simulation.getCheckers().getExpiry().recordPublishing(report.task());
     }
     boolean isSuperseded = report.epoch() < registry.getEpoch(report.task());
     simulation.getCheckers().getFinalCheckpoint().checkReport(taskName, report);

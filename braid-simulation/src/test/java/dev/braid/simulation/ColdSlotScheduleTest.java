@@ -10,6 +10,7 @@ import dev.braid.core.channel.RowFrame;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.core.read.ReadResult;
 import dev.braid.simulation.runtime.SimulatedNetwork;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.state.store.StoreSettings;
@@ -105,7 +106,12 @@ class ColdSlotScheduleTest {
     ownerPuts.dropItems();
     job.simulation.runFor(2 * SECOND);
 
-    assertThat(job.getState(job.owner)).isEqualTo(TaskState.CATCHING_UP);
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.LAGGING);
+    assertThat(job.readKey(job.getLoop(job.owner)).result().status())
+        .isEqualTo(ReadResult.Status.UNAVAILABLE);
+    assertThat(job.getMetric(job.owner, TaskMetric.COMPLETE_THROUGH_MILLIS))
+        .as("complete_through, which is negative while unknown")
+        .isNegative();
     downloads.releaseItems();
     job.assertConverges();
   }

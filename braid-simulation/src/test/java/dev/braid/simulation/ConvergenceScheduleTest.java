@@ -12,8 +12,9 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.runtime.Interceptor;
+import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.Violation;
-import dev.braid.simulation.workload.EventProducer;
 import dev.braid.state.store.StoreSettings;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,7 +34,7 @@ class ConvergenceScheduleTest {
               options.maxFetchOffsetCount = 2;
             });
 
-    produceEvents(job, 400, 1);
+    job.produceEvents(400, 1);
 
     job.assertConverges();
     assertThat(job.getMetric(job.owner, TaskMetric.CHECKPOINTS)).isLessThan(40);
@@ -48,7 +49,7 @@ class ConvergenceScheduleTest {
               options.maxFrameBytes = 1;
             });
 
-    produceEvents(job, 100, 3 * ScriptedJob.BLOCK_SIZE);
+    job.produceEvents(100, 3 * ScriptedJob.BLOCK_SIZE);
 
     job.assertConverges();
     assertThat(job.getMetric(job.owner, TaskMetric.SPLIT_ROWS)).isGreaterThan(30);
@@ -61,7 +62,7 @@ class ConvergenceScheduleTest {
     var commits = job.holdKafkaRequests(job.sink, "commit");
     var initializations = job.holdKafkaRequests(job.sink, "initialize");
     job.runWithLoad(6 * SECOND);
-    produceEvents(job, 1000, 1);
+    job.produceEvents(1000, 1);
     job.simulation.runFor(2 * SECOND);
     assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isPositive();
 
@@ -74,26 +75,14 @@ class ConvergenceScheduleTest {
 
   @Test
   void rebuildDoesNotMoveTheReaderWhileARecoveryWaitsForCredit() {
-    ScriptedJob job =
-        new ScriptedJob(
-            options -> {
-              options.creditBytes = 1;
-              options.bufferBudgetBytes = 1;
-              options.maxFetchOffsetCount = 2;
-            });
+    ScriptedJob job = createJobWithSlowReplays();
     TaskId partial = job.partials.get(0);
-    produceEvents(job, 300, 1);
+    job.produceEvents(300, 1);
     job.simulation.runFor(5 * SECOND);
     var checkpoints = job.holdStoreRequests(job.owner, "put", "");
-    produceEvents(job, 300, 1);
+    job.produceEvents(300, 1);
     job.simulation.runFor(5 * SECOND);
-    Damage.loseState(job.simulation, partial, false);
-    job.simulation.runUntil(partial + " fails", () -> job.getState(partial) == TaskState.FAILED);
-    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
-    new RepairOperator(job.simulation, job.simulation.getContext().random(), false)
-        .startRepairing();
-    job.simulation.runUntil(
-        partial + " replays", () -> job.getState(partial) == TaskState.CATCHING_UP);
+    var fetches = startRebuild(job, partial);
     job.restartTasks(job.owner);
     job.simulation.runFor(SECOND);
     AtomicInteger fetchCount = countFetches(job);
@@ -109,28 +98,16 @@ class ConvergenceScheduleTest {
 
   @Test
   void receiverThatFallsBehindDuringARebuildSeeksToItsCursor() {
-    ScriptedJob job =
-        new ScriptedJob(
-            options -> {
-              options.creditBytes = 1;
-              options.bufferBudgetBytes = 1;
-              options.maxFetchOffsetCount = 2;
-            });
+    ScriptedJob job = createJobWithSlowReplays();
     TaskId partial = job.partials.get(0);
-    produceEvents(job, 3000, 1);
+    job.produceEvents(3000, 1);
     job.simulation.runFor(20 * SECOND);
-    Damage.loseState(job.simulation, partial, false);
-    job.simulation.runUntil(partial + " fails", () -> job.getState(partial) == TaskState.FAILED);
-    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
-    new RepairOperator(job.simulation, job.simulation.getContext().random(), false)
-        .startRepairing();
-    job.simulation.runUntil(
-        partial + " replays", () -> job.getState(partial) == TaskState.CATCHING_UP);
+    var fetches = startRebuild(job, partial);
     fetches.releaseItems();
     job.simulation.runFor(SECOND);
     long initialDeltaCount = job.getMetric(job.owner, TaskMetric.DELTAS_APPLIED);
     var credits = job.holdPackets(MessageType.DELTA_STATUS, List.of(job.owner));
-    produceEvents(job, 100, 1);
+    job.produceEvents(100, 1);
     job.simulation.runFor(SECOND);
     AtomicInteger fetchCount = countFetches(job);
 
@@ -150,7 +127,7 @@ class ConvergenceScheduleTest {
             options ->
                 options.coordinator = CoordinatorSettings.DEFAULT.withStoreBytesPerSecond(5 << 10));
     TaskId movedOwner = new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index());
-    produceEvents(job, 6000, 1);
+    job.produceEvents(6000, 1);
     job.assertConverges();
     job.simulation.runFor(10 * SECOND);
     job.getLoop(job.owner).getWorker().getDisk().eraseFiles();
@@ -173,7 +150,7 @@ class ConvergenceScheduleTest {
   @Test
   void stalledSinkGetsNoTimeForItsTransactions() {
     ScriptedJob job = new ScriptedJob(options -> options.maxFrameBytes = 1);
-    produceEvents(job, 1000, 1);
+    job.produceEvents(1000, 1);
     job.assertConverges();
     job.holdKafkaRequests(job.sink, "commit");
     job.produceKeyEvents(1);
@@ -184,11 +161,27 @@ class ConvergenceScheduleTest {
     assertThat(job.getNanos() - startNanos).isBetween(60 * SECOND, 61 * SECOND);
   }
 
-  private static void produceEvents(ScriptedJob job, int keyCount, int eventsPerKey) {
-    EventProducer producer = job.simulation.getProducer();
-    for (int index = 0; index < keyCount * eventsPerKey; index++) {
-      producer.produceEvent(0, List.of(producer.getEventKey(0, "k" + index / eventsPerKey)), false);
-    }
+  /** Each frame needs new credit, and each replay reads Kafka, two records at a time. */
+  private static ScriptedJob createJobWithSlowReplays() {
+    return new ScriptedJob(
+        options -> {
+          options.creditBytes = 1;
+          options.bufferBudgetBytes = 1;
+          options.maxFetchOffsetCount = 2;
+        });
+  }
+
+  /** Starts a rebuild of {@code partial}, and returns the hold on the fetches of its replay. */
+  private static Interceptor<RemoteService.Request>.Hold startRebuild(
+      ScriptedJob job, TaskId partial) {
+    Damage.loseState(job.simulation, partial, false);
+    job.simulation.runUntil(partial + " fails", () -> job.getState(partial) == TaskState.FAILED);
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), false)
+        .startRepairing();
+    job.simulation.runUntil(
+        partial + " replays", () -> job.getState(partial) == TaskState.CATCHING_UP);
+    return fetches;
   }
 
   private static int countRangeReads(ScriptedJob job, TaskId task) {

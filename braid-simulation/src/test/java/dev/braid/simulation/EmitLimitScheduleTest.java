@@ -109,7 +109,7 @@ class EmitLimitScheduleTest {
     assertThat(job.countPath("fallback to an older checkpoint")).isPositive();
   }
 
-  private static ScriptedJob createLaggingJob() {
+  static ScriptedJob createLaggingJob() {
     return new ScriptedJob(
         options -> {
           options.backlogThresholdOffsets = 100;

@@ -5,6 +5,8 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.control.ControlMessage;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
@@ -51,7 +53,8 @@ class ExpiryScheduleTest {
     LOST_PUT,
     LATE_PUT,
     CORRUPT_CHECKPOINT,
-    SLOW_REPLAY
+    SLOW_REPLAY,
+    SLOW_SNAPSHOT
   }
 
   static Stream<Arguments> listCrashPoints() {
@@ -83,9 +86,12 @@ class ExpiryScheduleTest {
     put.stopMatching();
     var successorPuts = holdOwnerPuts();
     var frames =
-        job.holdPackets(MessageType.DELTA_FRAME, List.of(TaskId.ofSource(0), TaskId.ofSource(1)));
+        complication == Complication.SLOW_SNAPSHOT
+            ? job.holdPackets(MessageType.ROW_FRAME, job.partials)
+            : job.holdPackets(
+                MessageType.DELTA_FRAME, List.of(TaskId.ofSource(0), TaskId.ofSource(1)));
     job.restartTasks(job.owner);
-    if (complication == Complication.SLOW_REPLAY) {
+    if (complication == Complication.SLOW_REPLAY || complication == Complication.SLOW_SNAPSHOT) {
       successorPuts.releaseItems();
       job.simulation.runFor(5 * SECOND);
     }
@@ -358,6 +364,57 @@ class ExpiryScheduleTest {
 
     job.assertConverges();
     assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
+  }
+
+  /** The sources lose their objects too, so that none remembers an acknowledgement. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ownerNeedsAnAcceptedLossIfTheObjectsOfAllItsPartialTasksWereDeleted(
+      boolean deletesOwnerObjects) {
+    produceHotWindow();
+    runUntilExpired(OLD_MILLIS);
+
+    job.faults.crashCluster();
+    job.simulation.runFor(SECOND);
+    for (TaskId task : job.simulation.getTopology().listTasks()) {
+      if (task.kind() != TaskKind.AGGREGATE) {
+        Damage.loseState(job.simulation, task, true);
+      }
+    }
+    Damage.loseState(job.simulation, job.owner, deletesOwnerObjects);
+    produceEvents(1, 5, OLD_MILLIS);
+    job.faults.healCluster();
+    job.simulation.runFor(20 * SECOND);
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
+
+    startRepairing(true);
+    job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
+  }
+
+  @Test
+  void horizonWaitsUntilTheClusterStateRecordsTheOwnersCheckpoints() {
+    var reports =
+        job.simulation.getCluster().listCoordinatorMachines().stream()
+            .map(machine -> job.holdControlMessages(ControlMessage.TaskReports.class, machine))
+            .toList();
+    produceHotWindow();
+    runAtTime(NEW_MILLIS, 20 * SECOND, 0, 1);
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isFalse();
+
+    reports.forEach(hold -> hold.releaseItems());
+    assertWindowIsLiveThenExpiresWhole();
+  }
+
+  @Test
+  void clusterThatCrashesBeforeItsFirstCheckpointsNeedsNoRepair() {
+    job = createJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+    assertThat(job.listStoreRequests(job.owner, "put")).isEmpty();
+
+    job.faults.crashCluster();
+    produceEvents(0, 5, OLD_MILLIS);
+    job.assertConverges();
+    assertWindowIsLiveThenExpiresWhole();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,9 @@ class HotKeyFaultTest {
 
     job.assertConverges();
     assertThat(job.readKey(job.getLoop(job.owner)).result().candidateMask()).isZero();
+    // The owner has no marker for rows that only the replay has created, and would not see them.
+    assertThat(job.partials)
+        .allMatch(partial -> job.getMetric(partial, TaskMetric.SPLIT_ROWS) == 0);
   }
 
   @Test

@@ -114,6 +114,25 @@ class PlannedMoveScheduleTest {
   }
 
   @Test
+  void handoverWhoseCheckpointHangsEndsAndTheLateWritesChangeNothing() {
+    ScriptedJob job = new ScriptedJob();
+    job.runWithLoad(3 * SECOND);
+    String machine = job.getMachine(job.owner);
+    var writes = job.holdStoreRequests(job.owner, "put", "");
+
+    drainWorker(job, machine);
+    job.runWithLoad(25 * SECOND, 250 * MILLISECOND);
+    assertThat(job.getEpoch(job.owner)).isEqualTo(1);
+    job.runWithLoad(10 * SECOND, 250 * MILLISECOND);
+
+    assertThat(job.getMachine(job.owner)).isNotEqualTo(machine);
+    writes.releaseItems();
+    job.runWithLoad(3 * SECOND);
+    job.restartTasks(job.owner);
+    job.assertConverges();
+  }
+
+  @Test
   void targetThatCrashesDuringTheHandoverCostsOnlyTime() {
     ScriptedJob job = new ScriptedJob();
     job.runWithLoad(SECOND);

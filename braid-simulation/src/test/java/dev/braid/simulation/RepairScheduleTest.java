@@ -12,7 +12,6 @@ import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.storage.SimulatedBucket;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,13 +54,7 @@ class RepairScheduleTest {
     SimulatedBucket bucket = job.simulation.getBucket();
     splitKeyAndCheckpoint();
     job.getInputLog().deleteRecordsBefore(2 * ScriptedJob.BLOCK_SIZE);
-    Map<String, byte[]> backup = new TreeMap<>();
-    bucket
-        .listObjects(job.simulation.getTopology().getStoragePrefix(job.owner))
-        .forEach(
-            object ->
-                backup.put(
-                    object.name(), bucket.findObject(object.name()).orElseThrow().content()));
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
     splitKeyAndCheckpoint();
     loseState(job.owner, true);
     backup.forEach(bucket::putObject);

@@ -108,6 +108,8 @@ class ResultTruncationTest {
 
   @Test
   void ownerThatRestartsWhileItSendsAllRowsContinues() {
+    // The first rounds of the scan must not queue all rows.
+    job.produceEvents(400, 1);
     writeAndCheckpointRows();
     var records = job.holdKafkaRequests(job.sink, "produce");
     truncatePartition(Long.MAX_VALUE);

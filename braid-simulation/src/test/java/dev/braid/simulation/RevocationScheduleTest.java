@@ -105,6 +105,8 @@ class RevocationScheduleTest {
 
   @Test
   void successorPublishesOnlyWithHeadsThatItAskedForAfterTheFence() {
+    // After a newer checkpoint, the successor would discard its replay and its heads anyway.
+    var checkpoints = job.holdStoreRequests(job.owner, "put", ".checkpoint");
     job.runWithLoad(SECOND);
     job.revokeSilently(machine, 20 * SECOND);
     job.runUntilEpoch(job.owner, 2);
@@ -117,6 +119,8 @@ class RevocationScheduleTest {
 
     assertThat(job.readKey(job.getLoop(job.owner)).result().status())
         .isEqualTo(ReadResult.Status.UNAVAILABLE);
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.CATCHING_UP);
+    checkpoints.dropItems();
     subscriptions.releaseItems();
     job.assertConverges();
   }

@@ -174,6 +174,20 @@ class RuleSwitchScheduleTest {
     assertThat(job.countPath("REBUILD of SOURCE after STATE_LOST")).isOne();
   }
 
+  @Test
+  void replayTaskOfAHeldSourceStaysBelowItsProposal() {
+    startReleasedJob(options -> {});
+    var proposals = upgradeAndHoldProposals();
+    job.faults.restartTask(SOURCE, 5 * SECOND);
+    job.produceKeyEvents(4 * BLOCK_SIZE);
+    job.restartTasks(job.owner, job.partials.get(0), job.partials.get(1));
+    job.runUntilRunning(job.owner);
+    assertThat(job.getState(SOURCE)).isEqualTo(TaskState.HELD);
+    proposals.releaseItems();
+
+    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+  }
+
   /** Leaves partition 0 in the middle of its third block. */
   private void startReleasedJob(Consumer<ScriptedJob.Options> configuration) {
     job =

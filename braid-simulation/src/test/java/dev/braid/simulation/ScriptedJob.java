@@ -37,6 +37,8 @@ import dev.braid.simulation.runtime.SimulatedNetwork;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.storage.SimulatedBucket;
+import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.simulation.workload.WindowShape;
 import dev.braid.state.store.StoreSettings;
@@ -44,6 +46,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -60,6 +63,7 @@ final class ScriptedJob {
   static final class Options {
     long leaseNanos = ControlSettings.DEFAULT.leaseNanos();
     long checkpointIntervalNanos = 500 * MILLISECOND;
+    long replayBudget = TaskSettings.DEFAULT.replayBudget();
     long backlogThresholdOffsets = TaskSettings.DEFAULT.backlogThresholdOffsets();
     int creditBytes = TaskSettings.DEFAULT.creditBytes();
     long bufferBudgetBytes = 64 << 20;
@@ -128,6 +132,14 @@ final class ScriptedJob {
   void produceKeyEvents(int eventCount) {
     for (int index = 0; index < eventCount; index++) {
       simulation.getProducer().produceEvent(0, List.of(key), false);
+    }
+  }
+
+  /** Appends {@code eventsPerKey} events for each of {@code keyCount} keys to partition 0. */
+  void produceEvents(int keyCount, int eventsPerKey) {
+    EventProducer producer = simulation.getProducer();
+    for (int index = 0; index < keyCount * eventsPerKey; index++) {
+      producer.produceEvent(0, List.of(producer.getEventKey(0, "k" + index / eventsPerKey)), false);
     }
   }
 
@@ -252,15 +264,17 @@ final class ScriptedJob {
         .getNetwork()
         .getInterceptor()
         .holdItems(
-            packet -> {
-              List<MessageHeader> headers = new ArrayList<>();
-              if (packet.traffic() == SimulatedNetwork.Traffic.DATA) {
-                PacketFormat.readMessages(
-                    packet.content(), message -> headers.add(message.header()));
-              }
-              return headers.stream()
-                  .anyMatch(header -> header.type() == type && senders.contains(header.sender()));
-            });
+            packet ->
+                containsMessage(
+                    packet, header -> header.type() == type && senders.contains(header.sender())));
+  }
+
+  static boolean containsMessage(SimulatedNetwork.Message packet, Predicate<MessageHeader> filter) {
+    List<MessageHeader> headers = new ArrayList<>();
+    if (packet.traffic() == SimulatedNetwork.Traffic.DATA) {
+      PacketFormat.readMessages(packet.content(), message -> headers.add(message.header()));
+    }
+    return headers.stream().anyMatch(filter);
   }
 
   /** Holds the control messages of {@code type} that are sent to {@code machine}. */
@@ -312,6 +326,16 @@ final class ScriptedJob {
         .map(RemoteService.Request::target)
         .filter(name -> name.startsWith(prefix))
         .toList();
+  }
+
+  /** Returns the contents of the task's objects by their names. */
+  Map<String, byte[]> copyObjects(TaskId task) {
+    SimulatedBucket bucket = simulation.getBucket();
+    Map<String, byte[]> contents = new TreeMap<>();
+    for (var object : bucket.listObjects(simulation.getTopology().getStoragePrefix(task))) {
+      contents.put(object.name(), bucket.findObject(object.name()).orElseThrow().content());
+    }
+    return contents;
   }
 
   IsolationChecker startCheckingIsolation() {
@@ -392,7 +416,7 @@ final class ScriptedJob {
                 task.activityTimeoutNanos(),
                 options.checkpointIntervalNanos,
                 task.minCheckpointIntervalNanos(),
-                task.replayBudget(),
+                options.replayBudget,
                 options.backlogThresholdOffsets,
                 options.backfillRecords,
                 task.refillDelayNanos(),

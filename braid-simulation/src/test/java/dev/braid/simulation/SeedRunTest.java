@@ -17,6 +17,7 @@ class SeedRunTest {
   private static final int SEED_COUNT = 500;
 
   private static final int DAMAGE_SEED_COUNT = 100;
+  private static final int FAILOVER_SEED_COUNT = 100;
 
   private static final List<String> REQUIRED_REPAIRS =
       List.of(
@@ -66,6 +67,18 @@ class SeedRunTest {
   @Test
   void repairsLoseOnlyTheAcceptedRecordsAndCountNoneTwice() {
     assertSeedsPass(LongStream.range(-DAMAGE_SEED_COUNT, 0), REQUIRED_REPAIRS);
+  }
+
+  @Test
+  void failoverSeedsKeepTheirDelayBounds() {
+    assertSeedsPass(
+        LongStream.range(0, FAILOVER_SEED_COUNT).map(index -> SeedRun.FIRST_FAILOVER_SEED + index),
+        List.of(
+            "events checked for freshness",
+            "bounded fault CUT_GROUP",
+            "bounded fault CUT_FROM_KAFKA",
+            "bounded fault LOSSY_WORKER",
+            "bounded fault STARVED_CLUSTER"));
   }
 
   private static void assertSeedsPass(LongStream seeds, List<String> requiredPaths) {

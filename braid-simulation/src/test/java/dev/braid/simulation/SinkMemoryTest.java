@@ -4,9 +4,11 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.state.store.StoreSettings;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The sink path works with queues and buffers that hold only a few of the changed keys (R10). */
@@ -30,6 +32,23 @@ class SinkMemoryTest {
 
     job.assertConverges();
     assertThat(job.countPath(SCANNED_RECORDS)).isBetween(KEY_COUNT / 4L, (long) KEY_COUNT);
+  }
+
+  @Test
+  void rowsOfAFailedOwnerStayUnsettledAfterItsSuccessorsFirstConfirmation() {
+    var scans = job.holdKafkaRequests(job.sink, "scan");
+    restartOwnerAndSinkInMidSpill();
+    job.runUntilHeld(scans);
+    job.runUntilRunning(job.owner);
+    job.simulation.runFor(200 * MILLISECOND);
+    var laterFrames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    scans.releaseItems();
+    job.simulation.runFor(SECOND);
+
+    job.restartTasks(job.sink);
+    laterFrames.dropItems();
+
+    job.assertConverges();
   }
 
   @Test
@@ -59,7 +78,7 @@ class SinkMemoryTest {
     job.restartTasks(job.sink);
 
     job.assertConverges();
-    assertThat(job.countPath(SCANNED_RECORDS)).isBetween(1L, writtenCount / 3);
+    assertThat(job.countPath(SCANNED_RECORDS)).isPositive().isLessThan(writtenCount / 30);
   }
 
   @Test
@@ -109,10 +128,14 @@ class SinkMemoryTest {
     job.faults.restartTask(job.sink, 10 * SECOND);
     job.simulation.runFor(5 * SECOND);
     job.produceColdEvents(0, KEY_COUNT);
+    job.simulation.runFor(3 * SECOND);
+    // A later checkpoint would settle the written rows, so that the sink need not scan them.
+    var checkpoints = job.holdStoreRequests(job.owner, "put", ".checkpoint");
     job.simulation.runUntil(
         "a quarter of the rows is written",
         () -> job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN) >= KEY_COUNT / 4);
     assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isOne();
     job.restartTasks(job.owner, job.sink);
+    checkpoints.dropItems();
   }
 }

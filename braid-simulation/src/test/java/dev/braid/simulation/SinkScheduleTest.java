@@ -17,6 +17,21 @@ import org.junit.jupiter.api.Test;
 /** A row reaches the result topic once, although its owner or sink fails on the way (R10). */
 class SinkScheduleTest {
   @Test
+  void sinkThatOutlivesItsOwnerReadsNothingBack() {
+    ScriptedJob job = new ScriptedJob();
+    job.runWithLoad(5 * SECOND);
+    var checkpoints = job.holdStoreRequests(job.owner, "put", ".checkpoint");
+    job.produceEvents(600, 1);
+    job.runWithLoad(5 * SECOND);
+
+    job.restartTasks(job.owner);
+    checkpoints.dropItems();
+
+    job.assertConverges();
+    assertThat(job.countPath("result records scanned by a sink")).isZero();
+  }
+
+  @Test
   void lastRowOfAKeySurvivesAnAbortedTransaction() {
     ScriptedJob job = createIdleJob(2);
     var commit = job.holdKafkaRequests(job.sink, "commit");

@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.read.ReadResult;
+import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.checker.TaskFailureChecker;
 import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.workload.KeyHistory;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Changes to the topics are handled exactly or stop the tasks concerned, and never skip a record.
@@ -65,15 +70,19 @@ class TopicChangeTest {
     assertFails(job, SOURCE, "was truncated");
   }
 
-  @Test
-  void sourceStopsWhenItsPartitionRegrowsPastItsCheckpointWhileEveryTaskIsDown() {
+  /** A fetch and a request for the offsets each find the truncation, so the other one is held. */
+  @ParameterizedTest
+  @CsvSource({"listOffsets, was truncated below offset 5", "fetch, has read from offset 2 on"})
+  void sourceStopsWhenItsPartitionRegrowsPastItsCheckpointWhileEveryTaskIsDown(
+      String heldOperation, String expectedCause) {
     ScriptedJob job = new ScriptedJob();
     job.produceColdEvents(0, 5);
-    job.runUntilCheckpoint(SOURCE);
+    runUntilAllEventsAreSaved(job, SOURCE);
     holdTasks(job, job.simulation.getTopology().listTasks(), 60 * SECOND);
     truncateAndRegrow(job, 2);
+    job.holdKafkaRequests(SOURCE, heldOperation);
     job.faults.restartTask(SOURCE, 0);
-    assertFails(job, SOURCE, "was truncated below offset 5");
+    assertFails(job, SOURCE, expectedCause);
   }
 
   @Test
@@ -92,16 +101,52 @@ class TopicChangeTest {
     ScriptedJob job = new ScriptedJob();
     job.holdStoreRequests(SOURCE, "put", "");
     job.produceKeyEvents(5);
-    job.runUntilCheckpoint(job.owner);
+    runUntilAllEventsAreSaved(job, job.owner);
     holdTasks(job, job.simulation.getTopology().listTasks(), 60 * SECOND);
     truncateAndRegrow(job, 2);
     job.restartTasks(SOURCE, job.owner);
     assertFails(job, SOURCE, "the job read offset 4 in leader epochs 0 and 1");
   }
 
+  /** The owner that returns first has no evidence of the loss, and none of the lost events. */
   @Test
-  void sourceStopsWhenABackfillReadsReusedOffsets() {
-    ScriptedJob job = new ScriptedJob(options -> options.bufferBudgetBytes = 1);
+  void sourceStopsOnceAReceiverRestoresTheOnlyCheckpointThatCoversTheLostRecords() {
+    ScriptedJob job = new ScriptedJob();
+    var sourcePuts = job.holdStoreRequests(SOURCE, "put", "");
+    var ownerPuts = job.holdStoreRequests(job.owner, "put", "");
+    KeyRouter router = new KeyRouter(job.simulation.getTopology());
+    KeyHistory lostKey =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> job.simulation.getProducer().getEventKey(0, "k" + index))
+            .filter(key -> !router.getOwner(0, key.encodeKey()).equals(job.owner))
+            .findFirst()
+            .orElseThrow();
+    for (int offset = 0; offset < 5; offset++) {
+      job.simulation.getProducer().produceEvent(0, List.of(lostKey), false);
+    }
+    job.simulation.runFor(3 * SECOND);
+    holdTasks(job, job.simulation.getTopology().listTasks(), 20 * SECOND);
+    sourcePuts.dropItems();
+    ownerPuts.dropItems();
+    job.getInputLog().truncateAt(2);
+    job.produceKeyEvents(4);
+
+    job.restartTasks(SOURCE, job.owner);
+    job.readUntilKeyIsCurrent();
+
+    assertFails(job, SOURCE, "the job read offset 4 in leader epochs 0 and 1");
+  }
+
+  /** The cause names the last offset of a fetch, whose size is random up to the maximum. */
+  @ParameterizedTest
+  @CsvSource({"1, the job read offset 2 in leader epochs 0 and 1", "30, in leader epochs 0 and 1"})
+  void sourceStopsWhenABackfillReadsReusedOffsets(int maxFetchOffsetCount, String expectedCause) {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.bufferBudgetBytes = 1;
+              options.maxFetchOffsetCount = maxFetchOffsetCount;
+            });
     holdTasks(job, List.of(job.owner), 3 * SECOND);
     job.produceKeyEvents(5);
     job.simulation.runFor(SECOND);
@@ -112,7 +157,20 @@ class TopicChangeTest {
     truncateAndRegrow(job, 2);
     job.runUntilHeld(liveFetch);
     liveFetch.stopMatching();
-    assertFails(job, SOURCE, "the job read offset 4 in leader epochs 0 and 1");
+    assertFails(job, SOURCE, expectedCause);
+  }
+
+  @Test
+  void sourceStopsWhenItsMonitorFindsReusedOffsetsBeforeABackfill() {
+    ScriptedJob job = new ScriptedJob(options -> options.bufferBudgetBytes = 1);
+    holdTasks(job, List.of(job.owner), 3 * SECOND);
+    job.produceKeyEvents(5);
+    job.simulation.runFor(SECOND);
+    var liveFetch = job.holdKafkaRequests(SOURCE, "fetch");
+    truncateAndRegrow(job, 2);
+    job.runUntilHeld(liveFetch);
+    liveFetch.stopMatching();
+    assertFails(job, SOURCE, "it has lost the records that the job has read from offset 2 on");
   }
 
   @Test
@@ -146,6 +204,12 @@ class TopicChangeTest {
     assertFails(job, idleSink, "the topic was recreated");
     job.produceKeyEvents(1);
     job.readUntilKeyIsCurrent();
+  }
+
+  /** The first batch of events starts an overdue checkpoint, so only the next covers them all. */
+  private static void runUntilAllEventsAreSaved(ScriptedJob job, TaskId task) {
+    job.runUntilCheckpoint(task);
+    job.simulation.runFor(2 * SECOND);
   }
 
   private static void holdTasks(ScriptedJob job, List<TaskId> tasks, long holdNanos) {

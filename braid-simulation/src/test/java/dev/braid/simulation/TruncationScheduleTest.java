@@ -62,13 +62,41 @@ class TruncationScheduleTest {
     assertThat(job.countPath("SKIP_GAP of SOURCE after TRUNCATED")).isEqualTo(2);
   }
 
+  /** The source restarts from a checkpoint whose position lies inside the first gap. */
+  @Test
+  void backfillBeforeAnAcceptedGapSendsNoRecordAtAReusedOffset() {
+    job = new ScriptedJob();
+    var ownerPuts = job.holdStoreRequests(job.owner, "put", "");
+    job.produceColdEvents(0, 7);
+    job.simulation.runFor(3 * SECOND);
+    var sourcePuts = job.holdStoreRequests(SOURCE, "put", "");
+    Damage.truncatePartition(job.simulation, 0, 6);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.runUntilEpoch(SOURCE, 2);
+    job.assertConverges();
+
+    job.faults.restartTask(SOURCE, SECOND / 2);
+    job.restartTasks(job.owner);
+    var offsetRequests = job.holdKafkaRequests(SOURCE, "listOffsets");
+    Damage.truncatePartition(job.simulation, 0, 2);
+    job.produceKeyEvents(6);
+    job.simulation.runFor(2 * SECOND);
+    offsetRequests.releaseItems();
+    ownerPuts.dropItems();
+    sourcePuts.dropItems();
+
+    job.assertConverges();
+  }
+
   /**
    * Only the owner's checkpoint has the lost events, in a slot, and its own cursor is below them.
    */
   @Test
   void slotWithLostEventsTakesARowOfALowerVersion() {
     job = new ScriptedJob();
-    job.produceKeyEvents(ScriptedJob.BLOCK_SIZE);
+    // The last event is split. Its marker keeps the edge open on which the lost events arrive.
+    job.produceKeyEvents(ScriptedJob.BLOCK_SIZE + 1);
+    job.simulation.runFor(3 * SECOND);
     job.assertConverges();
     job.holdStoreRequests(SOURCE, "put", "");
     job.partials.forEach(partial -> job.holdStoreRequests(partial, "put", ""));
@@ -78,12 +106,15 @@ class TruncationScheduleTest {
     job.simulation.runFor(SECOND / 2);
     job.produceKeyEvents(10);
     job.simulation.runFor(SECOND / 2);
+    // Without fetches, no replay task advances the owner's cursor while the source is held.
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
     job.faults.restartTask(SOURCE, 6 * SECOND);
     job.simulation.runFor(4 * SECOND);
 
     job.partials.forEach(job::restartTasks);
     job.simulation.runFor(SECOND);
-    Damage.truncatePartition(job.simulation, 0, ScriptedJob.BLOCK_SIZE);
+    Damage.truncatePartition(job.simulation, 0, ScriptedJob.BLOCK_SIZE + 1);
+    fetches.releaseItems();
     job.produceKeyEvents(3);
 
     job.assertConverges();
@@ -99,6 +130,27 @@ class TruncationScheduleTest {
 
     job.assertConverges();
     assertThat(job.countPath("SKIP_GAP of SOURCE after DIVERGED")).isOne();
+  }
+
+  @Test
+  void truncationBelowTheEndOfADivergedGapOmitsNoNewRecord() {
+    job.produceColdEvents(0, 8);
+    job.assertConverges();
+    job.faults.restartTask(SOURCE, SECOND);
+    job.simulation.runFor(SECOND / 2);
+    Damage.truncatePartition(job.simulation, 0, 6);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.runUntilEpoch(SOURCE, 3);
+    job.runUntilRunning(SOURCE);
+    assertThat(job.countPath("SKIP_GAP of SOURCE after DIVERGED")).isOne();
+
+    job.faults.restartTask(SOURCE, SECOND);
+    job.simulation.runFor(SECOND / 2);
+    Damage.truncatePartition(job.simulation, 0, 2);
+    job.produceKeyEvents(6);
+
+    job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of SOURCE after TRUNCATED")).isOne();
   }
 
   @Test

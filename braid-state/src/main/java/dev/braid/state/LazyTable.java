@@ -2,6 +2,7 @@ package dev.braid.state;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.table.KeyHash;
+import java.util.function.Predicate;
 
 /**
  * A table that may exceed memory and that accepts deltas before its saved rows are downloaded. A
@@ -59,14 +60,14 @@ public interface LazyTable {
   void copyKey(int row, ByteWriter target);
 
   /**
-   * Starts a scan that returns at least every key in whose row {@code word} is not zero, provided
-   * that it has changed only in checkpoints that were written from {@code sinceNanos} on and are
-   * stored by now. A restored checkpoint counts as written when the store was opened.
+   * Starts a scan of the keys from {@code fromHash} on. It merges each key's entries in at least
+   * the checkpoints that were written from {@code sinceNanos} on and are stored by now, and returns
+   * the keys whose merged words match {@code filter}. A restored checkpoint counts as written when
+   * the store was opened.
+   *
+   * @param filter runs on background threads
    */
-  KeyScan scanKeys(int word, long sinceNanos);
-
-  /** Starts a scan that returns at least every key of the checkpoints that are stored by now. */
-  KeyScan scanAllKeys();
+  KeyScan scanKeys(Predicate<long[]> filter, long sinceNanos, long fromHash);
 
   /**
    * Starts to read the page that begins at {@code fromHash}. It also lists the keys of the {@link

@@ -82,6 +82,9 @@ public interface TaskStore {
   /** Returns the bytes of the restored checkpoint that are not downloaded yet. */
   long getPendingBytes();
 
+  /** Returns the size of the current runs, which a successor would have to download. */
+  long getStateBytes();
+
   /** Abandons all work and frees the memory. No callback runs afterwards. */
   void close();
 }

@@ -14,4 +14,14 @@ public interface BackgroundExecutor {
   default BackgroundExecutor selectJob(int jobId) {
     return this;
   }
+
+  /** Runs {@code work} and returns the notification of its outcome. */
+  static <T> Runnable runWork(Callable<T> work, Callback<T> callback) {
+    try {
+      T result = work.call();
+      return () -> callback.handleSuccess(result);
+    } catch (Exception failure) {
+      return () -> callback.handleFailure(failure);
+    }
+  }
 }

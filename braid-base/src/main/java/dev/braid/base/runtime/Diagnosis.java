@@ -43,7 +43,9 @@ public record Diagnosis(
     /** A result topic belongs to another cluster, whose store this cluster has a copy of. */
     TOPIC_IN_USE,
     /** A rebuilt task cannot restore its horizon, or its count of expired events. */
-    EXPIRY_LOST
+    EXPIRY_LOST,
+    /** A result partition has lost rows of expired windows. This one stops no task. */
+    EXPIRED_ROWS_LOST
   }
 
   public Diagnosis(Kind kind, int partition, long fromOffset, long toOffset, long sentOffset) {

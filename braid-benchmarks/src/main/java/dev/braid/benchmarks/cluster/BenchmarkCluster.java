@@ -161,7 +161,7 @@ public final class BenchmarkCluster implements Closeable {
       if (node.role() == NodeRole.KAFKA) {
         cores.pinProcessToOtherCores(node.pid());
       } else {
-        cores.checkEngineProcess(node.pid());
+        cores.pinEngineProcess(node.pid(), listNodes(NodeRole.WORKER).indexOf(node));
       }
     }
   }

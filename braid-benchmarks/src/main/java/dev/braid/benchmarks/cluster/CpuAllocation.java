@@ -6,7 +6,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,8 +17,11 @@ import java.util.stream.Stream;
 /**
  * Divides the cores between the engine, and the broker with this driver, using taskset(1). Where
  * that is not possible both lists are empty, and nothing is pinned.
+ *
+ * @param workerCores the engine cores of the first workers. Further workers have all of them.
  */
-public record CpuAllocation(List<Integer> engineCores, List<Integer> otherCores) {
+public record CpuAllocation(
+    List<Integer> engineCores, List<Integer> otherCores, List<List<Integer>> workerCores) {
   private static final int MIN_OTHER_CORE_COUNT = 4;
   private static final Path CURRENT_THREAD = Path.of("/proc/thread-self");
   private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
@@ -26,8 +31,26 @@ public record CpuAllocation(List<Integer> engineCores, List<Integer> otherCores)
     List<Integer> cores = isTasksetAvailable() ? readAllowedCores(CURRENT_THREAD) : List.of();
     return engineCoreCount > 0 && cores.size() >= engineCoreCount + MIN_OTHER_CORE_COUNT
         ? new CpuAllocation(
-            cores.subList(0, engineCoreCount), cores.subList(engineCoreCount, cores.size()))
-        : new CpuAllocation(List.of(), List.of());
+            cores.subList(0, engineCoreCount),
+            cores.subList(engineCoreCount, cores.size()),
+            List.of())
+        : new CpuAllocation(List.of(), List.of(), List.of());
+  }
+
+  /** Restricts each worker to the engine cores whose indexes its element of {@code lists} names. */
+  public CpuAllocation restrictWorkers(List<String> lists) {
+    List<List<Integer>> restricted = new ArrayList<>();
+    for (String list : lists) {
+      List<Integer> indexes =
+          list.matches("[0-9]{1,4}(-[0-9]{1,4})?") ? parseCoreList(list) : List.of();
+      if (indexes.isEmpty() || Collections.max(indexes) >= engineCores.size()) {
+        throw new CommandException(
+            "--worker-cores has '%s', but expects an index or a range below the %d pinned engine cores"
+                .formatted(list, engineCores.size()));
+      }
+      restricted.add(indexes.stream().map(engineCores::get).toList());
+    }
+    return new CpuAllocation(engineCores, otherCores, restricted);
   }
 
   public boolean isPinned() {
@@ -60,9 +83,13 @@ public record CpuAllocation(List<Integer> engineCores, List<Integer> otherCores)
     }
   }
 
-  /** Throws unless the process has inherited the engine's cores. */
-  void checkEngineProcess(long pid) throws IOException {
-    if (isPinned() && !readAllowedCores(Path.of("/proc/" + pid)).equals(engineCores)) {
+  /**
+   * Pins a restricted worker, and throws unless any other process has inherited the engine's cores.
+   */
+  void pinEngineProcess(long pid, int workerIndex) throws IOException, InterruptedException {
+    if (workerIndex >= 0 && workerIndex < workerCores.size()) {
+      runTaskset("-apc", workerCores.get(workerIndex), Long.toString(pid));
+    } else if (isPinned() && !readAllowedCores(Path.of("/proc/" + pid)).equals(engineCores)) {
       throw new CommandException("process " + pid + " is not pinned to the cores " + engineCores);
     }
   }

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.cli.CommandException;
 import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.Marker;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -147,7 +148,8 @@ final class BufferComparison {
     EntryCodec.readEntries(
         new ByteReader(replay.getArray(), 0, replay.size()),
         LAYOUT,
-        (key, offset, length, words, blobs) -> sum[0] += words[RowLayout.VERSION]);
+        (key, offset, length, words, blobs) ->
+            sum[0] += Marker.isMarker(words) ? 0 : words[RowLayout.VERSION]);
     return sum[0];
   }
 

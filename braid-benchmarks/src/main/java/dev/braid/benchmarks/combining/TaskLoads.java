@@ -3,6 +3,7 @@ package dev.braid.benchmarks.combining;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.cli.CommandException;
 import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.Marker;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -78,7 +79,7 @@ final class TaskLoads {
             entries,
             SourceSetup.PLAN.views().get(task.stage()).layout(),
             (key, offset, length, words, blobs) -> {
-              versionSum += words[RowLayout.VERSION];
+              versionSum += Marker.isMarker(words) ? 0 : words[RowLayout.VERSION];
               if (task.kind() == TaskKind.PARTIAL) {
                 byte[] keyBytes = Arrays.copyOfRange(key, offset, offset + length);
                 int owner = receivers.getReceiver(router.getOwner(task.stage(), keyBytes));

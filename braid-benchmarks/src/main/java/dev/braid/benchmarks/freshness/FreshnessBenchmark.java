@@ -124,7 +124,7 @@ public final class FreshnessBenchmark {
 
   /** One writer keeps the events of each partition in order. */
   private PastHotKeys writePastHotKeys() throws InterruptedException {
-    List<KafkaEventWriter> writers = openWriters(1);
+    List<KafkaEventWriter> writers = openWriters(Partitioning.ROUND_ROBIN, 1);
     PastHotKeys pastHotKeys =
         new PastHotKeys(options.pastHotKeyCount(), writers.get(0).getPartitionCount());
     LoadRunner.startLoad(
@@ -137,7 +137,7 @@ public final class FreshnessBenchmark {
   }
 
   private Timeline runTimeline(ResultVerifier verifier) throws IOException, InterruptedException {
-    KafkaEventWriter probeOutput = openWriters(1).get(0);
+    KafkaEventWriter probeOutput = openWriters(Partitioning.ROUND_ROBIN, 1).get(0);
     ProbeWriter probeWriter =
         new ProbeWriter(
             keys,
@@ -149,6 +149,7 @@ public final class FreshnessBenchmark {
             workload.eventsPerSecond(),
             Long.MAX_VALUE,
             openWriters(
+                options.partitioning(),
                 Math.max(
                     KafkaEventWriter.getDefaultWriterCount(),
                     workload.eventsPerSecond() / EVENTS_PER_SECOND_PER_WRITER)));
@@ -255,9 +256,9 @@ public final class FreshnessBenchmark {
     return keys.adaptWorkloadEvent(generator.generateEvent(index));
   }
 
-  private List<KafkaEventWriter> openWriters(int writerCount) {
+  private List<KafkaEventWriter> openWriters(Partitioning partitioning, int writerCount) {
     return KafkaEventWriter.openWriters(
-        kafka, PollenfeedJob.INPUT_TOPIC, Partitioning.ROUND_ROBIN, writerCount);
+        kafka, PollenfeedJob.INPUT_TOPIC, partitioning, writerCount);
   }
 
   private record Timeline(

@@ -1,6 +1,7 @@
 package dev.braid.benchmarks.freshness;
 
 import dev.braid.benchmarks.fault.Fault;
+import dev.braid.cli.load.KafkaEventWriter.Partitioning;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param pastHotKeyCount the number of sellers that were hot before the warm-up
  */
 public record FreshnessOptions(
+    Partitioning partitioning,
     Duration warmUp,
     Duration steadyWindow,
     Duration faultWindow,

@@ -2,14 +2,18 @@ package dev.braid.benchmarks.scale;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The recoveries of a job's status that began together, such as those of one rack's workers. */
+/**
+ * The recoveries of a job's status that began during one logged fault, or that began together, such
+ * as those of one rack's workers.
+ */
 final class Incident {
   /** Recoveries that start within this time of the first belong to it. */
   private static final long MERGE_MILLIS = 3000;
@@ -25,24 +29,35 @@ final class Incident {
   final Set<String> tasks = new HashSet<>();
   long placedAfterMillis;
   long runningAfterMillis;
+  private final long faultEndMillis;
 
-  private Incident(long startMillis) {
+  private Incident(long startMillis, long faultEndMillis) {
+    this.faultEndMillis = faultEndMillis;
     this.startMillis = startMillis;
   }
 
   /** Groups the {@code recoveries} of a job's status, oldest first. */
-  static List<Incident> listIncidents(JsonNode recoveries) {
-    List<Incident> incidents = new ArrayList<>();
+  static List<Incident> listIncidents(JsonNode recoveries, List<LoggedFault> faults) {
+    TreeMap<Long, Incident> incidentsByStart = new TreeMap<>();
+    for (LoggedFault fault : faults) {
+      incidentsByStart
+          .computeIfAbsent(
+              fault.startMillis(), start -> new Incident(start, fault.getWindowEndMillis()))
+          .causes
+          .add(fault.name());
+    }
     for (JsonNode recovery :
         recoveries.valueStream().sorted(Comparator.comparing(Incident::getStartMillis)).toList()) {
       long startMillis = getStartMillis(recovery);
-      if (incidents.isEmpty()
-          || startMillis - incidents.get(incidents.size() - 1).startMillis > MERGE_MILLIS) {
-        incidents.add(new Incident(startMillis));
-      }
-      incidents.get(incidents.size() - 1).addRecovery(recovery);
+      Map.Entry<Long, Incident> latest = incidentsByStart.floorEntry(startMillis);
+      Incident incident =
+          latest != null && latest.getValue().includesRecoveryStart(startMillis)
+              ? latest.getValue()
+              : new Incident(startMillis, startMillis);
+      incidentsByStart.put(incident.startMillis, incident);
+      incident.addRecovery(recovery);
     }
-    return incidents;
+    return List.copyOf(incidentsByStart.values());
   }
 
   /** Returns whether an event that was acknowledged at {@code millis} is measured for this. */
@@ -52,7 +67,11 @@ final class Incident {
 
   boolean overlapsInterval(long fromMillis, long toMillis) {
     return toMillis >= startMillis - LEAD_MILLIS
-        && fromMillis < startMillis + runningAfterMillis + TRAIL_MILLIS;
+        && fromMillis < Math.max(faultEndMillis, startMillis + runningAfterMillis) + TRAIL_MILLIS;
+  }
+
+  private boolean includesRecoveryStart(long millis) {
+    return millis <= Math.max(faultEndMillis, startMillis + MERGE_MILLIS);
   }
 
   private void addRecovery(JsonNode recovery) {

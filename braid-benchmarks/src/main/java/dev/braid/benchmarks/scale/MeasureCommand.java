@@ -11,6 +11,7 @@ import dev.braid.cli.load.LoadRunner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -51,6 +53,12 @@ final class MeasureCommand implements Callable<Integer> {
       converter = TaskFault.Converter.class,
       description = "Restarts a task. TASK is an id, hot-owner or hot-partial.")
   private List<TaskFault> taskFaults = new ArrayList<>();
+
+  @Option(
+      names = "--fault-log",
+      paramLabel = "FILE",
+      description = "Faults of other programs, as for braid-blackbox check. It is read at the end.")
+  private @Nullable Path faultLog;
 
   @Option(
       names = "--timed-partitions",
@@ -91,7 +99,10 @@ final class MeasureCommand implements Callable<Integer> {
       }
       boolean hasSeenAllProbes = runProbes(probes, hotKeyProbes, activities, output);
       sampler.stopSampling();
-      List<Incident> incidents = Incident.listIncidents(client.getJob(job.name).path("recoveries"));
+      List<Incident> incidents =
+          Incident.listIncidents(
+              client.getJob(job.name).path("recoveries"),
+              faultLog == null ? List.of() : LoggedFault.readFaults(faultLog));
       new ProbeReport(probes, hotKeyProbes, incidents, listTasks(client, output), sampler)
           .printReport(output, load.getStartMillis(), warmUp);
       if (!hasSeenAllProbes) {

@@ -31,6 +31,7 @@ final class ProbeReader implements AutoCloseable {
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(THREAD_COUNT + 1);
   private final AtomicInteger firstPendingProbe = new AtomicInteger();
+  private final AtomicInteger nextPage = new AtomicInteger();
   private final AtomicInteger pollCount = new AtomicInteger();
   private final AtomicInteger failedRequestCount = new AtomicInteger();
 
@@ -112,12 +113,15 @@ final class ProbeReader implements AutoCloseable {
     }
     firstPendingProbe.accumulateAndGet(probe, Math::max);
     List<Integer> pending = new ArrayList<>();
-    for (; probe < probes.size() && pending.size() < MAX_BATCH_KEY_COUNT; probe++) {
+    for (; probe < probes.size(); probe++) {
       if (probes.getAcknowledgementMillis(probe) != UniqueProbes.NEVER && isPending(probe)) {
         pending.add(probe);
       }
     }
-    return pending;
+    // With only the oldest probes, those on a failed path would hide the arrival of all others.
+    int pageCount = Math.max(1, (pending.size() + MAX_BATCH_KEY_COUNT - 1) / MAX_BATCH_KEY_COUNT);
+    int fromIndex = nextPage.getAndIncrement() % pageCount * MAX_BATCH_KEY_COUNT;
+    return pending.subList(fromIndex, Math.min(pending.size(), fromIndex + MAX_BATCH_KEY_COUNT));
   }
 
   private boolean isPending(int probe) {

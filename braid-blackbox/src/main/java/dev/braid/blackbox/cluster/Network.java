@@ -7,7 +7,9 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Loopback TCP proxies in front of the nodes' advertised addresses.
  *
  * <p>A cut is silent: bytes and the end of a stream wait until it is repaired, and then arrive
- * late, as TCP's retransmissions would. Kafka, the object store and the recorder stay reachable.
+ * late, as TCP's retransmissions would. The object store and the recorder stay reachable.
  */
 public final class Network implements AutoCloseable {
   private static final int BUFFER_BYTES = 1 << 16;
@@ -33,6 +35,9 @@ public final class Network implements AutoCloseable {
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  private final Map<Node, Duration> sendDelays = new ConcurrentHashMap<>();
+  private volatile List<Node> nodesWithoutKafka = List.of();
 
   /** {@code nodes} may still be filled afterwards. */
   Network(List<Node> nodes) {
@@ -48,16 +53,33 @@ public final class Network implements AutoCloseable {
     cuts.remove(cut);
   }
 
+  /** Blocks all bytes between {@code clients} and the brokers that have a proxy. */
+  public void setNodesWithoutKafka(List<Node> clients) {
+    nodesWithoutKafka = List.copyOf(clients);
+  }
+
+  /**
+   * Holds each chunk that {@code sender} sends for {@code delay}, and the later bytes behind it.
+   */
+  public void addDelay(Node sender, Duration delay) {
+    sendDelays.put(sender, delay);
+  }
+
+  public void removeDelay(Node sender) {
+    sendDelays.remove(sender);
+  }
+
   /** Closes the connections of {@code node}, which loses the bytes in transit. */
   public void resetConnections(Node node) {
     for (Connection connection : connections) {
-      if (connection.server.equals(node) || connection.findClient().equals(Optional.of(node))) {
+      if (node.equals(connection.server) || connection.findClient().equals(Optional.of(node))) {
         connection.closeSockets();
       }
     }
   }
 
-  void startProxy(int proxyPort, Node server, int serverPort) throws IOException {
+  /** {@code server} is null for a Kafka broker. */
+  void startProxy(int proxyPort, @Nullable Node server, int serverPort) throws IOException {
     ServerSocket listener =
         new ServerSocket(proxyPort, ACCEPT_BACKLOG, InetAddress.getLoopbackAddress());
     listeners.add(listener);
@@ -91,10 +113,11 @@ public final class Network implements AutoCloseable {
   private final class Connection {
     private final Socket clientSocket;
     private final Socket serverSocket = new Socket(Proxy.NO_PROXY);
-    private final Node server;
+    private final @Nullable Node server;
     private @Nullable Node client;
+    private boolean isOtherClient;
 
-    Connection(Socket clientSocket, Node server) {
+    Connection(Socket clientSocket, @Nullable Node server) {
       this.clientSocket = clientSocket;
       this.server = server;
     }
@@ -117,11 +140,13 @@ public final class Network implements AutoCloseable {
     }
 
     synchronized Optional<Node> findClient() {
-      if (client == null) {
+      if (client == null && !isOtherClient) {
         try {
           client =
               SocketOwners.findOwner(nodes, clientSocket.getPort(), clientSocket.getLocalPort())
                   .orElse(null);
+          // The recorder's own Kafka clients must not repeat the lookup for each read.
+          isOtherClient = client == null && server == null;
         } catch (IOException failure) {
           throw new UncheckedIOException(failure);
         }
@@ -144,6 +169,7 @@ public final class Network implements AutoCloseable {
         for (int length = 0; length >= 0; ) {
           output.getOutputStream().write(buffer, 0, length);
           length = readBytes(input, buffer);
+          waitForDelay(isToServer);
           waitWhileCut(isToServer);
         }
       } catch (IOException | InterruptedException closed) {
@@ -162,20 +188,33 @@ public final class Network implements AutoCloseable {
       }
     }
 
+    private void waitForDelay(boolean isToServer) throws InterruptedException {
+      if (!sendDelays.isEmpty()) {
+        Optional<Node> sender = isToServer ? findClient() : Optional.ofNullable(server);
+        Thread.sleep(sender.map(sendDelays::get).orElse(Duration.ZERO).toMillis());
+      }
+    }
+
     private void waitWhileCut(boolean isToServer) throws InterruptedException {
-      while (!cuts.isEmpty() && isCut(isToServer)) {
+      while (isCut(isToServer)) {
         Thread.sleep(CUT_POLL_MILLIS);
       }
     }
 
     private boolean isCut(boolean isToServer) {
-      return findClient()
-          .filter(
-              node ->
-                  cuts.stream()
-                      .anyMatch(
-                          cut -> isToServer ? cut.test(node, server) : cut.test(server, node)))
-          .isPresent();
+      Node peer = server;
+      if (peer == null) {
+        return !nodesWithoutKafka.isEmpty()
+            && findClient().filter(nodesWithoutKafka::contains).isPresent();
+      }
+      return !cuts.isEmpty()
+          && findClient()
+              .filter(
+                  node ->
+                      cuts.stream()
+                          .anyMatch(
+                              cut -> isToServer ? cut.test(node, peer) : cut.test(peer, node)))
+              .isPresent();
     }
   }
 }

@@ -38,6 +38,7 @@ public final class TestCluster implements AutoCloseable {
   private final ClusterSettings settings;
   private final LocalKafka kafka;
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
+  private final Map<KafkaBroker, Integer> brokerProxyPorts = new LinkedHashMap<>();
   private final Network network = new Network(nodes);
   private final Thread shutdownHook = new Thread(this::killProcesses);
   // A node refuses to start without its storage directory, so starts and outages exclude each
@@ -81,12 +82,34 @@ public final class TestCluster implements AutoCloseable {
       node.startProcess();
     }
     for (KafkaBroker broker : kafka.getBrokers()) {
-      broker.start();
+      if (settings.hasKafkaProxies()) {
+        int proxyPort = findFreePort();
+        brokerProxyPorts.put(broker, proxyPort);
+        network.startProxy(proxyPort, null, broker.getAddress().port());
+      }
+      startBroker(broker);
     }
     for (KafkaBroker broker : kafka.getBrokers()) {
       broker.waitUntilReady();
     }
     waitUntilReady();
+  }
+
+  /** Starts {@code broker}, behind a proxy if the settings ask for that. */
+  public void startBroker(KafkaBroker broker) throws IOException {
+    Integer proxyPort = brokerProxyPorts.get(broker);
+    broker.start(
+        proxyPort == null
+            ? Map.of()
+            : Map.of("advertised.listeners", "PLAINTEXT://" + formatAddress(proxyPort)));
+  }
+
+  public String getBootstrapServers() {
+    return brokerProxyPorts.isEmpty()
+        ? kafka.getBootstrapServers()
+        : brokerProxyPorts.values().stream()
+            .map(TestCluster::formatAddress)
+            .collect(Collectors.joining(","));
   }
 
   /** Returns a new worker in the next rack, which has not been started. */

@@ -173,6 +173,42 @@ public final class FaultInjector {
         });
   }
 
+  /** Cuts {@code group} off from the other workers. All of them still reach the coordinators. */
+  public void cutOffGroup(List<Node> group, Step whileCut) throws Exception {
+    List<Node> coordinators = cluster.getCoordinators();
+    cutNetwork(
+        "cut " + group + " off the other workers",
+        group,
+        (sender, receiver) ->
+            group.contains(sender) != group.contains(receiver)
+                && !coordinators.contains(sender)
+                && !coordinators.contains(receiver),
+        whileCut);
+  }
+
+  /** The cluster must have been started with proxies for Kafka. */
+  public void cutOffFromKafka(List<Node> group, Step whileCut) throws Exception {
+    recordNodeFault(
+        "cut " + group + " off Kafka",
+        group,
+        () -> {
+          cluster.getNetwork().setNodesWithoutKafka(group);
+          whileCut.run();
+          cluster.getNetwork().setNodesWithoutKafka(List.of());
+        });
+  }
+
+  public void delayNode(Node node, Duration delay, Step whileDelayed) throws Exception {
+    recordNodeFault(
+        "delay the packets of " + node,
+        List.of(node),
+        () -> {
+          cluster.getNetwork().addDelay(node, delay);
+          whileDelayed.run();
+          cluster.getNetwork().removeDelay(node);
+        });
+  }
+
   public void resetConnections(Node node) throws Exception {
     recordNodeFault(
         "reset connections of " + node,
@@ -208,7 +244,7 @@ public final class FaultInjector {
             } else {
               broker.kill();
               whileDown.run();
-              broker.start();
+              cluster.startBroker(broker);
               broker.waitUntilReady();
             }
             Thread.sleep(KAFKA_REJOIN_MILLIS);

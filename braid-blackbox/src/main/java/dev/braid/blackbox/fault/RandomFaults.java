@@ -115,6 +115,7 @@ public final class RandomFaults {
                   !sender.equals(receiver) && worker.equals(variant ? sender : receiver),
               delay);
       case PARTIAL_CUT -> cutLinks(worker, variant ? workers.subList(1, 2) : coordinators, delay);
+      case GROUP_CUT -> injector.cutOffGroup(workers.subList(0, (workers.size() - 1) / 2), delay);
       case RESET_CONNECTIONS -> injector.resetConnections(variant ? worker : coordinator);
       case KILL_ALL -> injector.killNodes(cluster.getNodes(), variant, () -> {});
       case STORAGE_OUTAGE -> injector.removeStorage(delay);

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -30,6 +32,7 @@ public final class JobClient {
   private final List<NodeClient> workers;
   private final AtomicInteger failureCount = new AtomicInteger();
   private final CopyOnWriteArrayList<Feature> additions = new CopyOnWriteArrayList<>();
+  private final Set<Feature> confirmedAdditions = ConcurrentHashMap.newKeySet();
 
   JobClient(RecorderSettings settings) {
     this.settings = settings;
@@ -66,7 +69,11 @@ public final class JobClient {
     if (reply.filter(value -> value.status() == 400).isPresent()) {
       throw new IOException("The update " + addition + " was refused: " + reply.get().body());
     }
-    return reply.filter(value -> value.status() == 200).isPresent();
+    boolean isConfirmed = reply.filter(value -> value.status() == 200).isPresent();
+    if (isConfirmed) {
+      confirmedAdditions.add(addition);
+    }
+    return isConfirmed;
   }
 
   /** Stops the job, and keeps its state. */
@@ -146,12 +153,16 @@ public final class JobClient {
 
   /**
    * A job resumes only with its stored SQL, which lacks the updates that its cancellation overtook.
+   * A confirmed update counts whatever the status says, so a job that has lost one cannot resume.
    */
   private List<Feature> listStoredAdditions() throws InterruptedException {
     List<String> topics =
         getStatus().map(status -> status.path("sinks").findValuesAsText("topic")).orElse(List.of());
     return additions.stream()
-        .filter(addition -> topics.contains(settings.job().getTopic(addition.toString())))
+        .filter(
+            addition ->
+                confirmedAdditions.contains(addition)
+                    || topics.contains(settings.job().getTopic(addition.toString())))
         .toList();
   }
 

@@ -17,14 +17,14 @@ final class LargeStateScenarios {
   private static final int HEAP_MEBIBYTES = 256;
 
   static final ClusterSettings THREE_WORKERS =
-      new ClusterSettings(3, 3, HEAP_MEBIBYTES, 1, true, List.of("--no-rebalance"));
+      new ClusterSettings(3, 3, HEAP_MEBIBYTES, 1, true, List.of("--no-rebalance"), false);
   static final ClusterSettings REBALANCED_WORKERS =
-      new ClusterSettings(3, 3, HEAP_MEBIBYTES, 1, true, List.of("--rebalance-delay=5s"));
+      new ClusterSettings(3, 3, HEAP_MEBIBYTES, 1, true, List.of("--rebalance-delay=5s"), false);
 
   /** The bandwidth makes the first rack's restore last until the second is lost. */
   static final ClusterSettings THREE_RACKS =
       new ClusterSettings(
-          6, 3, HEAP_MEBIBYTES, 1, true, List.of("--no-rebalance", "--store-bandwidth=1m"));
+          6, 3, HEAP_MEBIBYTES, 1, true, List.of("--no-rebalance", "--store-bandwidth=1m"), false);
 
   /** The 50 words of a row, without its key and the hash index. */
   private static final long ROW_BYTES = 50 * Long.BYTES;

@@ -59,8 +59,7 @@ public final class LocalRun {
       cluster.startCluster();
       RecorderSettings recorderSettings =
           new RecorderSettings(
-              new TrackedJob(
-                  "blackbox", cluster.getKafka().getBootstrapServers(), settings.features()),
+              new TrackedJob("blackbox", cluster.getBootstrapServers(), settings.features()),
               cluster.getWorkerUrls(),
               settings.partitionCount(),
               settings.parallelism(),

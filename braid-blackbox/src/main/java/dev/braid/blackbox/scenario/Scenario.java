@@ -16,6 +16,7 @@ public enum Scenario {
   SINK_KILLED(NodeScenarios::killSinkInTransaction),
   COORDINATOR_LOST(NodeScenarios::loseEachCoordinator),
   MAJORITY_LOST(NodeScenarios::loseMajority),
+  WORKERS_CUT_OFF(CutScenario::cutOffWorkers, CutScenario.FIVE_WORKERS),
   ROLLING_RESTART(NodeScenarios::restartEachNode),
   STORAGE_OUTAGE(NodeScenarios::removeStorageForTwoMinutes),
   BACKLOG(BacklogScenario::failTasksDuringBacklog),

@@ -36,7 +36,8 @@ public final class CoordinatorOptions {
   @Option(
       names = "--rebalance",
       negatable = true,
-      description = "Move tasks to workers that join while a job runs. Default: on.")
+      description =
+          "Move tasks to workers that join while a job runs, and off overloaded ones. Default: on.")
   private @Nullable Boolean hasRebalancing;
 
   @Option(

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Divides one machine's cores and memory among the JVMs of a local cluster. */
 public record NodeJvmOptions(ClusterSettings settings, int coreCount, long memoryMebibytes) {
@@ -20,6 +21,13 @@ public record NodeJvmOptions(ClusterSettings settings, int coreCount, long memor
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return new NodeJvmOptions(
         settings, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
+  }
+
+  /**
+   * Returns the option that names the class cache, if {@code bin/lib/launcher.sh} has found one.
+   */
+  private static List<String> listClassCacheOptions() {
+    return Stream.ofNullable(System.getProperty("braid.classCacheOption")).toList();
   }
 
   int getWorkerThreadCount() {
@@ -38,6 +46,7 @@ public record NodeJvmOptions(ClusterSettings settings, int coreCount, long memor
 
   List<String> listOptions(NodeRole role) throws IOException {
     List<String> options = new ArrayList<>(readCommonOptions());
+    options.addAll(listClassCacheOptions());
     if (role == NodeRole.WORKER) {
       long heapMebibytes = getWorkerHeapMebibytes();
       options.add("-Xms" + Math.min(heapMebibytes, MAX_INITIAL_HEAP_MEBIBYTES) + "m");

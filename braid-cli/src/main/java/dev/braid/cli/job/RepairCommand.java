@@ -5,12 +5,15 @@ import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
 import dev.braid.cli.Progress;
 import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.client.TaskInfo;
 import dev.braid.cli.cluster.ClientOptions;
 import dev.braid.cli.output.OutputOptions;
 import dev.braid.cli.output.Table;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -52,6 +55,8 @@ public final class RepairCommand implements Runnable {
   @Override
   public void run() {
     BraidClient client = clientOptions.openClient();
+    Map<String, TaskInfo> earlierTasks =
+        client.listTasks(job).stream().collect(Collectors.toMap(TaskInfo::id, task -> task));
     JsonNode repair = client.repairJob(job, acceptsLoss, takesOver);
     outputOptions.printResult(
         repair,
@@ -63,7 +68,16 @@ public final class RepairCommand implements Runnable {
     repair
         .path("tasks")
         .forEach(task -> failedEpochs.put(task.path("task").asText(), task.path("epoch").asInt()));
-    waitForNextEpochs(client, failedEpochs);
+    waitForNextEpochs(
+        client,
+        task -> {
+          TaskInfo earlier = earlierTasks.getOrDefault(task.id(), task);
+          // A new result topic gives all tasks of its sink a new prefix, whether or not they had
+          // failed.
+          return task.epoch() <= failedEpochs.getOrDefault(task.id(), -1)
+              || (task.epoch() == earlier.epoch()
+                  && !task.storagePrefix().equals(earlier.storagePrefix()));
+        });
     Progress progress = new Progress(specification.commandLine().getErr());
     client.waitUntilRunning(
         job,
@@ -73,10 +87,9 @@ public final class RepairCommand implements Runnable {
   }
 
   /** Another coordinator may show the repaired failures for a moment longer. */
-  private void waitForNextEpochs(BraidClient client, Map<String, Integer> failedEpochs) {
+  private void waitForNextEpochs(BraidClient client, Predicate<TaskInfo> isOutdated) {
     Deadline deadline = new Deadline(timeout);
-    while (client.listTasks(job).stream()
-        .anyMatch(task -> task.epoch() <= failedEpochs.getOrDefault(task.id(), -1))) {
+    while (client.listTasks(job).stream().anyMatch(isOutdated)) {
       if (!deadline.waitForRetry()) {
         throw new CommandException(
             "the repaired tasks have not started after " + timeout.toSeconds() + " s");

@@ -27,11 +27,17 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each entry in a file, and deletes the least recently used ones to stay within a budget.
- * Nothing is synced, since readers verify what they read. Files of an earlier process are reused,
- * and files with other names are left alone.
+ * Keeps each entry in a file, and deletes the least recently used ones to stay within a budget. It
+ * also takes at most three quarters of the space that other files leave, so that it shrinks when
+ * they grow. Nothing is synced, since readers verify what they read. Files of an earlier process
+ * are reused, and files with other names are left alone.
  */
 public final class DirectoryDiskCache implements DiskCache {
+  /** The free space of the cache's file system. */
+  interface FreeSpace {
+    long getBytes() throws IOException;
+  }
+
   private static final String ENTRY_SUFFIX = ".segment";
   private static final String TEMPORARY_SUFFIX = ".partial";
   private static final Pattern OWN_FILE_NAME =
@@ -50,6 +56,7 @@ public final class DirectoryDiskCache implements DiskCache {
 
   private final Path directory;
   private final long budgetBytes;
+  private final FreeSpace freeSpace;
   private final AtomicLong writeCount = new AtomicLong();
 
   private final Set<String> pinnedFileNames = ConcurrentHashMap.newKeySet();
@@ -62,10 +69,18 @@ public final class DirectoryDiskCache implements DiskCache {
 
   /** Creates {@code directory} if necessary. Only one cache at a time may use it. */
   public DirectoryDiskCache(Path directory, long budgetBytes) throws IOException {
+    this(
+        directory,
+        budgetBytes,
+        Files.getFileStore(Files.createDirectories(directory))::getUsableSpace);
+  }
+
+  DirectoryDiskCache(Path directory, long budgetBytes, FreeSpace freeSpace) throws IOException {
     if (budgetBytes < 0) {
       throw new IllegalArgumentException("budgetBytes is " + budgetBytes + ", which is negative");
     }
-    this.directory = Files.createDirectories(directory);
+    this.directory = directory;
+    this.freeSpace = freeSpace;
     this.budgetBytes = budgetBytes;
     adoptFiles();
     reserveBytes(0);
@@ -165,7 +180,8 @@ public final class DirectoryDiskCache implements DiskCache {
   }
 
   private synchronized void reserveBytes(long byteCount) throws IOException {
-    while (byteCount <= budgetBytes && usedBytes + byteCount > budgetBytes) {
+    long limitBytes = Math.min(budgetBytes, (usedBytes + freeSpace.getBytes()) / 4 * 3);
+    while (byteCount <= limitBytes && usedBytes + byteCount > limitBytes) {
       Optional<String> oldest =
           entries.keySet().stream().filter(name -> !pinnedFileNames.contains(name)).findFirst();
       if (oldest.isEmpty()) {
@@ -173,9 +189,9 @@ public final class DirectoryDiskCache implements DiskCache {
       }
       deleteEntry(oldest.get());
     }
-    if (usedBytes + byteCount > budgetBytes) {
+    if (usedBytes + byteCount > limitBytes) {
       throw new IOException(
-          "an entry of " + byteCount + " bytes does not fit the disk budget of " + budgetBytes);
+          "an entry of " + byteCount + " bytes does not fit the disk budget of " + limitBytes);
     }
     usedBytes += byteCount;
   }

@@ -3,8 +3,10 @@ package dev.braid.connectors.kafka;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
+import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +23,14 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
+import org.apache.kafka.clients.admin.DescribeTransactionsResult;
 import org.apache.kafka.clients.admin.FinalizedVersionRange;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -40,11 +44,12 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 
 /**
  * Blocking requests about one topic through Kafka's admin client, with failures in users' terms.
  */
-final class AdminSession implements AutoCloseable {
+final class AdminSession implements TransactionalIds {
   private static final int TIMEOUT_MILLIS = 5000;
   private static final int CREATION_TIMEOUT_MILLIS = 30_000;
   private static final int RETRY_DELAY_MILLIS = 10;
@@ -152,6 +157,14 @@ final class AdminSession implements AutoCloseable {
         .toList();
   }
 
+  /** Returns the timestamp of each partition's first record, or -1 where it has none. */
+  List<Long> listFirstTimestamps(TopicDescription topic) throws TopicException {
+    return requestOffsets(topic, OffsetSpec.forTimestamp(0), IsolationLevel.READ_UNCOMMITTED)
+        .stream()
+        .map(ListOffsetsResultInfo::timestamp)
+        .toList();
+  }
+
   /** Returns each partition's current leader epoch, or -1 where Kafka states none. */
   List<Integer> listLeaderEpochs(TopicDescription topic) throws TopicException {
     return requestOffsets(topic, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED).stream()
@@ -174,26 +187,35 @@ final class AdminSession implements AutoCloseable {
     return partitions.stream().map(key -> requireNonNull(offsets.get(key))).toList();
   }
 
-  boolean hasTransactionalId(String transactionalId) throws TopicException {
+  @Override
+  public Map<String, ProducerIdAndEpoch> describeIds(Collection<String> ids) throws TopicException {
     // The first request creates Kafka's transaction log.
-    DescribeTransactionsOptions options =
-        new DescribeTransactionsOptions().timeoutMs(CREATION_TIMEOUT_MILLIS);
-    try {
-      waitForResult(
-          admin
-              .describeTransactions(List.of(transactionalId), options)
-              .description(transactionalId));
-      return true;
-    } catch (TopicException failure) {
-      if (failure.getCause() instanceof TransactionalIdNotFoundException) {
-        return false;
+    DescribeTransactionsResult descriptions =
+        admin.describeTransactions(
+            ids, new DescribeTransactionsOptions().timeoutMs(CREATION_TIMEOUT_MILLIS));
+    Map<String, ProducerIdAndEpoch> producers = new HashMap<>();
+    for (String id : ids) {
+      try {
+        TransactionDescription description = waitForResult(descriptions.description(id));
+        producers.put(
+            id,
+            new ProducerIdAndEpoch(description.producerId(), (short) description.producerEpoch()));
+      } catch (TopicException failure) {
+        if (!(failure.getCause() instanceof TransactionalIdNotFoundException)) {
+          throw failure;
+        }
       }
-      throw failure;
     }
+    return producers;
   }
 
-  /** Returns true for at most one caller, until Kafka expires the id. */
-  boolean tryCreateTransactionalId(String transactionalId) throws TopicException {
+  @Override
+  public void registerIds(Collection<String> ids) throws TopicException {
+    waitForResult(admin.fenceProducers(ids).all());
+  }
+
+  @Override
+  public boolean tryCreateTransactionalId(String transactionalId) throws TopicException {
     return waitForResult(admin.fenceProducers(List.of(transactionalId)).epochId(transactionalId))
         == 0;
   }

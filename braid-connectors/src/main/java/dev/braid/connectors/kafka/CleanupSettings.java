@@ -90,7 +90,8 @@ record CleanupSettings(@Nullable WindowPlan window, Config config) {
                 .orElse("retention.ms=-1"));
   }
 
-  private static Optional<Long> findRowLifetimeMillis(@Nullable WindowPlan window) {
+  /** Returns how long the view keeps a row, or nothing if it keeps rows forever. */
+  static Optional<Long> findRowLifetimeMillis(@Nullable WindowPlan window) {
     return Optional.ofNullable(window)
         .filter(plan -> plan.retentionMillis() > 0)
         .map(plan -> plan.sizeMillis() + plan.retentionMillis());

@@ -8,8 +8,10 @@ import dev.braid.connectors.kafka.fetch.FetchScheduler;
 import dev.braid.connectors.kafka.fetch.KafkaInputPartition;
 import dev.braid.connectors.kafka.fetch.PartitionFetcher;
 import dev.braid.connectors.kafka.fetch.PartitionFetcher.MissingOffsets;
+import dev.braid.connectors.kafka.fetch.ScanBudget;
 import dev.braid.connectors.kafka.result.KafkaResultWriter;
 import dev.braid.connectors.kafka.result.ResultExecutors;
+import dev.braid.connectors.kafka.result.WriterClaim;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicReference;
 import dev.braid.core.connector.Connectors;
@@ -20,6 +22,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import java.util.HashMap;
@@ -28,6 +31,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.cache.Cache;
@@ -58,8 +63,18 @@ public final class KafkaConnectors implements AutoCloseable {
     clientSettings.forEach(this::startThread);
   }
 
-  /** Returns the connectors for one event loop. All of their callbacks run through {@code loop}. */
+  /** Returns connectors whose sinks all have {@link TopicClaim#INITIAL}. */
   public Connectors createConnectors(Executor loop) {
+    return createConnectors(loop, (job, sinkIndex) -> TopicClaim.INITIAL);
+  }
+
+  /**
+   * Returns the connectors for one event loop. All of their callbacks run through {@code loop}.
+   *
+   * @param claims returns the current claim of a job's sink by its index, on any thread
+   */
+  public Connectors createConnectors(
+      Executor loop, BiFunction<JobTopology, Integer, TopicClaim> claims) {
     return new Connectors() {
       @Override
       public InputPartition openInputPartition(JobTopology job, int partition) {
@@ -73,7 +88,7 @@ public final class KafkaConnectors implements AutoCloseable {
 
       @Override
       public ResultWriter openResultWriter(JobTopology job, TaskId sinkTask) {
-        return openWriter(job, sinkTask, loop);
+        return openWriter(job, sinkTask, loop, () -> claims.apply(job, sinkTask.stage()));
       }
     };
   }
@@ -96,7 +111,7 @@ public final class KafkaConnectors implements AutoCloseable {
             .submitOperation(() -> input.offsets().requestOffsets(0))
             .thenComposeAsync(offsets -> fetchLastBatch(input, offsets), thread));
     for (int sink = 0; sink < job.results().size(); sink++) {
-      openWriter(job, new TaskId(TaskKind.SINK, sink, 0), Runnable::run);
+      openWriter(job, new TaskId(TaskKind.SINK, sink, 0), Runnable::run, () -> TopicClaim.INITIAL);
     }
   }
 
@@ -119,6 +134,11 @@ public final class KafkaConnectors implements AutoCloseable {
         });
   }
 
+  /** Returns the threads that talk to brokers. */
+  public List<Executor> listThreads() {
+    return schedulers.values().stream().<Executor>map(FetchScheduler::getThread).toList();
+  }
+
   /** Closes the connections without waiting. Requests in progress never complete. */
   @Override
   public void close() {
@@ -131,17 +151,21 @@ public final class KafkaConnectors implements AutoCloseable {
     return new PartitionFetcher(input, 0, offset, MissingOffsets.SKIP).fetchRecords();
   }
 
-  private ResultWriter openWriter(JobTopology job, TaskId sinkTask, Executor loop) {
+  private ResultWriter openWriter(
+      JobTopology job, TaskId sinkTask, Executor loop, Supplier<TopicClaim> claim) {
     SinkPlan sink = job.plan().sinks().get(sinkTask.stage());
     ResultTopic topic = job.results().get(sinkTask.stage());
+    TopicClient client = getClient(sink.bootstrapServers(), sink.topic(), topic.topicId());
     KafkaResultWriter writer =
         new KafkaResultWriter(
-            getClient(sink.bootstrapServers(), sink.topic(), topic.topicId()),
+            client,
             executors,
+            () -> new ScanBudget(client.thread(), fetchBudget, job.id()),
             loop,
             "braid-" + job.uniqueName() + "-" + job.getTaskName(sinkTask),
             topic,
-            sinkTask.index());
+            sinkTask.index(),
+            new WriterClaim(client, job, sinkTask.stage(), claim));
     writer.warmUp();
     return writer;
   }

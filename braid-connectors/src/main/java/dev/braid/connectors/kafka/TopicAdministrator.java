@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka;
 
+import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +115,8 @@ public final class TopicAdministrator {
 
       List<Long> endOffsets = session.listOffsets(topic, OffsetSpec.latest());
       int taskCount = Math.min(maxTaskCount, endOffsets.size());
-      return new ResultTopic(topic.topicId().toString(), endOffsets, taskCount, storage);
+      return new ResultTopic(topic.topicId().toString(), endOffsets, taskCount)
+          .withOwnerStorage(storage);
     }
   }
 
@@ -147,22 +150,40 @@ public final class TopicAdministrator {
     }
   }
 
-  /** Returns whether Kafka has deleted the first records of a partition of the sink's topic. */
-  public boolean hasDeletedRecords(SinkPlan sink) throws TopicException {
-    return listResultOffsets(sink, OffsetSpec.earliest()).stream().anyMatch(offset -> offset > 0);
-  }
-
-  /** Returns the end offset of each partition of the sink's topic, or none if it was deleted. */
-  public List<Long> listEndOffsets(SinkPlan sink) throws TopicException {
-    return listResultOffsets(sink, OffsetSpec.latest());
-  }
-
-  private List<Long> listResultOffsets(SinkPlan sink, OffsetSpec specification)
+  /**
+   * Returns the log start offsets of the sink's topic if Kafka has deleted a record that may have
+   * been the current row of a key. The log itself is the evidence, so it does not matter whether
+   * anyone saw the settings or the request that caused the deletion.
+   *
+   * @param checkedOffsets for each partition, the offset before which deletions are ignored
+   */
+  public Optional<List<Long>> findDeletedRows(
+      SinkPlan sink, @Nullable WindowPlan window, String topicId, List<Long> checkedOffsets)
       throws TopicException {
     try (AdminSession session =
         new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
       TopicDescription topic = session.findTopic().orElse(null);
-      return topic == null ? List.of() : session.listOffsets(topic, specification);
+      if (topic == null || !topic.topicId().toString().equals(topicId)) {
+        return Optional.empty();
+      }
+      List<Long> logStartOffsets = session.listOffsets(topic, OffsetSpec.earliest());
+      int[] trimmedPartitions =
+          IntStream.range(0, Math.min(checkedOffsets.size(), logStartOffsets.size()))
+              .filter(partition -> logStartOffsets.get(partition) > checkedOffsets.get(partition))
+              .toArray();
+      return trimmedPartitions.length > 0
+              && !startWithExpiredRows(session, topic, window, trimmedPartitions)
+          ? Optional.of(logStartOffsets)
+          : Optional.empty();
+    }
+  }
+
+  /** Returns the end offset of each partition of the sink's topic, or none if it was deleted. */
+  public List<Long> listEndOffsets(SinkPlan sink) throws TopicException {
+    try (AdminSession session =
+        new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
+      TopicDescription topic = session.findTopic().orElse(null);
+      return topic == null ? List.of() : session.listOffsets(topic, OffsetSpec.latest());
     }
   }
 
@@ -184,6 +205,11 @@ public final class TopicAdministrator {
           || (session.tryCreateTransactionalId(reservationId)
               && session.tryCreateTransactionalId(holderId));
     }
+  }
+
+  /** Connects to the Kafka cluster of {@code sink}, for requests about claims. */
+  public TransactionalIds openTransactionalIds(SinkPlan sink) throws TopicException {
+    return new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic());
   }
 
   /** Returns the job's consumer group. It has no members, and only holds offsets for lag tools. */
@@ -211,6 +237,24 @@ public final class TopicAdministrator {
               .orElse(1);
       return Replication.ofTopic(replicaCount, session.describeConfig());
     }
+  }
+
+  /**
+   * Returns whether the first record of each of {@code partitions} is older than any window that
+   * the view still has. The deleted records before it are then rows of expired windows too.
+   */
+  private static boolean startWithExpiredRows(
+      AdminSession session, TopicDescription topic, @Nullable WindowPlan window, int[] partitions)
+      throws TopicException {
+    Optional<Long> lifetimeMillis = CleanupSettings.findRowLifetimeMillis(window);
+    if (lifetimeMillis.isEmpty()) {
+      return false;
+    }
+    long expiredThroughMillis = System.currentTimeMillis() - lifetimeMillis.get();
+    List<Long> timestamps = session.listFirstTimestamps(topic);
+    return IntStream.of(partitions)
+        .mapToLong(timestamps::get)
+        .allMatch(millis -> millis >= 0 && millis <= expiredThroughMillis);
   }
 
   /** Returns false if Kafka refuses the change, as it does without the permission AlterConfigs. */

@@ -1,5 +1,6 @@
 package dev.braid.connectors.storage;
 
+import dev.braid.core.warmup.WarmUp;
 import dev.braid.state.object.ObjectStore;
 import dev.braid.state.object.ObjectStore.ObjectSummary;
 import dev.braid.state.object.ObjectStore.StoredObject;
@@ -33,8 +34,10 @@ public interface BlockingObjectStore extends AutoCloseable {
   /** Does the work that would otherwise delay the first request. */
   default void warmUp() {}
 
-  /** Lowers the CPU time of later reads, without sending a request. It may take seconds. */
-  default void compileReads() {}
+  /** Returns the warm-up of the code that reads, if that is slow at first. It sends no request. */
+  default Optional<WarmUp> createReadWarmUp() {
+    return Optional.empty();
+  }
 
   /** Releases the client's connections and threads. */
   @Override

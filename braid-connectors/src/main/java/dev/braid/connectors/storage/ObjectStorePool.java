@@ -1,6 +1,7 @@
 package dev.braid.connectors.storage;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.warmup.WarmUp;
 import dev.braid.state.object.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -69,9 +70,9 @@ public final class ObjectStorePool implements AutoCloseable {
     getPool(RequestClass.READ).execute(store::warmUp);
   }
 
-  /** Runs {@link BlockingObjectStore#compileReads} in the background. */
-  public void compileReads() {
-    getPool(RequestClass.DOWNLOAD).execute(store::compileReads);
+  /** See {@link BlockingObjectStore#createReadWarmUp}. */
+  public Optional<WarmUp> createReadWarmUp() {
+    return store.createReadWarmUp();
   }
 
   /** Returns a view of the store whose callbacks run on {@code loop}. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
@@ -35,21 +36,22 @@ final class S3Clients {
 
   private S3Clients() {}
 
-  /** Completes {@code builder}, which supplies the endpoint, the region and the credentials. */
-  static S3Client buildClient(S3ClientBuilder builder, Timeouts timeouts) {
-    return configureRequests(builder, timeouts)
-        .httpClientBuilder(
-            Apache5HttpClient.builder()
-                .maxConnections(MAX_CONNECTIONS)
-                .connectionTimeout(timeouts.idle())
-                .socketTimeout(timeouts.idle())
-                // Waiting for "100 Continue" would add a round trip to every write.
-                .expectContinueEnabled(false))
+  static SdkHttpClient buildHttpClient(Timeouts timeouts) {
+    return Apache5HttpClient.builder()
+        .maxConnections(MAX_CONNECTIONS)
+        .connectionTimeout(timeouts.idle())
+        .socketTimeout(timeouts.idle())
+        // Waiting for "100 Continue" would add a round trip to every write.
+        .expectContinueEnabled(false)
         .build();
   }
 
-  /** Sets all that does not depend on the HTTP client. */
-  static S3ClientBuilder configureRequests(S3ClientBuilder builder, Timeouts timeouts) {
+  /**
+   * Completes {@code builder}, which supplies the endpoint, the region, the credentials and the
+   * HTTP client.
+   */
+  static S3Client buildClient(
+      S3ClientBuilder builder, Timeouts timeouts, S3RangeReader rangeReader) {
     return builder
         .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
         .endpointProvider(createEndpointProvider())
@@ -60,8 +62,10 @@ final class S3Clients {
             overrides ->
                 overrides
                     .addExecutionInterceptor(new S3ConflictInterceptor())
+                    .addExecutionInterceptor(rangeReader)
                     .apiCallTimeout(timeouts.total())
-                    .retryStrategy(createRetryStrategy()));
+                    .retryStrategy(createRetryStrategy()))
+        .build();
   }
 
   static boolean hasErrorCode(Throwable failure, String errorCode) {

@@ -4,6 +4,7 @@ import static dev.braid.connectors.storage.S3Clients.hasErrorCode;
 import static dev.braid.connectors.storage.S3Clients.hasStatus;
 import static dev.braid.connectors.storage.S3ConflictInterceptor.PRECONDITION_FAILED;
 
+import dev.braid.core.warmup.WarmUp;
 import dev.braid.state.object.ObjectStore.ObjectSummary;
 import dev.braid.state.object.ObjectStore.StoredObject;
 import java.io.EOFException;
@@ -18,7 +19,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
+import software.amazon.awssdk.identity.spi.IdentityProvider;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -42,18 +47,33 @@ final class S3ObjectStore implements BlockingObjectStore {
   private final S3Location location;
   private final S3Client client;
   private final S3Uploader uploader;
+  private final SdkHttpClient httpClient;
+  private final S3RangeReader rangeReader;
+  private final IdentityProvider<? extends AwsCredentialsIdentity> credentials;
 
-  S3ObjectStore(S3Location location, S3Client client) {
+  /** {@code builder} supplies the endpoint, the region and the credentials. */
+  S3ObjectStore(S3Location location, S3ClientBuilder builder, S3Clients.Timeouts timeouts) {
+    this(location, builder, timeouts, S3Clients.buildHttpClient(timeouts));
+  }
+
+  /** Takes ownership of {@code httpClient}. */
+  S3ObjectStore(
+      S3Location location,
+      S3ClientBuilder builder,
+      S3Clients.Timeouts timeouts,
+      SdkHttpClient httpClient) {
     this.location = location;
-    this.client = client;
+    this.httpClient = httpClient;
+    rangeReader = new S3RangeReader(httpClient, timeouts.total());
+    client = S3Clients.buildClient(builder.httpClient(httpClient), timeouts, rangeReader);
+    credentials = client.serviceClientConfiguration().credentialsProvider();
     uploader = new S3Uploader(client, location.bucket());
   }
 
   /** Takes the endpoint, the region and the credentials from the SDK's standard sources. */
   static BlockingObjectStore openStore(S3Location location) {
     try {
-      return new S3ObjectStore(
-          location, S3Clients.buildClient(S3Client.builder(), S3Clients.Timeouts.DEFAULT));
+      return new S3ObjectStore(location, S3Client.builder(), S3Clients.Timeouts.DEFAULT);
     } catch (SdkException misconfigured) {
       throw new IllegalArgumentException(
           "the bucket '%s' needs valid AWS settings, such as AWS_REGION: %s"
@@ -71,8 +91,12 @@ final class S3ObjectStore implements BlockingObjectStore {
   public Optional<byte[]> getRange(String name, long offset, int length) throws IOException {
     // HTTP cannot express an empty range, and a server ignores a range that is malformed.
     String range = "bytes=" + offset + "-" + (offset + Math.max(1, length) - 1);
-    return readObject(location.resolveName(name), range)
-        .map(object -> length == 0 ? new byte[0] : object.content());
+    String key = location.resolveName(name);
+    Optional<byte[]> content = rangeReader.tryReadRange(key, range, credentials);
+    if (content.isEmpty()) {
+      content = readObject(key, range).map(StoredObject::content);
+    }
+    return content.map(bytes -> length == 0 ? new byte[0] : bytes);
   }
 
   @Override
@@ -166,17 +190,14 @@ final class S3ObjectStore implements BlockingObjectStore {
   }
 
   @Override
-  public void compileReads() {
-    try {
-      S3WarmUp.runRequests(S3WarmUp.REQUEST_COUNT);
-    } catch (IOException | SdkException failure) {
-      LOG.info("The warm-up of the S3 client has ended early: {}", failure.getMessage());
-    }
+  public Optional<WarmUp> createReadWarmUp() {
+    return Optional.of(new S3WarmUp());
   }
 
   @Override
   public void close() {
     client.close();
+    httpClient.close();
   }
 
   private Optional<StoredObject> readObject(String key, @Nullable String range) throws IOException {

@@ -1,32 +1,39 @@
 package dev.braid.connectors.storage;
 
+import dev.braid.core.warmup.WarmUp;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
-import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /**
  * Has the JIT compile the SDK's code for GET and LIST. A healthy worker sends almost none, so that
  * would otherwise happen during its first restore (journal/restore-cpu.md). The requests are
  * answered in memory, and none leaves the process.
  */
-final class S3WarmUp implements SdkHttpClient {
-  /** After this many, a request takes about an eighth of the CPU time of the first hundred. */
-  static final int REQUEST_COUNT = 3_000;
+final class S3WarmUp implements WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(S3WarmUp.class);
 
-  private static final int REQUESTS_PER_LISTING = 4;
+  /** C1 compiles a method after 200 calls, so this covers both kinds of request. */
+  static final int REQUEST_COUNT = 600;
+
+  private static final int REQUESTS_PER_LISTING = 2;
 
   private static final String OBJECT_NAME = "task/segment";
   private static final byte[] REPLY_BODY =
@@ -37,54 +44,81 @@ final class S3WarmUp implements SdkHttpClient {
           .formatted(OBJECT_NAME)
           .getBytes(StandardCharsets.UTF_8);
 
-  private S3WarmUp() {}
+  private @Nullable S3ObjectStore store;
+  private int replyCount;
+  private boolean hasFailed;
 
   /** Returns the number of requests that had the expected reply. */
-  static int runRequests(int requestCount) throws IOException {
-    S3Client client =
-        S3Clients.configureRequests(S3Client.builder(), S3Clients.Timeouts.DEFAULT)
-            .httpClient(new S3WarmUp())
-            .defaultsMode(DefaultsMode.LEGACY)
-            .endpointOverride(URI.create("http://127.0.0.1"))
-            .region(Region.US_EAST_1)
-            .credentialsProvider(
-                StaticCredentialsProvider.create(AwsBasicCredentials.create("none", "none")))
-            .build();
-    int replyCount = 0;
-    try (S3ObjectStore store = new S3ObjectStore(new S3Location("warm-up", ""), client)) {
-      for (int index = 0; index < requestCount; index++) {
-        if (index % REQUESTS_PER_LISTING == 0) {
-          replyCount += store.list("task/").size();
-        } else if (store.getRange(OBJECT_NAME, index, REPLY_BODY.length).isPresent()) {
-          replyCount++;
-        }
-      }
-    }
+  int getReplyCount() {
     return replyCount;
   }
 
   @Override
-  public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
-    return new ExecutableHttpRequest() {
-      @Override
-      public HttpExecuteResponse call() {
-        return HttpExecuteResponse.builder()
-            .response(
-                SdkHttpResponse.builder()
-                    .statusCode(HttpStatusCode.OK)
-                    .putHeader("Content-Length", Integer.toString(REPLY_BODY.length))
-                    .putHeader("ETag", "\"0\"")
-                    .putHeader("Last-Modified", "Sat, 01 Jan 2000 00:00:00 GMT")
-                    .build())
-            .responseBody(AbortableInputStream.create(new ByteArrayInputStream(REPLY_BODY)))
-            .build();
+  public long step(long nowNanos) {
+    try {
+      if (store == null) {
+        store = openStore();
       }
-
-      @Override
-      public void abort() {}
-    };
+      hasFailed =
+          replyCount % REQUESTS_PER_LISTING == 0
+              ? store.list("task/").isEmpty()
+              : store.getRange(OBJECT_NAME, replyCount, REPLY_BODY.length).isEmpty();
+      replyCount += hasFailed ? 0 : 1;
+    } catch (IOException | SdkException failure) {
+      LOG.info("The warm-up of the S3 client has ended early: {}", failure.getMessage());
+      hasFailed = true;
+    }
+    return nowNanos;
   }
 
   @Override
-  public void close() {}
+  public boolean isFinished() {
+    return hasFailed || replyCount == REQUEST_COUNT;
+  }
+
+  @Override
+  public void close() {
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  private static S3ObjectStore openStore() {
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .defaultsMode(DefaultsMode.LEGACY)
+            .endpointOverride(URI.create("http://127.0.0.1"))
+            .region(Region.US_EAST_1)
+            .credentialsProvider(
+                StaticCredentialsProvider.create(AwsBasicCredentials.create("none", "none")));
+    return new S3ObjectStore(
+        new S3Location("warm-up", ""), builder, S3Clients.Timeouts.DEFAULT, new InMemoryClient());
+  }
+
+  private static final class InMemoryClient implements SdkHttpClient {
+    @Override
+    public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
+      return new ExecutableHttpRequest() {
+        @Override
+        public HttpExecuteResponse call() {
+          return HttpExecuteResponse.builder()
+              .response(
+                  SdkHttpResponse.builder()
+                      .statusCode(S3RangeReader.PARTIAL_CONTENT)
+                      .putHeader("Content-Length", Integer.toString(REPLY_BODY.length))
+                      .putHeader("ETag", "\"0\"")
+                      .putHeader("Last-Modified", "Sat, 01 Jan 2000 00:00:00 GMT")
+                      .build())
+              .responseBody(AbortableInputStream.create(new ByteArrayInputStream(REPLY_BODY)))
+              .build();
+        }
+
+        @Override
+        public void abort() {}
+      };
+    }
+
+    @Override
+    public void close() {}
+  }
 }

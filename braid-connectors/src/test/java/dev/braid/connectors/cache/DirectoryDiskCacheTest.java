@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,28 @@ class DirectoryDiskCacheTest {
     cache.setPinned("a", false);
     cache.write("b", new byte[1]);
     assertThat(cache.read("a", 0, 1)).isNull();
+  }
+
+  @Test
+  void cacheShrinksWhenOtherFilesFillTheFileSystem() throws IOException {
+    AtomicInteger availableEntryCount = new AtomicInteger(16);
+    DiskCache cache =
+        new DirectoryDiskCache(
+            directory,
+            100 * ENTRY_BYTES,
+            () ->
+                (long) (availableEntryCount.get() - directory.toFile().list().length)
+                    * ENTRY_BYTES);
+    for (int index = 0; index < 20; index++) {
+      cache.write("entry-" + index, new byte[1]);
+    }
+    assertThat(directory.toFile().list()).hasSize(12);
+
+    availableEntryCount.set(12);
+    cache.write("newest", new byte[] {7});
+
+    assertThat(directory.toFile().list()).hasSize(9);
+    assertThat(cache.read("newest", 0, 1)).containsExactly(7);
   }
 
   @Test

@@ -43,6 +43,10 @@ final class CheckedReader implements AutoCloseable {
     return values;
   }
 
+  void releaseBatch() {
+    reader.releaseBatch();
+  }
+
   List<String> getValues() {
     return values;
   }

@@ -19,6 +19,7 @@ import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
@@ -38,6 +39,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -130,6 +132,12 @@ final class KafkaFixture implements AutoCloseable {
 
   ResultWriter openWriter(JobTopology job, int taskIndex) {
     return connectors.openResultWriter(job, new TaskId(TaskKind.SINK, 0, taskIndex));
+  }
+
+  ResultWriter openWriter(JobTopology job, Supplier<TopicClaim> claim) {
+    return worker
+        .createConnectors(loop, (topology, sinkIndex) -> claim.get())
+        .openResultWriter(job, new TaskId(TaskKind.SINK, 0, 0));
   }
 
   KafkaProducer<String, String> createProducer(Map<String, String> overrides) {

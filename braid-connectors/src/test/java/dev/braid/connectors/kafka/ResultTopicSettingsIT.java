@@ -12,7 +12,14 @@ import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.WindowPlan;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +103,41 @@ class ResultTopicSettingsIT extends SingleBrokerTestBase {
     fixture.kafka.createTopic(topic, 1);
 
     assertRefusal(null, true);
+  }
+
+  /** The topic has rows that are 3, 2 and 0 hours old, and the view may keep a row for an hour. */
+  @ParameterizedTest
+  @CsvSource({
+    "3600000, 0, 1, false",
+    "3600000, 0, 2, true",
+    "3600000, 0, 3, true",
+    "0, 0, 1, true",
+    ", 0, 1, true",
+    ", 1, 1, false"
+  })
+  void deletedRecordsAreFoundUnlessTheyHadExpiredOrWereChecked(
+      Long retentionMillis, long checkedOffset, long logStartOffset, boolean isFound)
+      throws Exception {
+    createTopic("retention.ms=-1");
+    try (KafkaProducer<String, String> producer = fixture.createProducer(Map.of())) {
+      for (int ageHours : List.of(3, 2, 0)) {
+        long timestampMillis = System.currentTimeMillis() - TimeUnit.HOURS.toMillis(ageHours);
+        producer.send(new ProducerRecord<>(topic, 0, timestampMillis, "key", "row")).get();
+      }
+    }
+    fixture
+        .admin
+        .deleteRecords(
+            Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(logStartOffset)))
+        .all()
+        .get();
+    String topicId =
+        fixture.administrator.findTopicId(sink.bootstrapServers(), topic).orElseThrow();
+
+    assertThat(
+            fixture.administrator.findDeletedRows(
+                sink, createWindow(retentionMillis), topicId, List.of(checkedOffset)))
+        .isEqualTo(isFound ? Optional.of(List.of(logStartOffset)) : Optional.empty());
   }
 
   static String readSettings(KafkaFixture kafka, String topic, String... names) throws Exception {

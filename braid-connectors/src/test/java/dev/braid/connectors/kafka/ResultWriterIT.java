@@ -18,14 +18,17 @@ import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.placement.TopicClaim;
 import dev.braid.localkafka.KafkaBroker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,27 +119,35 @@ class ResultWriterIT extends SingleBrokerTestBase {
   }
 
   @Test
-  void writerOfAnUnownedTopicStopsWithoutFencingAnActiveWriter() throws Exception {
+  void writerOfAnUnownedTopicStopsWithoutFencingAWriterThatWasIdle() throws Exception {
     JobTopology job = fixture.createResultJob(topic, 1, 1);
     ResultTopic unowned = new ResultTopic(job.results().get(0).topicId(), List.of(0L), 1);
     JobTopology copiedJob = job.withRepairs(job.input().topicId(), List.of(unowned), job.repairs());
     ResultWriter original = fixture.openWriter(job, 0);
     waitForResult(original::initialize);
     commitValues(original, 0, List.of("first"));
-    CompletableFuture<long[]> initialization = new CompletableFuture<>();
+    AtomicReference<TopicClaim> claim =
+        new AtomicReference<>(TopicClaim.INITIAL.withState(TopicClaim.State.UNVERIFIED));
+    ResultWriter copy = fixture.openWriter(copiedJob, claim::get);
 
-    fixture
-        .openWriter(copiedJob, 0)
-        .initialize(Callback.of(initialization::complete, initialization::completeExceptionally));
-    while (!initialization.isDone()) {
-      commitValues(original, 0, List.of("row"));
-    }
+    assertThat(waitForResult(copy::initialize)).containsExactly(2);
+    commitValues(original, 0, List.of("second"));
 
-    assertThatThrownBy(initialization::join)
-        .hasCauseInstanceOf(PermanentFailureException.class)
+    assertThatThrownBy(() -> commitValues(copy, 0, List.of("copy")))
+        .isInstanceOf(PermanentFailureException.class)
         .hasMessageContaining("is writing to this sink's partitions");
     commitValues(original, 0, List.of("last"));
-    assertThat(waitForResult(fixture.openWriter(copiedJob, 0)::initialize)[0]).isPositive();
+
+    ResultWriter successor = fixture.openWriter(copiedJob, claim::get);
+    waitForResult(successor::initialize);
+    assertThatThrownBy(() -> commitValues(successor, 0, List.of("early")))
+        .isInstanceOf(KafkaException.class)
+        .hasMessageContaining("adopts");
+    claim.set(new TopicClaim(1, TopicClaim.State.HELD));
+    waitForResult(successor::initialize);
+    commitValues(successor, 0, List.of("successor"));
+    assertThat(fixture.consumeValues(topic, 0))
+        .containsExactly("first", "second", "last", "successor");
   }
 
   @Test

@@ -10,17 +10,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.RecordReader;
+import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +131,60 @@ class SharedFetchIT extends ProxiedBrokerTestBase {
     waitForAll(startReading(backlog, readers));
 
     readers.forEach(CheckedReader::close);
+    waitUntil(() -> fetchMemory.getUsedBytes() == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none", "zstd"})
+  void pausedReadersHoldNoLargeRecord(String compression) throws Exception {
+    Backlog backlog = produceBacklog(fixture, 40, 0, Map.of());
+    List<String> values = List.of("first", "x".repeat(900_000), "last");
+    try (KafkaProducer<String, String> producer =
+        fixture.createProducer(
+            Map.of("compression.type", compression, "batch.size", "1000000", "linger.ms", "100"))) {
+      for (int partition = 0; partition < backlog.partitionCount(); partition++) {
+        for (String value : values) {
+          var unused = producer.send(new ProducerRecord<>(backlog.topic(), partition, null, value));
+        }
+      }
+    }
+    List<CheckedReader> readers = openReaders(backlog);
+
+    for (int endOffset = 1; endOffset <= values.size(); endOffset++) {
+      for (CheckedReader reader : readers) {
+        assertThat(reader.readThrough(endOffset))
+            .map(String::length)
+            .isEqualTo(values.stream().limit(endOffset).map(String::length).toList());
+        reader.releaseBatch();
+        assertThat(fetchMemory.getUsedBytes()).isLessThan(KafkaFixture.FETCH_BUDGET_BYTES);
+      }
+    }
+  }
+
+  @Test
+  void scanOfManyResultPartitionsStaysWithinTheBudget() throws Exception {
+    int partitionCount = 40;
+    JobTopology job = fixture.createResultJob(KafkaFixture.generateTopicName(), partitionCount, 1);
+    ResultWriter writer = connectors.openResultWriter(job, new TaskId(TaskKind.SINK, 0, 0));
+    long[] startOffsets = waitForResult(writer::initialize);
+    ResultBatch batch = new ResultBatch();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      KafkaFixture.addRecords(batch, partition, generateValues("x".repeat(10_000), 150));
+    }
+    long[] endOffsets = waitForResult(callback -> writer.commitBatch(batch, callback));
+    LongAccumulator peakBytes = new LongAccumulator(Math::max, 0);
+
+    long recordCount =
+        KafkaFixture.<Long>waitForResult(
+            callback ->
+                writer.scanRecords(
+                    startOffsets,
+                    endOffsets,
+                    (key, value) -> peakBytes.accumulate(fetchMemory.getUsedBytes()),
+                    callback));
+
+    assertThat(recordCount).isEqualTo(batch.getRecordCount());
+    assertThat(peakBytes.get()).isBetween(1L, KafkaFixture.FETCH_BUDGET_BYTES);
     waitUntil(() -> fetchMemory.getUsedBytes() == 0);
   }
 

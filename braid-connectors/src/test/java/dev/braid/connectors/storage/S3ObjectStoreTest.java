@@ -72,6 +72,42 @@ class S3ObjectStoreTest {
   }
 
   @Test
+  void laterRangeBypassesTheSdkWithTheSameAddress() throws IOException {
+    server.addReplies(createReply(206, "123456789"));
+    store.getRange("a", 0, 9);
+
+    assertThat(store.getRange("b/c", 4, 9)).contains(CONTENT);
+
+    ScriptedS3Server.Request request = server.getRequests().get(1);
+    assertThat(request.target()).isEqualTo("/bucket/root/b/c");
+    assertThat(request.headers().getFirst("Range")).isEqualTo("bytes=4-12");
+    assertThat(request.headers().containsKey("amz-sdk-invocation-id")).isFalse();
+  }
+
+  @Test
+  void sdkRepeatsABypassingRangeWhoseBodyIsTruncated() throws IOException {
+    server.addReplies(
+        SUCCESS, createPartialReply(CLOSED_CONNECTION), createReply(206, "123456789"));
+    store.get("a");
+
+    assertThat(store.getRange("a", 0, 9)).contains(CONTENT);
+  }
+
+  @Test
+  void onlyTheFirstRefusedRangeHasAnAdditionalAttempt() throws IOException {
+    server.addReplies(SUCCESS, createError(403, "AccessDenied"));
+    store.get("a");
+
+    for (int index = 0; index < 3; index++) {
+      assertThatIOException()
+          .isThrownBy(() -> store.getRange("a", 0, 9))
+          .withMessageContaining("AccessDenied");
+    }
+
+    assertThat(server.getRequests()).hasSize(5);
+  }
+
+  @Test
   void retriesAreBounded() {
     server.addReplies(createError(500, "InternalError"));
 

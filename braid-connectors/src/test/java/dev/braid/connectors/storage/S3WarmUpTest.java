@@ -2,12 +2,17 @@ package dev.braid.connectors.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class S3WarmUpTest {
   @Test
-  void sdkAcceptsEveryInMemoryReply() throws IOException {
-    assertThat(S3WarmUp.runRequests(8)).isEqualTo(8);
+  void everyRequestHasTheExpectedReply() {
+    S3WarmUp warmUp = new S3WarmUp();
+    while (!warmUp.isFinished()) {
+      warmUp.step(0);
+    }
+    warmUp.close();
+
+    assertThat(warmUp.getReplyCount()).isEqualTo(S3WarmUp.REQUEST_COUNT);
   }
 }

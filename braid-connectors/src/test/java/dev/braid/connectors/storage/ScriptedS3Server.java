@@ -54,7 +54,8 @@ final class ScriptedS3Server implements AutoCloseable {
   /** Announces a body of two bytes, sends one, and then does {@code ending}. */
   static HttpHandler createPartialReply(HttpHandler ending) {
     return exchange -> {
-      exchange.sendResponseHeaders(200, 2);
+      exchange.sendResponseHeaders(
+          exchange.getRequestHeaders().containsKey("Range") ? 206 : 200, 2);
       exchange.getResponseBody().write('x');
       exchange.getResponseBody().flush();
       ending.handle(exchange);
@@ -77,8 +78,7 @@ final class ScriptedS3Server implements AutoCloseable {
             .region(Region.US_EAST_1)
             .credentialsProvider(
                 StaticCredentialsProvider.create(AwsBasicCredentials.create("id", "secret")));
-    return new S3ObjectStore(
-        new S3Location("bucket", "root/"), S3Clients.buildClient(builder, timeouts));
+    return new S3ObjectStore(new S3Location("bucket", "root/"), builder, timeouts);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowReceiver;
+import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.JobPlan;
@@ -40,12 +41,12 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   private final DeltaReceiver deltas;
   private final PartialInput partialInput;
   private final RowReceiver partials;
+  private final SnapshotBarrier snapshots;
   private final SinkOutput[] outputs;
   private final Checkpointer checkpointer;
   private final PageServer pages;
 
-  private long completeThroughMillis;
-  private long completeThroughExpiryNanos;
+  private final CompleteThroughTimes completeThrough;
 
   public AggregateTask(TaskContext context, TaskStore store) {
     JobPlan plan = context.getTopology().plan();
@@ -65,14 +66,17 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             .findExpiringWindow()
             .map(window -> new WindowExpiry(context, store, slots, this, window, metadata))
             .orElse(null);
-    this.ownedRows = new OwnedRows(store.getLazyTable(), slots, layout, expiry);
-    this.deltas =
-        new DeltaReceiver(
-            context, store, metadata, entries -> ownedRows.mergeDeltas(entries, this::queueRow));
+    this.snapshots =
+        new SnapshotBarrier(context.getTopology().parallelism().fanOut(), context.isFirstEpoch());
+    this.ownedRows = new OwnedRows(store.getLazyTable(), slots, snapshots, layout, expiry);
+    this.deltas = new DeltaReceiver(context, store, metadata, this::applyEntries);
     slots.restoreFrom(metadata);
     slots.applyResets(context.getTopology().repairs());
-    this.partialInput = new PartialInput(context, store, slots, expiry, this::queueRow, metadata);
+    this.partialInput =
+        new PartialInput(
+            context, store, deltas, slots, snapshots, expiry, this::queueRow, metadata);
     this.partials = partialInput.getReceiver();
+    this.completeThrough = partialInput.getCompleteThroughTimes();
     int[] sinks = OwnedRowLayout.listSinks(plan, view);
     this.outputs = new SinkOutput[sinks.length];
     Arrays.setAll(
@@ -88,7 +92,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public void start() {
     deltas.start();
-    partials.subscribeAll();
+    partials.startWithClosedEdges();
   }
 
   @Override
@@ -116,38 +120,50 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   public void handlePlacement() {
     deltas.handlePlacement();
     slots.applyResets(context.getTopology().repairs());
-    partials.handlePlacement();
+    partialInput.handlePlacement();
   }
 
   @Override
   public long step(long nowNanos) {
-    long deadline = Math.min(partialInput.step(nowNanos), deltas.step(nowNanos));
+    long deadline = Math.min(partialInput.applyPendingFrames(nowNanos), deltas.step(nowNanos));
+    partialInput.updateBarrier();
     if (expiry != null) {
       deadline = Math.min(deadline, expiry.step(nowNanos));
-      partialInput.sendChangedBackup();
     }
+    // This follows the steps above, because their markers and backups open edges.
+    deadline = Math.min(deadline, partialInput.stepEdges(nowNanos));
     for (SinkOutput output : outputs) {
       if (deltas.isStarted() && !isPublishing() && !context.isFirstEpoch()) {
         output.announceSnapshots();
       }
+      output.setHasWithheldKeys(isPublishing() && snapshots.hasWithheldKeys());
       deadline = Math.min(deadline, output.step(nowNanos, isPublishing(), isCurrent()));
     }
-    if (pages.hasQueries() && isPublishing() && (expiry == null || expiry.isSettled())) {
-      deadline = Math.min(deadline, pages.step(nowNanos, getCompleteThroughMillis()));
+    if (pages.hasQueries() && isPublishingAllKeys() && (expiry == null || expiry.isSettled())) {
+      deadline = Math.min(deadline, pages.step(nowNanos, completeThrough.getTaskMillis()));
     }
     return deltas.isStarted() ? Math.min(deadline, checkpointer.step(nowNanos)) : deadline;
   }
 
   @Override
   public boolean isPublishing() {
-    return deltas.hasPassedBarrier()
-        && partialInput.hasAllSnapshots()
+    return snapshots.isPassedForUnmarkedKeys()
         && (expiry == null || !expiry.getReplication().isRestoring());
   }
 
   @Override
+  public boolean isPublishingAllKeys() {
+    return isPublishing() && !snapshots.hasWithheldKeys();
+  }
+
+  @Override
+  public boolean hasMarkers(int candidate) {
+    return partialInput.hasMarkers(candidate);
+  }
+
+  @Override
   public boolean isCurrent() {
-    return deltas.hasCaughtUp() && partials.hasCaughtUp();
+    return partialInput.hasCaughtUp();
   }
 
   @Override
@@ -161,6 +177,11 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   }
 
   @Override
+  public boolean needsCheckpointRecord() {
+    return expiry != null && expiry.needsCheckpointRecord();
+  }
+
+  @Override
   public void collectStatistics(TaskStatistics statistics) {
     deltas.collectStatistics(statistics);
     checkpointer.collectStatistics(statistics);
@@ -171,9 +192,14 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     for (SinkOutput output : outputs) {
       output.collectStatistics(statistics);
     }
-    if (getCompleteThroughMillis() > 0) {
-      statistics.values().put(TaskMetric.COMPLETE_THROUGH_MILLIS, getCompleteThroughMillis());
+    if (completeThrough.getTaskMillis() > 0) {
+      statistics.values().put(TaskMetric.COMPLETE_THROUGH_MILLIS, completeThrough.getTaskMillis());
     }
+  }
+
+  @Override
+  public List<ResultLoss> listResultLosses() {
+    return expiry == null ? List.of() : expiry.getLossDetector().listLosses();
   }
 
   @Override
@@ -236,6 +262,11 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     }
   }
 
+  private int applyEntries(int partition, ByteReader entries) {
+    return ownedRows.mergeDeltas(
+        entries, this::queueRow, marker -> partialInput.handleMarker(partition, marker));
+  }
+
   private void queueRow(int row, byte[] key, int offset, int length) {
     for (SinkOutput output : outputs) {
       output.addChangedRow(row, key, offset, length);
@@ -250,23 +281,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   /** Reads the key before the barrier too, so that its value is loaded by then. */
   private ReadResult readKey(byte[] key) {
-    ReadResult result = ownedRows.readKey(key, getCompleteThroughMillis());
+    ReadResult result = ownedRows.readKey(key, completeThrough.getKeyMillis(key));
     return isPublishing() ? result : ReadResult.UNAVAILABLE;
-  }
-
-  /**
-   * The minimum over all inputs is cached, and an earlier minimum stays true when a partition is
-   * added. The result decreases when a source's wall clock is set back.
-   */
-  private long getCompleteThroughMillis() {
-    long nowNanos = context.getNanos();
-    if (nowNanos >= completeThroughExpiryNanos) {
-      completeThroughExpiryNanos = nowNanos + context.getSettings().flushIntervalNanos();
-      long minimum =
-          Math.min(
-              partialInput.computeCompleteThroughMillis(), deltas.computeCompleteThroughMillis());
-      completeThroughMillis = minimum > 0 ? minimum : completeThroughMillis;
-    }
-    return completeThroughMillis;
   }
 }

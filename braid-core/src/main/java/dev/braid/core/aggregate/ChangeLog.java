@@ -2,7 +2,10 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskSettings;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -36,12 +39,20 @@ final class ChangeLog {
   /** In the order of the stamps. */
   private final Map<ByteBuffer, Change> changes = new LinkedHashMap<>();
 
+  /**
+   * By the index of an owner, the last stamp of its keys that have left the log. An owner's stamp
+   * stands still while its edge is closed, and other owners' keys must not then cost it a table
+   * scan.
+   */
+  private final Int2LongMap forgottenStamps = new Int2LongOpenHashMap(0);
+
+  private final KeyRouter router;
   private final long stampLimit;
   private long lastStamp;
-  private long forgottenStamp;
   private int keyBytes;
 
-  ChangeLog(int epoch, TaskSettings settings, Optional<ByteReader> metadata) {
+  ChangeLog(int epoch, TaskSettings settings, KeyRouter router, Optional<ByteReader> metadata) {
+    this.router = router;
     maxKeyCount = Math.min(MAX_KEY_COUNT, settings.spillRowCount());
     lastStamp = Math.multiplyExact(epoch, 1L << CHANGE_BITS);
     stampLimit = lastStamp + (1L << CHANGE_BITS) - 1;
@@ -66,9 +77,12 @@ final class ChangeLog {
     return lastStamp;
   }
 
-  /** Returns whether the log has every key whose last change is above {@code stamp}. */
-  boolean hasAllChangesAfter(long stamp) {
-    return stamp >= forgottenStamp;
+  /**
+   * Returns whether the log has every key of {@code owner} whose last change is above {@code
+   * stamp}.
+   */
+  boolean hasAllChangesAfter(int owner, long stamp) {
+    return stamp >= forgottenStamps.get(owner);
   }
 
   Stream<byte[]> streamKeysChangedAfter(long stamp) {
@@ -82,7 +96,11 @@ final class ChangeLog {
   }
 
   void captureMetadata(ByteWriter metadata) {
-    metadata.writeVarLong(forgottenStamp);
+    metadata.writeVarLong(forgottenStamps.size());
+    for (Int2LongMap.Entry forgotten : forgottenStamps.int2LongEntrySet()) {
+      metadata.writeVarLong(forgotten.getIntKey());
+      metadata.writeVarLong(forgotten.getLongValue());
+    }
     metadata.writeVarLong(changes.size());
     for (Change change : changes.values()) {
       metadata.writeSizedBytes(change.key(), 0, change.key().length);
@@ -91,7 +109,9 @@ final class ChangeLog {
   }
 
   private void restoreFrom(ByteReader metadata) {
-    forgottenStamp = metadata.readVarLong();
+    for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
+      forgottenStamps.put(metadata.readVarInt(), metadata.readVarLong());
+    }
     for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
       addChange(new Change(metadata.readSizedBytes(), metadata.readVarLong()));
     }
@@ -105,7 +125,8 @@ final class ChangeLog {
       Change oldest = changes.values().iterator().next();
       changes.remove(ByteBuffer.wrap(oldest.key()));
       keyBytes -= oldest.key().length;
-      forgottenStamp = oldest.stamp();
+      forgottenStamps.put(
+          router.getOwnerIndex(oldest.key(), 0, oldest.key().length), oldest.stamp());
     }
   }
 }

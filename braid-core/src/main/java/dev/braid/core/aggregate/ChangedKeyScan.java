@@ -28,19 +28,21 @@ final class ChangedKeyScan {
   private @Nullable PageRead read;
 
   /**
-   * Starts a scan for the keys that match {@code filter} and changed after {@code coveredStamp}.
+   * Starts a scan for the keys of {@code owner} that match {@code filter} and changed after {@code
+   * coveredStamp}.
    */
   ChangedKeyScan(
       LazyTable table,
       PartialRowLayout layout,
       ChangeLog log,
+      int owner,
       long coveredStamp,
       Predicate<byte[]> filter) {
     this.table = table;
     this.stampWord = layout.getStampWord();
     this.coveredStamp = coveredStamp;
     this.filter = filter;
-    if (log.hasAllChangesAfter(coveredStamp)) {
+    if (log.hasAllChangesAfter(owner, coveredStamp)) {
       log.streamKeysChangedAfter(coveredStamp).filter(filter).forEach(loggedKeys::add);
       fromHash = RowPage.END;
     }

@@ -28,8 +28,10 @@ final class ExpiryReplication {
 
   private final TaskContext context;
   private final ExpiredEventCount expiredCount;
+  private final ResultLossDetector lossDetector;
   private final int rebuildCount;
   private final int fanOut;
+  private final boolean mayBeOutdated;
   private final int sinkCount;
   private final Map<Integer, ExpiryReport> reportsByCandidate = new TreeMap<>();
 
@@ -42,10 +44,13 @@ final class ExpiryReplication {
       TaskContext context,
       TaskStore store,
       ExpiredEventCount expiredCount,
+      ResultLossDetector lossDetector,
       Optional<ByteReader> metadata) {
     this.context = context;
     this.expiredCount = expiredCount;
+    this.lossDetector = lossDetector;
     rebuildCount = context.getTopology().repairs().countRebuilds(context.getId());
+    mayBeOutdated = context.getTopology().repairs().permitsRewind(context.getId());
     fanOut = context.getTopology().parallelism().fanOut();
     sinkCount =
         OwnedRowLayout.listSinks(context.getTopology().plan(), context.getId().stage()).length;
@@ -53,12 +58,20 @@ final class ExpiryReplication {
         selectBackupFields(store, metadata)
             .map(ByteReader::readBoolean)
             .orElse(metadata.isEmpty() && rebuildCount > 0);
+    if (metadata.isEmpty() && areCheckpointsRecorded()) {
+      throw new PermanentFailureException(
+          "the task has written checkpoints, but none is left under its storage prefix",
+          Diagnosis.ofKind(Diagnosis.Kind.STATE_LOST));
+    }
   }
 
   /** Returns {@code metadata} if its format has the fields for backups. */
   static Optional<ByteReader> selectBackupFields(TaskStore store, Optional<ByteReader> metadata) {
-    return metadata.filter(
-        unused -> Checkpointer.getMetadataVersion(store) >= BACKUP_METADATA_VERSION);
+    return metadata.filter(unused -> hasBackupFields(store));
+  }
+
+  static boolean hasBackupFields(TaskStore store) {
+    return Checkpointer.getMetadataVersion(store) >= BACKUP_METADATA_VERSION;
   }
 
   void captureMetadata(ByteWriter metadata) {
@@ -67,10 +80,29 @@ final class ExpiryReplication {
 
   /**
    * Returns whether the owner must not publish yet. Until all partial tasks have stored the backup
-   * that a rebuilt owner has chosen, its successor might choose another one.
+   * that a rebuilt owner has chosen, its successor might choose another one. An owner that a repair
+   * has allowed to resume from an outdated checkpoint needs all reports to learn whether it has a
+   * horizon to restore.
    */
   boolean isRestoring() {
-    return isRestoring;
+    return isRestoring || (mayBeOutdated && backup == null);
+  }
+
+  /** Returns whether the last report of {@code candidate} says that it has stored the backup. */
+  boolean hasStoredBackup(int candidate) {
+    ExpiryReport report = reportsByCandidate.get(candidate);
+    return backup != null
+        && report != null
+        && report.backup() != null
+        && !backup.version().isAfter(report.durableVersion());
+  }
+
+  /**
+   * Returns whether a successor would notice the deletion of all this owner's objects. Until then
+   * it would start as a new task, so no horizon takes effect.
+   */
+  boolean areCheckpointsRecorded() {
+    return context.getPlacement().hasCheckpoints(context.getId());
   }
 
   @Nullable ExpiryBackup getBackup() {
@@ -104,7 +136,7 @@ final class ExpiryReplication {
    * to that time that may take effect.
    */
   long replicateHorizon(long nextHorizonMillis) {
-    if (backup == null) {
+    if (backup == null || !areCheckpointsRecorded()) {
       return Horizon.NO_TIME;
     }
     raiseBackup(nextHorizonMillis);
@@ -151,6 +183,7 @@ final class ExpiryReplication {
     if (backupMillis > appliedMillis && newest.orElseThrow().sinkCount() < sinkCount) {
       checkLossIsAccepted("an added sink may lack the windows that were about to expire");
     }
+    lossDetector.restoreState(new ByteReader(newest.orElseThrow().resultState()));
     long[] includedCounts = newest.orElseThrow().includedCounts();
     if (includedCounts.length == 0 || !expiredCount.hasIncludedCounts()) {
       checkLossIsAccepted("the number of events in its expired windows is unknown");
@@ -169,7 +202,8 @@ final class ExpiryReplication {
               sinkCount,
               expiredCount.hasIncludedCounts()
                   ? expiredCount.computeIncludedCounts(horizonMillis)
-                  : new long[0]);
+                  : new long[0],
+              lossDetector.createBackup(horizonMillis));
     }
   }
 

@@ -4,11 +4,11 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.EntryGroup;
+import dev.braid.core.channel.Marker;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
-import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
 import dev.braid.state.PageRead;
 import dev.braid.state.RowPage;
@@ -16,6 +16,8 @@ import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The values of an owner's keys: its own aggregate of each key, merged with the key's slots. */
@@ -27,6 +29,7 @@ final class OwnedRows implements PageServer.Rows {
 
   private final LazyTable table;
   private final Slots slots;
+  private final SnapshotBarrier snapshots;
   private final @Nullable WindowExpiry expiry;
   private final RowLayout viewLayout;
   private final int viewWidth;
@@ -38,10 +41,16 @@ final class OwnedRows implements PageServer.Rows {
   private final long[] hashes = new long[EntryGroup.CAPACITY];
 
   /** {@code expiry} is null unless the view has a retention. */
-  OwnedRows(LazyTable table, Slots slots, OwnedRowLayout layout, @Nullable WindowExpiry expiry) {
+  OwnedRows(
+      LazyTable table,
+      Slots slots,
+      SnapshotBarrier snapshots,
+      OwnedRowLayout layout,
+      @Nullable WindowExpiry expiry) {
     this.expiry = expiry;
     this.table = table;
     this.slots = slots;
+    this.snapshots = snapshots;
     this.viewWidth = layout.view().getWidth();
     this.rowBuffer = new long[layout.getWidth()];
     this.deltas = new EntryGroup(viewWidth, layout.getWidth(), layout.view().getBlobCount());
@@ -50,13 +59,11 @@ final class OwnedRows implements PageServer.Rows {
     this.blobBuffer = Blobs.createBlobs(layout.getBlobCount());
   }
 
-  /** Merges all remaining deltas of {@code entries}, and returns their number. */
-  int mergeDeltas(ByteReader entries, ChangeListener listener) {
-    return mergeDeltas(entries, expiry, listener);
-  }
-
-  private int mergeDeltas(
-      ByteReader entries, @Nullable WindowExpiry filter, ChangeListener listener) {
+  /**
+   * Merges all remaining deltas of {@code entries}, and returns their number. The markers among
+   * them go to {@code onMarker}.
+   */
+  int mergeDeltas(ByteReader entries, ChangeListener listener, Consumer<Marker> onMarker) {
     byte[] keys = entries.getArray();
     int totalCount = 0;
     while (entries.hasRemaining()) {
@@ -67,8 +74,12 @@ final class OwnedRows implements PageServer.Rows {
       }
       table.prefetchKeys(hashes, deltaCount);
       for (int index = 0; index < deltaCount; index++) {
-        if (filter == null
-            || filter.admitEvents(
+        if (Marker.isMarker(deltas.getValue(index))) {
+          onMarker.accept(
+              Marker.decodeEntry(keys, deltas.getKeyOffset(index), deltas.getValue(index)));
+          totalCount--;
+        } else if (expiry == null
+            || expiry.admitEvents(
                 keys,
                 deltas.getKeyOffset(index),
                 deltas.getKeyLength(index),
@@ -96,14 +107,16 @@ final class OwnedRows implements PageServer.Rows {
   }
 
   /**
-   * Returns the key's current value, or {@link ReadResult#UNAVAILABLE} while it is being loaded.
+   * Returns the key's current value, or {@link ReadResult#UNAVAILABLE} while it is being loaded or
+   * is withheld.
    */
   ReadResult readKey(byte[] key, long completeThroughMillis) {
     ReadResult refusal = expiry == null ? null : expiry.findRefusal(key);
     if (refusal != null) {
       return refusal;
     }
-    if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)) {
+    if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)
+        || snapshots.isWithheld(key, key.length)) {
       return ReadResult.UNAVAILABLE;
     }
     return completeRow(key, rowBuffer, blobBuffer, completeThroughMillis);
@@ -165,6 +178,9 @@ final class OwnedRows implements PageServer.Rows {
     if (expiry != null && expiry.checkWithheld(keyBuffer.getArray(), 0, keyBuffer.size())) {
       return false;
     }
+    if (snapshots.isWithheld(keyBuffer.getArray(), keyBuffer.size())) {
+      return false;
+    }
     table.readBlobs(row, blobBuffer);
     computeResult(rowBuffer, blobBuffer);
     EntryCodec.writeEntry(
@@ -178,6 +194,13 @@ final class OwnedRows implements PageServer.Rows {
           keyBuffer.size());
     }
     return true;
+  }
+
+  /** Returns the end of the row's window, in a view with a retention. */
+  long findEndMillis(int row) {
+    keyBuffer.clear();
+    table.copyKey(row, keyBuffer);
+    return Objects.requireNonNull(expiry).getEndMillis(keyBuffer.getArray(), keyBuffer.size());
   }
 
   /** Returns whether the row's value is known, and otherwise starts to load it. */
@@ -210,15 +233,13 @@ final class OwnedRows implements PageServer.Rows {
     table.mergeRow(key, offset, length, rowBuffer);
   }
 
+  /** Returns the index of {@code mark} in a row's words. */
+  int getMarkWord(int mark) {
+    return viewWidth + mark;
+  }
+
   /** Returns whether the row has the mark, or null while it is not loaded. */
   @Nullable Boolean checkMark(int row, int mark, long clearedValue) {
     return table.readRow(row, rowBuffer) ? rowBuffer[viewWidth + mark] != clearedValue : null;
-  }
-
-  /**
-   * Starts a scan for the keys that may have the mark in the checkpoints since {@code sinceNanos}.
-   */
-  KeyScan scanMarkedKeys(int mark, long sinceNanos) {
-    return table.scanKeys(viewWidth + mark, sinceNanos);
   }
 }

@@ -5,27 +5,33 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.ExpiryBackup;
+import dev.braid.core.channel.Marker;
 import dev.braid.core.channel.RowFrame;
+import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.InputAllowance;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.TaskStore;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An owner's edges from its partial tasks (R9). A row is compared with its stored slot, which may
  * have to be loaded first. Until all rows of a frame are applied, the frame counts as still on its
  * way: it is not confirmed, and neither its own progress nor that of later notices takes effect.
+ *
+ * <p>An edge is open only while it has {@link OutstandingMarkers}, or while the expiry of windows
+ * needs a report from that partial task (R13).
  */
 final class PartialInput implements RowReceiver.Listener {
   /** Rows are loaded and applied in groups of this size, between two looks at the memory budget. */
@@ -42,24 +48,35 @@ final class PartialInput implements RowReceiver.Listener {
   private final TaskStore store;
   private final InputAllowance allowance;
   private final RowLayout layout;
-  private final List<TaskId> candidates;
+  private final DeltaReceiver deltas;
   private final Slots slots;
+  private final OutstandingMarkers markers;
+  private final SnapshotBarrier snapshots;
+  private final CompleteThroughTimes completeThrough;
   private final @Nullable WindowExpiry expiry;
   private final OwnedRows.ChangeListener listener;
   private final RowReceiver receiver;
   private final @Nullable PendingFrame[] pendingFrames;
-  private final BitSet edgesAwaitingSnapshot = new BitSet();
-  private final long[] completeThroughMillis;
+  private final int[] candidatesByEdge;
+
+  /** For each edge, the epoch of the partial task that sent the last frame. */
+  private final int[] reportedEpochs;
+
+  /** For each open edge, when it closes, or {@link Clock#NEVER} while it is needed. */
+  private final long[] closeNanos;
 
   /** For each edge, the {@link ChangeLog} stamp up to which the slots include every change. */
   private final long[] coveredStamps;
 
   private ExpiryBackup.Version sentBackupVersion = ExpiryBackup.INITIAL.version();
+  private boolean hasCaughtUp;
 
   PartialInput(
       TaskContext context,
       TaskStore store,
+      DeltaReceiver deltas,
       Slots slots,
+      SnapshotBarrier snapshots,
       @Nullable WindowExpiry expiry,
       OwnedRows.ChangeListener listener,
       Optional<ByteReader> metadata) {
@@ -67,35 +84,62 @@ final class PartialInput implements RowReceiver.Listener {
     this.store = store;
     this.allowance = new InputAllowance(store::isFull);
     this.layout = context.getTopology().plan().views().get(context.getId().stage()).layout();
-    this.candidates = context.getRouter().listCandidates(context.getId());
+    List<TaskId> candidates = context.getRouter().listCandidates(context.getId());
+    this.deltas = deltas;
     this.slots = slots;
+    this.snapshots = snapshots;
     this.expiry = expiry;
     this.listener = listener;
     this.receiver = new RowReceiver(context, candidates, this);
     this.pendingFrames = new PendingFrame[candidates.size()];
-    this.completeThroughMillis = new long[candidates.size()];
+    this.candidatesByEdge = new int[candidates.size()];
+    Arrays.setAll(candidatesByEdge, edge -> candidates.indexOf(receiver.getSender(edge)));
+    this.reportedEpochs = new int[candidates.size()];
+    this.closeNanos = new long[candidates.size()];
     this.coveredStamps =
         ResidentRowMigration.selectLazyRowFields(store, metadata)
             .map(ByteReader::readSizedWords)
             .orElse(new long[candidates.size()]);
-    edgesAwaitingSnapshot.set(0, candidates.size());
+    this.markers = new OutstandingMarkers(context.getTopology(), context.getId());
+    this.completeThrough = new CompleteThroughTimes(context, deltas, markers);
+    if (Checkpointer.getMetadataVersion(store) >= StoredMarkers.FIRST_VERSION) {
+      metadata.map(StoredMarkers::readFrom).ifPresent(markers::restoreFrom);
+    } else {
+      markers.markEarlierInput(deltas.copyCursors(), context.getTopology());
+    }
+    markers.handleTopology(context.getTopology());
   }
 
   RowReceiver getReceiver() {
     return receiver;
   }
 
-  boolean hasAllSnapshots() {
-    return edgesAwaitingSnapshot.isEmpty();
+  boolean hasMarkers(int candidate) {
+    return markers.hasMarkers(candidate);
   }
 
-  /** Returns the time before which the slots include every split event, or 0 if it is unknown. */
-  long computeCompleteThroughMillis() {
-    return Arrays.stream(completeThroughMillis).reduce(Long.MAX_VALUE, Math::min);
+  /** Returns whether the deltas, and then the rows of all edges with markers, have been current. */
+  boolean hasCaughtUp() {
+    return hasCaughtUp;
+  }
+
+  CompleteThroughTimes getCompleteThroughTimes() {
+    return completeThrough;
+  }
+
+  void handleMarker(int partition, Marker marker) {
+    completeThrough.prepareForMarker(markers.findCandidate(partition, marker), marker.keyHash());
+    markers.addMarker(partition, marker);
+  }
+
+  void handlePlacement() {
+    markers.handleTopology(context.getTopology());
+    receiver.handlePlacement();
   }
 
   void captureMetadata(ByteWriter metadata) {
     metadata.writeSizedWords(coveredStamps);
+    markers.captureMarkers().writeTo(metadata);
   }
 
   @Override
@@ -139,8 +183,8 @@ final class PartialInput implements RowReceiver.Listener {
   }
 
   /** Returns the time of the next call. */
-  long step(long nowNanos) {
-    long deadline = receiver.step(nowNanos);
+  long applyPendingFrames(long nowNanos) {
+    long deadline = Clock.NEVER;
     for (int edge = 0; edge < pendingFrames.length; edge++) {
       deadline = Math.min(deadline, applyPendingFrame(edge, nowNanos));
     }
@@ -148,9 +192,67 @@ final class PartialInput implements RowReceiver.Listener {
   }
 
   /**
+   * Passes the progress of the deltas on to the {@link SnapshotBarrier} and {@link #hasCaughtUp}.
+   */
+  void updateBarrier() {
+    if (deltas.hasPassedBarrier()) {
+      snapshots.passHeads(markers);
+    }
+    if (!hasCaughtUp && deltas.hasCaughtUp()) {
+      hasCaughtUp =
+          IntStream.range(0, candidatesByEdge.length)
+              .noneMatch(edge -> receiver.isLagging(edge) && hasMarkers(candidatesByEdge[edge]));
+    }
+  }
+
+  /** Opens and closes edges, sends their statuses, and returns the time of the next call. */
+  long stepEdges(long nowNanos) {
+    if (!deltas.isStarted()) {
+      return Clock.NEVER;
+    }
+    long deadline = Clock.NEVER;
+    for (int edge = 0; edge < closeNanos.length; edge++) {
+      deadline = Math.min(deadline, updateEdge(edge, nowNanos));
+    }
+    sendChangedBackup();
+    return Math.min(deadline, receiver.step(nowNanos));
+  }
+
+  /**
+   * Returns when the edge is to close. It stays open for a status interval after its last use,
+   * because a key that is hot in one partition returns to each candidate every few blocks.
+   */
+  private long updateEdge(int edge, long nowNanos) {
+    if (isEdgeNeeded(edge)) {
+      closeNanos[edge] = Clock.NEVER;
+      receiver.openEdge(edge);
+      return Clock.NEVER;
+    }
+    closeNanos[edge] =
+        Math.min(closeNanos[edge], nowNanos + context.getSettings().statusIntervalNanos());
+    if (nowNanos < closeNanos[edge]) {
+      return closeNanos[edge];
+    }
+    receiver.closeEdge(edge);
+    return Clock.NEVER;
+  }
+
+  /** A new epoch of a partial task may have lost the owner's horizon and backup. */
+  private boolean isEdgeNeeded(int edge) {
+    int candidate = candidatesByEdge[edge];
+    return markers.hasMarkers(candidate)
+        || (expiry != null
+            && (expiry.needsReport(candidate) || reportedEpochs[edge] != getSenderEpoch(edge)));
+  }
+
+  private int getSenderEpoch(int edge) {
+    return context.getPlacement().getEpoch(receiver.getSender(edge));
+  }
+
+  /**
    * Sends a new backup at once, because the horizon waits until the partial tasks have stored it.
    */
-  void sendChangedBackup() {
+  private void sendChangedBackup() {
     ExpiryBackup backup = getExpiryBackup();
     if (backup != null && backup.version().isAfter(sentBackupVersion)) {
       sentBackupVersion = backup.version();
@@ -173,7 +275,7 @@ final class PartialInput implements RowReceiver.Listener {
     if (pending == null) {
       return Clock.NEVER;
     }
-    int candidate = candidates.indexOf(receiver.getSender(edge));
+    int candidate = candidatesByEdge[edge];
     for (int groupCount = 0; !pending.rows().isEmpty(); groupCount++) {
       if (groupCount == MAX_GROUPS_PER_STEP) {
         return nowNanos;
@@ -219,11 +321,14 @@ final class PartialInput implements RowReceiver.Listener {
       expiry.handleReport(candidate, Objects.requireNonNull(frame.expiry()));
     }
     if (frame.isSnapshotComplete()) {
-      edgesAwaitingSnapshot.clear(edge);
+      snapshots.recordSnapshot(candidate);
     }
-    if (frame.completeThroughMillis() > 0) {
-      completeThroughMillis[edge] = frame.completeThroughMillis();
+    if (frame.isSnapshotComplete() && frame.coveredCursors().length > 0) {
+      markers.removeCoveredMarkers(candidate, frame.coveredCursors());
+      completeThrough.forgetUnmarkedKeys(candidate);
     }
+    completeThrough.recordReport(candidate, frame.completeThroughMillis());
+    reportedEpochs[edge] = getSenderEpoch(edge);
     coveredStamps[edge] = Math.max(coveredStamps[edge], frame.coveredStamp());
     if (!frame.isNotice()) {
       receiver.confirmFrame(edge, frame);

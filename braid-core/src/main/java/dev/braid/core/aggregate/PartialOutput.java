@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +47,17 @@ final class PartialOutput implements UnconfirmedRows.Table {
   private final LazyTable table;
   private final PartialRowLayout layout;
   private final ChangeLog log;
+  private final Supplier<long[]> cursors;
+
+  /**
+   * By edge, when a frame may next carry the cursors, which are large in a job of many partitions.
+   */
+  private final long[] nextCursorsNanos;
+
   private final @Nullable PartialExpiry expiry;
   private final RowSender sender;
 
-  /** By edge. It is null until the owner subscribes, and its snapshot then finds all changes. */
+  /** By edge. It is null while the edge is closed, and the next snapshot finds all changes. */
   private final @Nullable UnqueuedRows[] unqueuedRows;
 
   private final ByteWriter keyBuffer = new ByteWriter();
@@ -62,12 +70,15 @@ final class PartialOutput implements UnconfirmedRows.Table {
       List<TaskId> owners,
       PartialRowLayout layout,
       ChangeLog log,
+      Supplier<long[]> cursors,
       @Nullable PartialExpiry expiry) {
     this.context = context;
     this.store = store;
     this.table = store.getLazyTable();
     this.layout = layout;
     this.log = log;
+    this.cursors = cursors;
+    this.nextCursorsNanos = new long[owners.size()];
     this.expiry = expiry;
     this.sender = new RowSender(context, owners, this);
     this.unqueuedRows = new UnqueuedRows[owners.size()];
@@ -86,15 +97,18 @@ final class PartialOutput implements UnconfirmedRows.Table {
 
   /** Queues a row that has just got {@code stamp}, or leaves it to a later scan. */
   void addChangedRow(int edge, int row, long stamp) {
+    UnqueuedRows unqueued = unqueuedRows[edge];
+    if (unqueued == null) {
+      return;
+    }
     UnconfirmedRows rows = sender.getRows();
     int maxRowCount =
         Math.min(
             context.getSettings().spillRowCount(),
             store.isOverBudget() ? MAX_QUEUED_ROW_COUNT_OVER_BUDGET : MAX_QUEUED_ROW_COUNT);
-    UnqueuedRows unqueued = unqueuedRows[edge];
     if (rows.isQueued(row) || rows.countRows(edge) < maxRowCount) {
       rows.addRow(edge, row);
-    } else if (unqueued != null) {
+    } else {
       unqueued.nextScanStamp = Math.min(unqueued.nextScanStamp, stamp - 1);
     }
   }
@@ -125,6 +139,21 @@ final class PartialOutput implements UnconfirmedRows.Table {
     snapshot.nextScanStamp = coveredStamp;
     snapshot.isSnapshot = true;
     unqueuedRows[edge] = snapshot;
+    scheduleCursors(edge);
+  }
+
+  @Override
+  public void handleClose(int edge) {
+    unqueuedRows[edge] = null;
+  }
+
+  @Override
+  public long[] pollCoveredCursors(int edge) {
+    if (context.getNanos() < nextCursorsNanos[edge]) {
+      return new long[0];
+    }
+    scheduleCursors(edge);
+    return cursors.get();
   }
 
   @Override
@@ -191,6 +220,10 @@ final class PartialOutput implements UnconfirmedRows.Table {
     return expiry == null ? null : expiry.createReport(edge, isDrained);
   }
 
+  private void scheduleCursors(int edge) {
+    nextCursorsNanos[edge] = context.getNanos() + context.getSettings().statusIntervalNanos() / 2;
+  }
+
   /** Returns false while the scan waits for a page. */
   private boolean queueRound(int edge, UnqueuedRows unqueued) {
     if (unqueued.scan == null) {
@@ -199,6 +232,7 @@ final class PartialOutput implements UnconfirmedRows.Table {
               table,
               layout,
               log,
+              sender.getReceiver(edge).index(),
               unqueued.nextScanStamp,
               key -> findEdge(key, 0, key.length) == edge && !isExpired(edge, key, key.length));
       unqueued.nextScanStamp = NO_STAMP;

@@ -42,6 +42,10 @@ public final class PartialTask implements Task, Checkpointer.Subject {
   private final Checkpointer checkpointer;
   private final long[] deltaBuffer;
   private long nextFlushNanos;
+  private long nextEpochCheckNanos;
+
+  /** The job's partition count at the last check of the owners' epochs. */
+  private int checkedPartitionCount;
 
   public PartialTask(TaskContext context, TaskStore store) {
     this.context = context;
@@ -56,7 +60,8 @@ public final class PartialTask implements Task, Checkpointer.Subject {
             context,
             store,
             metadata,
-            entries -> EntryCodec.readEntries(entries, layout.view(), this::applyDelta));
+            (partition, entries) ->
+                EntryCodec.readEntries(entries, layout.view(), this::applyDelta));
     this.expiry =
         view.findExpiringWindow()
             .map(
@@ -73,8 +78,10 @@ public final class PartialTask implements Task, Checkpointer.Subject {
         new ChangeLog(
             context.getEpoch(),
             context.getSettings(),
+            context.getRouter(),
             ResidentRowMigration.selectLazyRowFields(store, metadata));
-    this.output = new PartialOutput(context, store, ownerIds, layout, changes, expiry);
+    this.output =
+        new PartialOutput(context, store, ownerIds, layout, changes, deltas::copyCursors, expiry);
     this.owners = output.getSender();
     this.checkpointer = new Checkpointer(context, store, this);
     ResidentRowMigration.drainRows(store, layout.view(), 1, this::applyDelta);
@@ -90,7 +97,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
     switch (message.header().type()) {
       case DELTA_FRAME -> deltas.handleFrame(message);
       case REPLAY_REFUSAL -> deltas.handleRefusal(message);
-      case ROW_STATUS -> owners.handleStatus(message, isPublishing());
+      case ROW_STATUS -> handleOwnerStatus(message);
       default ->
           throw new FormatException(
               "a partial task got a message of type " + message.header().type());
@@ -120,6 +127,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
     if (!isPublishing()) {
       return deadline;
     }
+    maybeCloseSupersededEdges(nowNanos);
     if (isCurrent()) {
       owners.markCurrent();
     }
@@ -179,6 +187,26 @@ public final class PartialTask implements Task, Checkpointer.Subject {
     deltas.handleConfirmation();
     if (expiry != null) {
       expiry.handleConfirmation();
+    }
+  }
+
+  private void handleOwnerStatus(Message message) {
+    if (owners.handleStatus(message, isPublishing())) {
+      nextEpochCheckNanos = 0;
+    }
+  }
+
+  /**
+   * A superseded owner must get no event of a partition that was added after its successor's
+   * placement. A fence notice can start that successor with a barrier that lacks the partition
+   * (R7).
+   */
+  private void maybeCloseSupersededEdges(long nowNanos) {
+    int partitionCount = context.getTopology().countSources();
+    if (nowNanos >= nextEpochCheckNanos || partitionCount > checkedPartitionCount) {
+      nextEpochCheckNanos = nowNanos + context.getSettings().statusIntervalNanos();
+      checkedPartitionCount = partitionCount;
+      owners.closeSupersededEdges();
     }
   }
 

@@ -141,7 +141,7 @@ final class SinkFill {
     position = page.endHash();
     WindowExpiry expiry = ownedRows.getExpiry();
     for (byte[] key : ownedRows.completePage(page, 0).keys()) {
-      if (expiry != null && expiry.getEndMillis(key) <= omittedEndMillis) {
+      if (expiry != null && expiry.getEndMillis(key, key.length) <= omittedEndMillis) {
         continue;
       }
       int row = table.acquireRow(key, 0, key.length);

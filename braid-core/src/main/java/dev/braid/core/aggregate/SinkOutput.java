@@ -6,6 +6,7 @@ import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
+import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
@@ -56,10 +57,17 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private final RowSender sender;
   private final UnconfirmedRows rows;
   private final SpilledRows spilledRows;
+  private final SettledRanges[] settledRanges;
   private final SinkProgress progress;
   private final @Nullable SinkFill fill;
   private final PoolAccount memory;
   private final long stallTimeoutNanos;
+  private final @Nullable WindowExpiry expiry;
+
+  /**
+   * For each edge, the earliest window end of the rows that were sent since the last confirmation.
+   */
+  private final long[] firstSentEndMillis;
 
   /** The edges whose changed rows are spilled, and the ones that can take spilled rows back. */
   private final BitSet spillingEdges = new BitSet();
@@ -73,6 +81,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private int spillRowCount = MIN_ROW_LIMIT;
 
   private long nextLocalWriteNanos;
+  private boolean hasWithheldKeys;
 
   /**
    * Restores the unconfirmed keys from {@code checkpoint}, or starts at the result topic's start
@@ -99,6 +108,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
         new RowSender(context, context.getRouter().listSinkTasks(sink, context.getId()), this);
     this.rows = sender.getRows();
     this.memory = context.openMemoryAccount(MemoryArea.SINKS);
+    this.expiry = ownedRows.getExpiry();
+    this.firstSentEndMillis = new long[expiry == null ? 0 : sender.getEdgeCount()];
+    Arrays.fill(firstSentEndMillis, Long.MAX_VALUE);
     sender.setMaxFrameBytes(computeMaxFrameBytes());
     this.progress = new SinkProgress(context, sink, sender);
     this.spilledRows =
@@ -110,6 +122,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
         2
             * (context.getSettings().statusIntervalNanos()
                 + TimeUnit.MILLISECONDS.toNanos(commitIntervalMillis));
+    this.settledRanges = new SettledRanges[sender.getEdgeCount()];
+    Arrays.setAll(settledRanges, edge -> new SettledRanges(OffsetRanges.NONE));
     ResultTopic topic = context.getTopology().results().get(sink);
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
       if (metadata.isPresent()) {
@@ -123,8 +137,14 @@ final class SinkOutput implements UnconfirmedRows.Table {
       }
     }
     this.fill = isAddedLater ? new SinkFill(store, ownedRows, this::addChangedRow, metadata) : null;
-    if (fill != null && fill.isRepeating()) {
-      spilledRows.holdSpills();
+    updateSpillHold();
+  }
+
+  /** Declares whether the owner publishes while some keys still wait for a snapshot (R7). */
+  void setHasWithheldKeys(boolean hasWithheldKeys) {
+    if (hasWithheldKeys != this.hasWithheldKeys) {
+      this.hasWithheldKeys = hasWithheldKeys;
+      updateSpillHold();
     }
   }
 
@@ -245,7 +265,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
   void captureMetadata(ByteWriter metadata) {
     ByteWriter key = new ByteWriter();
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
-      spilledRows.describeEdge(edge).writeTo(metadata);
+      spilledRows
+          .describeEdge(edge, settledRanges[edge].captureRanges(rows.computeScanOffsets(edge)))
+          .writeTo(metadata);
       metadata.writeVarLong(rows.countRows(edge));
       rows.visitRows(
           edge,
@@ -262,6 +284,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   void handleConfirmation() {
+    Arrays.stream(settledRanges).forEach(SettledRanges::confirmCapture);
     spilledRows.handleStoredMarks();
     if (fill != null) {
       fill.handleConfirmation();
@@ -270,12 +293,58 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   @Override
   public boolean writeRow(int edge, int row, ByteWriter entries) {
-    return ownedRows.takeRow(row, mark, spilledRows.getClearedMark(edge), entries);
+    int previousSize = entries.size();
+    boolean isTaken = ownedRows.takeRow(row, mark, spilledRows.getClearedMark(edge), entries);
+    if (expiry != null && entries.size() > previousSize) {
+      firstSentEndMillis[edge] = Math.min(firstSentEndMillis[edge], ownedRows.findEndMillis(row));
+    }
+    return isTaken;
   }
 
   @Override
-  public void handleLostRows(int edge, long[] endOffsets) {
-    spilledRows.spillAllRows(edge, JobOffsets.getGeneration(endOffsets[0]));
+  public void handleConfirmedFrame(int edge) {
+    if (expiry != null && firstSentEndMillis[edge] != Long.MAX_VALUE) {
+      recordConfirmedWindows(expiry, edge, firstSentEndMillis[edge]);
+      firstSentEndMillis[edge] = Long.MAX_VALUE;
+    }
+  }
+
+  /** After a loss or a rebuild no current row counts as written, but the expired ones still do. */
+  @Override
+  public ResultPosition getRequiredPosition(int edge) {
+    ResultPosition position = rows.getConfirmedPosition(edge);
+    return position.isNone() && expiry != null
+        ? expiry.getLossDetector().computePosition(sender.getReceiver(edge))
+        : position;
+  }
+
+  @Override
+  public void handleLostRows(int edge, ResultPosition retainedPosition) {
+    if (expiry != null) {
+      expiry.handleLostRows(sender.getReceiver(edge), retainedPosition);
+    }
+    spilledRows.spillAllRows(edge, JobOffsets.getGeneration(retainedPosition.offsets()[0]));
+    settledRanges[edge] = new SettledRanges(OffsetRanges.NONE);
+  }
+
+  @Override
+  public void handleSettledRange(int edge, long[] subscriptionOffsets, long[] confirmedOffsets) {
+    settledRanges[edge].extendRange(subscriptionOffsets, confirmedOffsets);
+  }
+
+  @Override
+  public OffsetRanges takeCheckpointRanges(int edge) {
+    return settledRanges[edge].takeCheckpointRanges();
+  }
+
+  @Override
+  public OffsetRanges listSettledRanges(int edge) {
+    return settledRanges[edge].retainRangesFrom(rows.computeScanOffsets(edge));
+  }
+
+  @Override
+  public boolean hasSpilledRows(int edge) {
+    return spilledRows.hasMarks(edge);
   }
 
   @Override
@@ -291,6 +360,18 @@ final class SinkOutput implements UnconfirmedRows.Table {
   @Override
   public void prefetchRows(int[] rowNumbers, int from, int to) {
     table.prefetchRows(rowNumbers, from, to);
+  }
+
+  /**
+   * A fill and a partial task's snapshot can both queue rows that an earlier epoch has written. The
+   * sink must compare those with its topic, so the edges' own snapshots cannot end before (R10).
+   */
+  private void updateSpillHold() {
+    if (hasWithheldKeys || (fill != null && fill.isRepeating())) {
+      spilledRows.holdSpills();
+    } else {
+      spilledRows.releaseSpills();
+    }
   }
 
   /** Lets spilled rows reach the sink while the object store delays their checkpoint. */
@@ -347,9 +428,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     }
     boolean hasQueuedPage = running.queuePage(readyNanos, maxRoundRows);
     sender.setFilling(!running.isFinished());
-    if (!running.isRepeating()) {
-      spilledRows.releaseSpills();
-    }
+    updateSpillHold();
     if (hasQueuedPage) {
       return nowNanos;
     }
@@ -371,9 +450,22 @@ final class SinkOutput implements UnconfirmedRows.Table {
     return sender.findEdge(new TaskId(TaskKind.SINK, sink, sinkIndex));
   }
 
+  private void recordConfirmedWindows(WindowExpiry windows, int edge, long firstEndMillis) {
+    windows
+        .getLossDetector()
+        .recordConfirmation(
+            sender.getReceiver(edge), firstEndMillis, rows.getConfirmedPosition(edge));
+  }
+
   private void restoreEdge(int edge, ByteReader metadata) {
-    spilledRows.restoreEdge(
-        edge, StoredSinkEdge.readFrom(metadata, Checkpointer.getMetadataVersion(store)));
+    StoredSinkEdge stored =
+        StoredSinkEdge.readFrom(metadata, Checkpointer.getMetadataVersion(store));
+    spilledRows.restoreEdge(edge, stored);
+    settledRanges[edge] = new SettledRanges(stored.settledRanges());
+    if (expiry != null && !ExpiryReplication.hasBackupFields(store)) {
+      // An earlier release has not stored where it wrote each window.
+      recordConfirmedWindows(expiry, edge, Horizon.NO_TIME);
+    }
     for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
       int keyLength = metadata.readVarInt();
       rows.addRow(

@@ -1,15 +1,17 @@
 package dev.braid.core.aggregate;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
 import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
+import dev.braid.state.RowPage;
 import dev.braid.state.TaskStore;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
+import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>While an edge spills, a changed row gets a mark in the table in place of a queue entry, and
  * can be evicted like any other. Sending a row clears its mark. Once a checkpoint holds marks and
  * the sink takes rows, a scan of the store finds the marked rows and queues a bounded number for
- * each frame.
+ * each frame. The scan goes in the order of the keys' hashes, and continues at its position after a
+ * stall of the sink or a restart of the owner.
  *
  * <p>The value of a cleared mark depends on the edge's mark generation. So raising the generation
  * marks all rows at once, without changing any.
@@ -70,7 +73,7 @@ final class SpilledRows {
     ADVANCED
   }
 
-  private record Candidate(int edge, int row, int weight) {}
+  private record Candidate(int edge, int row, int weight, long hash) {}
 
   /**
    * A checkpoint that holds marks of an edge.
@@ -88,6 +91,12 @@ final class SpilledRows {
     @Nullable MarkCheckpoint captured;
     @Nullable MarkCheckpoint stored;
     @Nullable MarkCheckpoint scanned;
+
+    /** Every row below this hash that has a mark in {@link #scanned} was queued. */
+    long scanPosition = RowPage.START;
+
+    /** Whether the running scan queues this edge's rows. */
+    boolean isScanning;
 
     /** No checkpoint before this time has a mark that is still set. */
     long firstMarkNanos;
@@ -141,14 +150,17 @@ final class SpilledRows {
     }
   }
 
-  StoredSinkEdge describeEdge(int edge) {
+  StoredSinkEdge describeEdge(int edge, OffsetRanges settledRanges) {
     EdgeSpill spill = spills[edge];
     return new StoredSinkEdge(
         rows.computeScanOffsets(edge),
         rows.getSpilledEdges().get(edge),
         spill.includesAllRows,
         spill.markGeneration,
-        rows.getConfirmedPosition(edge));
+        rows.getConfirmedPosition(edge),
+        settledRanges,
+        spill.scanPosition,
+        spill.scanned == null ? new long[0] : spill.scanned.laterScanOffsets());
   }
 
   void restoreEdge(int edge, StoredSinkEdge stored) {
@@ -159,6 +171,11 @@ final class SpilledRows {
     if (stored.hasSpilledRows()) {
       rows.beginSpill(edge);
       spill.stored = new MarkCheckpoint(0, stored.scanOffsets());
+    }
+    if (stored.scanPosition() != RowPage.START) {
+      spill.scanPosition = stored.scanPosition();
+      spill.scanned = new MarkCheckpoint(0, stored.laterScanOffsets());
+      spill.stored = spill.scanned;
     }
   }
 
@@ -178,6 +195,10 @@ final class SpilledRows {
       isHeld = false;
       endSpills();
     }
+  }
+
+  boolean hasMarks(int edge) {
+    return spills[edge].hasMarks();
   }
 
   long getClearedMark(int edge) {
@@ -246,20 +267,20 @@ final class SpilledRows {
       return Progress.IDLE;
     }
     if (scan == null) {
-      if (readyEdges.stream().noneMatch(edge -> spills[edge].stored != null)) {
+      if (readyEdges.stream()
+          .noneMatch(edge -> spills[edge].stored != null || spills[edge].scanned != null)) {
         return Progress.IDLE;
       }
-      scan = startScan();
+      scan = startScan(readyEdges);
     }
     for (int edge = 0; edge < spills.length; edge++) {
-      EdgeSpill spill = spills[edge];
-      if (spill.scanned != null && !readyEdges.get(edge)) {
-        spill.stored = Objects.requireNonNullElse(spill.stored, spill.scanned);
-        spill.scanned = null;
-      }
+      spills[edge].isScanning &= readyEdges.get(edge);
     }
     boolean hasAdvanced = addCandidates(scan, maxRoundRows);
     resolveCandidates();
+    long position = candidates.isEmpty() ? scan.getPosition() : candidates.getFirst().hash();
+    streamScannedEdges()
+        .forEach(edge -> spills[edge].scanPosition = Math.max(spills[edge].scanPosition, position));
     if (candidates.isEmpty() && (streamScannedEdges().findAny().isEmpty() || scan.isFinished())) {
       scan.close();
       scan = null;
@@ -268,16 +289,25 @@ final class SpilledRows {
     return hasAdvanced ? Progress.ADVANCED : Progress.WAITING;
   }
 
-  private KeyScan startScan() {
-    for (EdgeSpill spill : spills) {
-      spill.scanned = spill.stored;
-      spill.stored = null;
+  private KeyScan startScan(BitSet readyEdges) {
+    for (int edge : readyEdges.stream().toArray()) {
+      EdgeSpill spill = spills[edge];
+      if (spill.scanned == null) {
+        spill.scanned = spill.stored;
+        spill.stored = null;
+      }
+      spill.isScanning = spill.scanned != null;
     }
-    if (streamScannedEdges().anyMatch(edge -> spills[edge].includesAllRows)) {
-      return table.scanAllKeys();
+    List<EdgeSpill> scanning = streamScannedEdges().mapToObj(edge -> spills[edge]).toList();
+    long fromHash = scanning.stream().mapToLong(spill -> spill.scanPosition).min().orElseThrow();
+    if (scanning.stream().anyMatch(spill -> spill.includesAllRows)) {
+      return table.scanKeys(words -> true, Long.MIN_VALUE, fromHash);
     }
-    return ownedRows.scanMarkedKeys(
-        mark, streamScannedEdges().mapToLong(edge -> spills[edge].firstMarkNanos).min().orElse(0));
+    int word = ownedRows.getMarkWord(mark);
+    return table.scanKeys(
+        words -> words[word] % MARK_RANGE != 0,
+        scanning.stream().mapToLong(spill -> spill.firstMarkNanos).min().orElseThrow(),
+        fromHash);
   }
 
   /**
@@ -288,9 +318,12 @@ final class SpilledRows {
   private void finishScan() {
     for (int edge = 0; edge < spills.length; edge++) {
       EdgeSpill spill = spills[edge];
-      if (spill.scanned != null) {
-        rows.advanceSpill(edge, spill.scanned.laterScanOffsets());
-        spill.firstMarkNanos = spill.scanned.capturedNanos();
+      MarkCheckpoint finished = spill.isScanning ? spill.scanned : null;
+      if (finished != null) {
+        rows.advanceSpill(edge, finished.laterScanOffsets());
+        spill.firstMarkNanos = finished.capturedNanos();
+        spill.scanPosition = RowPage.START;
+        spill.isScanning = false;
         spill.includesAllRows = false;
         spill.scanned = null;
       }
@@ -307,7 +340,7 @@ final class SpilledRows {
   }
 
   private IntStream streamScannedEdges() {
-    return IntStream.range(0, spills.length).filter(edge -> spills[edge].scanned != null);
+    return IntStream.range(0, spills.length).filter(edge -> spills[edge].isScanning);
   }
 
   /** Returns whether the scan had a key. */
@@ -328,10 +361,11 @@ final class SpilledRows {
         roundRowCount += computeKeyWeight(key.length)) {
       rowCountWhileFull += isFull ? computeKeyWeight(key.length) : 0;
       int edge = edgeFinder.applyAsInt(key);
-      if (edge >= 0 && spills[edge].scanned != null) {
-        int row = table.acquireRow(key, 0, key.length);
+      if (edge >= 0 && spills[edge].isScanning) {
+        int row = running.acquireRow();
         table.pinRow(row);
-        candidates.add(new Candidate(edge, row, computeKeyWeight(key.length)));
+        candidates.add(
+            new Candidate(edge, row, computeKeyWeight(key.length), running.getPosition()));
       }
     }
     return roundRowCount > previousRowCount;

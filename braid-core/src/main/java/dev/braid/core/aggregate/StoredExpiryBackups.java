@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * last two confirmed checkpoints of this epoch hold it, since a restore may fall back by one.
  */
 final class StoredExpiryBackups {
-  /** By edge. An element is null if it was lost in a rebuild, or an earlier release stored none. */
+  /** By edge. An element is null if it may have been lost, or an earlier release stored none. */
   private final @Nullable ExpiryBackup[] backups;
 
   private final BitSet urgentEdges = new BitSet();
@@ -30,7 +30,8 @@ final class StoredExpiryBackups {
   StoredExpiryBackups(
       TaskContext context, TaskStore store, int edgeCount, Optional<ByteReader> metadata) {
     backups = new ExpiryBackup[edgeCount];
-    if (metadata.isEmpty() && context.getTopology().repairs().countRebuilds(context.getId()) == 0) {
+    // A later epoch cannot tell whether its predecessors wrote no checkpoint or all were deleted.
+    if (metadata.isEmpty() && context.isFirstEpoch()) {
       Arrays.fill(backups, ExpiryBackup.INITIAL);
     }
     Optional<ByteReader> fields = ExpiryReplication.selectBackupFields(store, metadata);

@@ -2,8 +2,10 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobOffsets;
+import dev.braid.state.RowPage;
 
 /**
  * What an owner's checkpoint holds for its edge to one sink task, before the unconfirmed keys.
@@ -12,14 +14,21 @@ import dev.braid.core.job.JobOffsets;
  * @param spillIncludesAllRows whether rows without a stored mark may be unconfirmed too
  * @param markGeneration determines the value of a cleared mark (see {@link SpilledRows})
  * @param confirmedPosition the prefix of the result partitions that holds every confirmed row
+ * @param settledRanges see {@link SettledRanges}
+ * @param scanPosition the hash at which the running scan for spilled rows continues, or {@link
+ *     RowPage#START} if there is none
+ * @param laterScanOffsets the scan offsets of the rows that remain spilled after that scan
  */
 record StoredSinkEdge(
     long[] scanOffsets,
     boolean hasSpilledRows,
     boolean spillIncludesAllRows,
     long markGeneration,
-    ResultPosition confirmedPosition) {
-  /** The first metadata version with the last three components. */
+    ResultPosition confirmedPosition,
+    OffsetRanges settledRanges,
+    long scanPosition,
+    long[] laterScanOffsets) {
+  /** The first metadata version with more than the first two components. */
   private static final int POSITION_VERSION = 3;
 
   static StoredSinkEdge readFrom(ByteReader metadata, int metadataVersion) {
@@ -31,14 +40,20 @@ record StoredSinkEdge(
           hasSpilledRows,
           false,
           JobOffsets.getGeneration(scanOffsets[0]),
-          ResultPosition.ofOffsets(scanOffsets));
+          ResultPosition.ofOffsets(scanOffsets),
+          OffsetRanges.NONE,
+          RowPage.START,
+          scanOffsets);
     }
     return new StoredSinkEdge(
         scanOffsets,
         hasSpilledRows,
         metadata.readBoolean(),
         metadata.readVarLong(),
-        ResultPosition.readFrom(metadata));
+        ResultPosition.readFrom(metadata),
+        OffsetRanges.readFrom(metadata),
+        metadata.readLong(),
+        metadata.readSizedWords());
   }
 
   void writeTo(ByteWriter metadata) {
@@ -47,5 +62,8 @@ record StoredSinkEdge(
     metadata.writeBoolean(spillIncludesAllRows);
     metadata.writeVarLong(markGeneration);
     confirmedPosition.writeTo(metadata);
+    settledRanges.writeTo(metadata);
+    metadata.writeLong(scanPosition);
+    metadata.writeSizedWords(laterScanOffsets);
   }
 }

@@ -4,6 +4,8 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.ExpiryReport;
+import dev.braid.core.connector.ResultPosition;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.WindowPlan;
@@ -15,6 +17,8 @@ import dev.braid.state.Horizon;
 import dev.braid.state.KeyTime;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  *       successor publishes none of these windows until its own checkpoints are durable, since a
  *       late PUT of this epoch may have sealed them with fewer events.
  *   <li><em>Sealed</em>, once the announcement is durable: further events count as expired.
- *   <li>The <em>horizon</em>, once the seal is durable and the sinks have confirmed the last rows:
- *       reads answer expired, and the owner and its partial tasks discard the rows.
+ *   <li>The <em>horizon</em>, once the seal and the sinks' confirmation of the last rows are
+ *       durable: reads answer expired, and the owner and its partial tasks discard the rows.
  * </ol>
  *
  * <p>The horizon stops once the view has a sink that this epoch does not feed, so the next epoch
@@ -50,7 +54,11 @@ final class WindowExpiry {
 
   /** What the expiry needs to know of its task. */
   interface Owner {
-    boolean isPublishing();
+    /** Returns whether the task has passed its barrier for every key, split keys included. */
+    boolean isPublishingAllKeys();
+
+    /** Returns whether the slots may lack events that {@code candidate} has got. */
+    boolean hasMarkers(int candidate);
 
     /** Returns the progress of the delta edges, or {@link Horizon#NO_TIME}. */
     long getInputProgressMillis();
@@ -62,7 +70,7 @@ final class WindowExpiry {
     long findFirstUnconfirmedTime(KeyTime keyTime);
   }
 
-  private record Capture(long announcedMillis, long sealedMillis) {}
+  private record Capture(long announcedMillis, long sealedMillis, long writtenMillis) {}
 
   private final TaskContext context;
   private final TaskStore store;
@@ -70,8 +78,13 @@ final class WindowExpiry {
   private final WindowPlan window;
   private final KeyTime windowEnd;
   private final ExpiredEventCount expiredCount;
+  private final ResultLossDetector lossDetector;
   private final ExpiryReplication replication;
   private final long[] partialProgressMillis;
+
+  /** The candidates that have reported their discarded events for the current horizon. */
+  private final BitSet countedCandidates = new BitSet();
+
   private final long restoredSealedMillis;
 
   /** No earlier epoch has had a higher horizon. */
@@ -83,6 +96,9 @@ final class WindowExpiry {
   private long horizonMillis;
   private long storeHorizonMillis = Horizon.NO_TIME;
 
+  /** The windows that end by this time are sealed, and the sinks have confirmed their last rows. */
+  private long writtenMillis = Horizon.NO_TIME;
+
   /** The restored announcement, until this epoch's checkpoints are durable. */
   private long withheldMillis;
 
@@ -91,6 +107,7 @@ final class WindowExpiry {
   private @Nullable Capture unconfirmed;
   private @Nullable Capture confirmed;
   private Capture durable;
+  private boolean hasDurableCheckpoints;
   private long nextAttemptNanos;
 
   /** When the durable seal last rose, or had no window to pass. */
@@ -113,7 +130,9 @@ final class WindowExpiry {
     sealedMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
     horizonMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
     expiredCount = new ExpiredEventCount(store, slots, window, fanOut, metadata);
-    replication = new ExpiryReplication(context, store, expiredCount, metadata);
+    lossDetector = new ResultLossDetector(context);
+    ExpiryReplication.selectBackupFields(store, metadata).ifPresent(lossDetector::restoreState);
+    replication = new ExpiryReplication(context, store, expiredCount, lossDetector, metadata);
     restoredSealedMillis = sealedMillis;
     restoredMaxHorizonMillis =
         metadata
@@ -121,7 +140,7 @@ final class WindowExpiry {
             .map(ByteReader::readSignedVarLong)
             .orElse(sealedMillis);
     withheldMillis = announcedMillis;
-    durable = new Capture(horizonMillis, horizonMillis);
+    durable = new Capture(horizonMillis, horizonMillis, horizonMillis);
     partialProgressMillis = new long[fanOut];
     Arrays.fill(partialProgressMillis, Horizon.NO_TIME);
     maxLagMillis =
@@ -178,8 +197,12 @@ final class WindowExpiry {
     return horizonMillis < restoredMaxHorizonMillis;
   }
 
-  long getEndMillis(byte[] key) {
-    return windowEnd.getTime(key, 0, key.length);
+  boolean needsCheckpointRecord() {
+    return hasDurableCheckpoints && !replication.areCheckpointsRecorded();
+  }
+
+  long getEndMillis(byte[] key, int length) {
+    return windowEnd.getTime(key, 0, length);
   }
 
   /** Returns the answer to a read of {@code key}, or null if that is the key's row. */
@@ -209,6 +232,17 @@ final class WindowExpiry {
     return replication;
   }
 
+  ResultLossDetector getLossDetector() {
+    return lossDetector;
+  }
+
+  /** Learns that the partitions of {@code sinkTask} have lost the rows after {@code retained}. */
+  void handleLostRows(TaskId sinkTask, ResultPosition retained) {
+    writtenMillis = Horizon.NO_TIME;
+    // The partial tasks may report a predecessor's horizon before the rows are written again.
+    lossDetector.handleTruncation(sinkTask, retained, getMaxHorizonMillis());
+  }
+
   /** Takes a partial task's report. The rows of its frame must be applied before the next step. */
   void handleReport(int candidate, ExpiryReport report) {
     long previousDurableMillis =
@@ -220,15 +254,23 @@ final class WindowExpiry {
     if (report.progressMillis() != Horizon.NO_TIME) {
       partialProgressMillis[candidate] = report.progressMillis();
     }
-    if (report.horizonMillis() == horizonMillis && horizonMillis >= restoredSealedMillis) {
+    countedCandidates.set(
+        candidate,
+        report.horizonMillis() == horizonMillis && horizonMillis >= restoredSealedMillis);
+    if (countedCandidates.get(candidate)) {
       expiredCount.recordPartialCount(candidate, report.discardedEventCount());
     }
+  }
+
+  /** Returns whether {@code candidate} has yet to report that it has the horizon and the backup. */
+  boolean needsReport(int candidate) {
+    return !countedCandidates.get(candidate) || !replication.hasStoredBackup(candidate);
   }
 
   /** Seals and expires the windows that are due. Returns the time of the next call. */
   long step(long nowNanos) {
     // Before the barrier, a row may lack events that a predecessor has published.
-    if (owner.isPublishing()) {
+    if (owner.isPublishingAllKeys()) {
       sealedMillis = Math.max(sealedMillis, durable.announcedMillis());
       expiredCount.finishReplay();
     }
@@ -239,8 +281,10 @@ final class WindowExpiry {
       nextAttemptNanos = nowNanos + context.getSettings().progressIntervalNanos();
       long limitMillis =
           Math.min(durable.sealedMillis(), owner.findFirstUnconfirmedTime(windowEnd) - 1);
+      writtenMillis = Math.max(writtenMillis, window.findLatestStart(limitMillis));
       if (!owner.lacksSinkOutput()) {
-        raiseHorizon(replication.replicateHorizon(window.findLatestStart(limitMillis)));
+        long replicatedMillis = replication.replicateHorizon(window.findLatestStart(limitMillis));
+        raiseHorizon(Math.min(replicatedMillis, computeDurableWrittenMillis()));
       }
     }
     // A manifest that is being written must reference every row above the horizon in its metadata.
@@ -256,6 +300,10 @@ final class WindowExpiry {
     }
     if (hasWithheldWindows()) {
       return isWithheldRowNeeded ? Checkpointer.Urgency.IMMEDIATE : Checkpointer.Urgency.BY_VOLUME;
+    }
+    if (Math.max(horizonMillis, computeDurableWrittenMillis())
+        < Math.min(writtenMillis, durable.sealedMillis())) {
+      return isBackupUrgent() ? Checkpointer.Urgency.IMMEDIATE : Checkpointer.Urgency.BY_VOLUME;
     }
     long boundMillis = computeBoundMillis();
     boolean isAdvancing = isAdvancing(boundMillis);
@@ -274,15 +322,19 @@ final class WindowExpiry {
 
   void captureMetadata(ByteWriter metadata) {
     announcedMillis = chooseAnnouncement(computeBoundMillis());
-    unconfirmed = new Capture(announcedMillis, sealedMillis);
+    if (writtenMillis < sealedMillis) {
+      long limitMillis = Math.min(sealedMillis, owner.findFirstUnconfirmedTime(windowEnd) - 1);
+      writtenMillis = Math.max(writtenMillis, window.findLatestStart(limitMillis));
+    }
+    unconfirmed = new Capture(announcedMillis, sealedMillis, writtenMillis);
     metadata.writeSignedVarLong(announcedMillis);
     metadata.writeSignedVarLong(sealedMillis);
     metadata.writeSignedVarLong(horizonMillis);
     expiredCount.captureMetadata(metadata);
+    lossDetector.captureMetadata(metadata);
     replication.captureMetadata(metadata);
     // With a horizon that has stopped, the successor can serve sealed windows during its fill.
-    metadata.writeSignedVarLong(
-        owner.lacksSinkOutput() ? Math.max(horizonMillis, restoredMaxHorizonMillis) : sealedMillis);
+    metadata.writeSignedVarLong(owner.lacksSinkOutput() ? getMaxHorizonMillis() : sealedMillis);
   }
 
   void handleConfirmation() {
@@ -293,6 +345,7 @@ final class WindowExpiry {
         lastAdvanceNanos = context.getNanos();
       }
       durable = confirmed;
+      hasDurableCheckpoints = true;
       withheldMillis = Horizon.NO_TIME;
     }
     confirmed = unconfirmed;
@@ -300,7 +353,7 @@ final class WindowExpiry {
   }
 
   void collectStatistics(TaskStatistics statistics) {
-    if (!owner.isPublishing() || !isSettled()) {
+    if (!owner.isPublishingAllKeys() || !isSettled()) {
       return;
     }
     if (horizonMillis != Horizon.NO_TIME) {
@@ -319,16 +372,35 @@ final class WindowExpiry {
     return store.getPendingBytes() == 0;
   }
 
+  /**
+   * Returns the lowest {@link #writtenMillis} that a successor may restore. A successor adopts this
+   * epoch's horizon from the partial tasks, and must know where the rows up to it were written.
+   */
+  private long computeDurableWrittenMillis() {
+    return Math.min(
+        durable.writtenMillis(),
+        Math.min(
+            Objects.requireNonNullElse(confirmed, durable).writtenMillis(),
+            Objects.requireNonNullElse(unconfirmed, durable).writtenMillis()));
+  }
+
+  /** Returns the highest horizon that this epoch or an earlier one can have had. */
+  private long getMaxHorizonMillis() {
+    return Math.max(horizonMillis, restoredMaxHorizonMillis);
+  }
+
   private boolean isAdvancing(long boundMillis) {
-    return owner.isPublishing() && chooseAnnouncement(boundMillis) > durable.sealedMillis();
+    return owner.isPublishingAllKeys() && chooseAnnouncement(boundMillis) > durable.sealedMillis();
   }
 
   /** Returns the time that the horizon must not pass. */
   private long computeBoundMillis() {
     long progressMillis =
         Math.min(owner.getInputProgressMillis(), context.getServices().clock().getWallMillis());
-    for (long partialMillis : partialProgressMillis) {
-      progressMillis = Math.min(progressMillis, partialMillis);
+    for (int candidate = 0; candidate < partialProgressMillis.length; candidate++) {
+      if (owner.hasMarkers(candidate)) {
+        progressMillis = Math.min(progressMillis, partialProgressMillis[candidate]);
+      }
     }
     return progressMillis - window.retentionMillis();
   }
@@ -344,6 +416,7 @@ final class WindowExpiry {
   private void raiseHorizon(long millis) {
     if (millis > horizonMillis) {
       horizonMillis = millis;
+      countedCandidates.clear();
       sealedMillis = Math.max(sealedMillis, millis);
       announcedMillis = Math.max(announcedMillis, millis);
       expiredCount.expireWindows(new Horizon(windowEnd, millis));

@@ -11,9 +11,15 @@ import dev.braid.base.bytes.ByteWriter;
  * @param creditBytes the source may start a frame while it has sent fewer delta bytes on the
  *     subscription; both counts wrap around, so only their difference has a meaning
  * @param retainedCursor no later epoch of the receiver will ask for an earlier offset (R3, R11)
+ * @param isRecovering whether the receiver has yet to reach a head of this partition (R7)
  */
 public record DeltaStatus(
-    Subscription subscription, long cursor, int leaderEpoch, int creditBytes, long retainedCursor)
+    Subscription subscription,
+    long cursor,
+    int leaderEpoch,
+    int creditBytes,
+    long retainedCursor,
+    boolean isRecovering)
     implements Payload {
   public static DeltaStatus readFrom(ByteReader reader) {
     return new DeltaStatus(
@@ -21,7 +27,8 @@ public record DeltaStatus(
         reader.readVarLong(),
         (int) reader.readSignedVarLong(),
         (int) reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.readBoolean());
   }
 
   @Override
@@ -31,5 +38,6 @@ public record DeltaStatus(
     writer.writeSignedVarLong(leaderEpoch);
     writer.writeVarLong(Integer.toUnsignedLong(creditBytes));
     writer.writeVarLong(retainedCursor);
+    writer.writeBoolean(isRecovering);
   }
 }

@@ -12,11 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param sinkCount the number of the view's sinks that have the last rows up to the horizon
  * @param includedCounts the number of events in the last rows of all windows up to the horizon, by
  *     candidate and then for the owner's own deltas. It is empty if the owner does not know them.
+ * @param resultState where the result topics have those last rows, and the losses of them that are
+ *     not accepted yet. Only the owner decodes it.
  */
-public record ExpiryBackup(Version version, int sinkCount, long[] includedCounts) {
+public record ExpiryBackup(
+    Version version, int sinkCount, long[] includedCounts, byte[] resultState) {
   /** The backup of an owner that has expired no window. */
   public static final ExpiryBackup INITIAL =
-      new ExpiryBackup(new Version(0, Horizon.NO_TIME), 0, new long[0]);
+      new ExpiryBackup(new Version(0, Horizon.NO_TIME), 0, new long[0], new byte[0]);
 
   /**
    * Orders the backups of one owner.
@@ -44,7 +47,11 @@ public record ExpiryBackup(Version version, int sinkCount, long[] includedCounts
 
   public static @Nullable ExpiryBackup readNullable(ByteReader reader) {
     return reader.readBoolean()
-        ? new ExpiryBackup(Version.readFrom(reader), reader.readVarInt(), reader.readSizedWords())
+        ? new ExpiryBackup(
+            Version.readFrom(reader),
+            reader.readVarInt(),
+            reader.readSizedWords(),
+            reader.readSizedBytes())
         : null;
   }
 
@@ -54,6 +61,7 @@ public record ExpiryBackup(Version version, int sinkCount, long[] includedCounts
       backup.version.writeTo(writer);
       writer.writeVarLong(backup.sinkCount);
       writer.writeSizedWords(backup.includedCounts);
+      writer.writeSizedBytes(backup.resultState, 0, backup.resultState.length);
     }
   }
 }

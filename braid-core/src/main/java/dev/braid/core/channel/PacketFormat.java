@@ -46,7 +46,8 @@ public final class PacketFormat {
     }
   }
 
-  static void writePreamble(ByteWriter packet, Endpoint origin) {
+  /** Writes the start of a packet, which alone is a packet without messages. */
+  public static void writePreamble(ByteWriter packet, Endpoint origin) {
     packet.writeByte(VERSION);
     packet.writeString(origin.address());
     packet.writeVarLong(origin.loop());

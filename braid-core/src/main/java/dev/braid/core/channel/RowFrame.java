@@ -2,6 +2,7 @@ package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,14 @@ import org.jspecify.annotations.Nullable;
  *     offsets before which no row of the snapshot can have been written (R10)
  * @param confirmedPosition in the first frame for a sink: the prefix of the result partitions that
  *     holds every row that the sender counts as written (R10)
+ * @param settledRanges with {@code scanOffsets}: later offsets that hold no row of the snapshot
+ *     either. In a later frame: offsets that no snapshot from the newest checkpoint will need, or
+ *     none
  * @param expiry null unless the sender is a partial task of a view with a retention
  * @param coveredStamp from a partial task: the rows sent so far include every change up to this
  *     stamp (R9); zero if unknown
+ * @param coveredCursors from a partial task: the rows sent so far include all its events before
+ *     these offsets, by partition (R9). It is empty in most frames.
  * @param rows entries in the format of {@link EntryCodec}
  */
 public record RowFrame(
@@ -37,8 +43,10 @@ public record RowFrame(
     long completeThroughMillis,
     long[] scanOffsets,
     ResultPosition confirmedPosition,
+    OffsetRanges settledRanges,
     @Nullable ExpiryReport expiry,
     long coveredStamp,
+    long[] coveredCursors,
     ByteReader rows)
     implements Payload {
   public static RowFrame readFrom(ByteReader reader) {
@@ -52,8 +60,10 @@ public record RowFrame(
         reader.readVarLong(),
         reader.readSizedWords(),
         ResultPosition.readFrom(reader),
+        OffsetRanges.readFrom(reader),
         reader.readBoolean() ? ExpiryReport.readFrom(reader) : null,
         reader.readVarLong(),
+        reader.readSizedWords(),
         reader);
   }
 
@@ -73,11 +83,13 @@ public record RowFrame(
     writer.writeVarLong(completeThroughMillis);
     writer.writeSizedWords(scanOffsets);
     confirmedPosition.writeTo(writer);
+    settledRanges.writeTo(writer);
     writer.writeBoolean(expiry != null);
     if (expiry != null) {
       expiry.writeTo(writer);
     }
     writer.writeVarLong(coveredStamp);
+    writer.writeSizedWords(coveredCursors);
     EntryCodec.copyEntries(rows, writer);
   }
 }

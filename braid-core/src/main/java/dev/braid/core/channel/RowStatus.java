@@ -9,14 +9,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A receiver's state on a row edge. It is idempotent, so it is repeated in place of a retry.
  *
+ * @param isClosed from an owner: it needs no frames until its next subscription
  * @param coveredStamp from an owner: the highest {@link RowFrame#coveredStamp} that its slots
  *     include
  * @param confirmedSequence the last frame that the receiver has applied or committed
  * @param isLagging the receiver waits for a {@link RowFrame#isCurrent} frame or notice
  * @param resultPosition from a sink: every row that it has confirmed lies before this position, and
  *     every row that it writes from now on lies after it
- * @param hasLostRows from a sink: the result partitions lack the {@link RowFrame#confirmedPosition}
- *     of an earlier subscription, so this subscription needs every row
+ * @param retainedPosition {@link ResultPosition#NONE}, unless the result partitions lack the {@link
+ *     RowFrame#confirmedPosition} of the previous subscription. They have then lost the records
+ *     above these offsets and those of higher leader epochs, and this subscription needs every row.
  * @param horizonMillis from an owner: its horizon (R13), or {@link Horizon#NO_TIME}
  * @param expiryBackup from an owner: what its partial task is to store. Without it, {@code
  *     horizonMillis} is not sent.
@@ -25,11 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record RowStatus(
     Subscription subscription,
+    boolean isClosed,
     long coveredStamp,
     long confirmedSequence,
     boolean isLagging,
     ResultPosition resultPosition,
-    boolean hasLostRows,
+    ResultPosition retainedPosition,
     long horizonMillis,
     @Nullable ExpiryBackup expiryBackup,
     boolean isBackupUrgent)
@@ -37,11 +40,12 @@ public record RowStatus(
   public static RowStatus readFrom(ByteReader reader) {
     return new RowStatus(
         Subscription.readFrom(reader),
+        reader.readBoolean(),
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readBoolean(),
         ResultPosition.readFrom(reader),
-        reader.readBoolean(),
+        ResultPosition.readFrom(reader),
         reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME,
         reader.hasRemaining() ? ExpiryBackup.readNullable(reader) : null,
         reader.hasRemaining() && reader.readBoolean());
@@ -50,11 +54,12 @@ public record RowStatus(
   @Override
   public void writeTo(ByteWriter writer) {
     subscription.writeTo(writer);
+    writer.writeBoolean(isClosed);
     writer.writeVarLong(coveredStamp);
     writer.writeVarLong(confirmedSequence);
     writer.writeBoolean(isLagging);
     resultPosition.writeTo(writer);
-    writer.writeBoolean(hasLostRows);
+    retainedPosition.writeTo(writer);
     if (expiryBackup != null) {
       writer.writeSignedVarLong(horizonMillis);
       ExpiryBackup.writeNullable(expiryBackup, writer);

@@ -17,6 +17,8 @@ import java.util.Map;
  *     knows fewer can rely on neither of the other two claims
  * @param isCurrent whether the source has worked off the input that accumulated during its restart
  * @param hasBacklog whether the source lags by more than the backlog threshold
+ * @param replayNumber zero from the source task, and otherwise the number of the replay task within
+ *     the source's epoch
  * @param eventTimes by name of each view with a retention, as of {@code completeThroughOffset}
  */
 public record SourceProgress(
@@ -26,6 +28,7 @@ public record SourceProgress(
     int sourceCount,
     boolean isCurrent,
     boolean hasBacklog,
+    int replayNumber,
     Map<String, EventTime> eventTimes) {
   public static final long UNKNOWN_HEAD = -1;
 
@@ -38,6 +41,7 @@ public record SourceProgress(
         reader.readVarInt(),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readVarInt(),
         readEventTimes(reader));
   }
 
@@ -49,6 +53,7 @@ public record SourceProgress(
     writer.writeVarLong(sourceCount);
     writer.writeBoolean(isCurrent);
     writer.writeBoolean(hasBacklog);
+    writer.writeVarLong(replayNumber);
     eventTimes.forEach(
         (view, time) -> {
           writer.writeString(view);

@@ -12,6 +12,13 @@ public interface RecordReader {
    */
   @Nullable RecordBatch pollBatch();
 
+  /**
+   * Declares that the caller no longer holds the last batch. A record that exceeds the reader's
+   * share of memory is a batch by itself, so a caller that releases each batch that it has passed
+   * never holds such a record while it pauses.
+   */
+  default void releaseBatch() {}
+
   /** Returns why the reader's fetches are failing, or null if the last one has succeeded. */
   default @Nullable InputStall findStall() {
     return null;

@@ -1,11 +1,15 @@
 package dev.braid.core.control;
 
+import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.SendTime;
+import dev.braid.core.load.LoadMeasurement;
+import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.WorkerRegistration;
+import dev.braid.core.placement.WorkerSession;
 import java.util.List;
 
 /** A message between a worker and a coordinator, or between two coordinators. */
@@ -19,11 +23,16 @@ public sealed interface ControlMessage {
    * @param reportSequence the number of the last task report that the worker has sent
    * @param pendingRestoreBytes what the worker still has to download, with preloads weighted less
    */
-  record Heartbeat(int session, SendTime sendTime, long reportSequence, long pendingRestoreBytes)
+  record Heartbeat(
+      int session,
+      SendTime sendTime,
+      long reportSequence,
+      long pendingRestoreBytes,
+      WorkerHealth health)
       implements ControlMessage {}
 
   /**
-   * A coordinator grants a heartbeat.
+   * A coordinator grants a heartbeat, whose health the wire format leaves out.
    *
    * @param generations the generation of every coordinator slot, as far as the sender knows
    * @param receivedReportSequence the sender has every task report up to this number
@@ -37,8 +46,29 @@ public sealed interface ControlMessage {
       RestoreShare restoreShare)
       implements ControlMessage {}
 
+  /**
+   * A session has no lease and never gets one again (R12). The coordinators hear that from its
+   * worker, or from the watcher that has seen the worker's process exit. They tell each other, and
+   * the workers that wait for the session.
+   *
+   * @param nonce that of the session's registration
+   */
+  record SessionEnded(int session, long nonce) implements ControlMessage {
+    /** Returns whether {@code state} has exactly this session, and has not fenced it yet. */
+    public boolean appliesTo(ClusterState state) {
+      WorkerSession stored = state.findSession(session);
+      return stored != null && stored.registration().nonce() == nonce;
+    }
+  }
+
   /** A coordinator answers a join request, or a heartbeat that it does not grant. */
   record VersionNotice(long stateVersion) implements ControlMessage {}
+
+  /**
+   * A coordinator tells a session that it will get this epoch of a task if the task's worker stays
+   * silent.
+   */
+  record EarlySuccessor(int session, long taskKey, int epoch, int loop) implements ControlMessage {}
 
   /** A worker asks one coordinator for the changes after {@code knownVersion}. */
   record StateRequest(long knownVersion) implements ControlMessage {}
@@ -49,6 +79,9 @@ public sealed interface ControlMessage {
   /** A worker sends the last report of each task that has one numbered in the range. */
   record TaskReports(int session, long afterSequence, long lastSequence, List<TaskReport> reports)
       implements ControlMessage {}
+
+  /** A worker sends its load every few seconds, for placement. */
+  record LoadReport(int session, LoadMeasurement measurement) implements ControlMessage {}
 
   /** A worker has seen more partitions in a job's input topic than the job lists. */
   record PartitionCount(int jobId, int partitionCount) implements ControlMessage {}
@@ -61,13 +94,6 @@ public sealed interface ControlMessage {
 
   /** A worker says that this epoch of a task is ending its process, or is about to. */
   record CrashReport(int session, int jobId, TaskId task, int epoch, String cause)
-      implements ControlMessage {}
-
-  /** A worker cannot deliver packets to the workers at {@code peerAddresses}. */
-  record BrokenLinks(int session, List<String> peerAddresses) implements ControlMessage {}
-
-  /** A worker gets no answer from {@code services}. It repeats that with each heartbeat. */
-  record UnreachableServices(int session, List<ExternalService> services)
       implements ControlMessage {}
 
   /** A coordinator tells the others of a change that it has stored, and of the object's new tag. */

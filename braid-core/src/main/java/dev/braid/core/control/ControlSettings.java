@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * The periods of the control plane. The defaults are explained in {@code docs/coordination.md}.
  *
- * @param suspicionTimeoutNanos the silence after which a coordinator suspects a worker
+ * @param suspicionTimeoutNanos the silence after which a coordinator suspects a worker that has
+ *     just joined or got tasks. For other workers it adapts to their heartbeats
  * @param joinSettleNanos how long after the last join the tasks of a restarted cluster wait for
  *     missing workers
  * @param takeoverDelayNanos how long the replacements of a majority of the coordinators give their
@@ -36,6 +37,32 @@ public record ControlSettings(
               .formatted(
                   leaseNanos, heartbeatIntervalNanos, suspicionTimeoutNanos, takeoverDelayNanos));
     }
+  }
+
+  /**
+   * Returns the timeout for a worker with regular heartbeats. By then the leases of all workers
+   * that failed at the same moment have ended, so none of those gets its tasks.
+   */
+  public long getMinSuspicionTimeoutNanos() {
+    return Math.min(suspicionTimeoutNanos, leaseNanos + heartbeatIntervalNanos);
+  }
+
+  /** Returns the timeout for a worker that is starved of CPU, or has had long stalls. */
+  public long getMaxSuspicionTimeoutNanos() {
+    return 2 * suspicionTimeoutNanos;
+  }
+
+  /**
+   * Returns how long before a worker is suspected its successors start to load. With the shortest
+   * timeout, that is after three missed heartbeats.
+   */
+  public long getEarlySuccessorLeadNanos() {
+    return getMinSuspicionTimeoutNanos() - 3 * heartbeatIntervalNanos;
+  }
+
+  /** Returns after how long an early successor gives up, unless the worker has been revoked. */
+  public long getEarlySuccessorLifetimeNanos() {
+    return getEarlySuccessorLeadNanos() + leaseNanos;
   }
 
   /** Returns how often a coordinator checks the stored state's version. */

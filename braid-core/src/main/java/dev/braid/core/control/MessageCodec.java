@@ -4,8 +4,8 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Diagnosis;
-import dev.braid.core.control.ControlMessage.BrokenLinks;
 import dev.braid.core.control.ControlMessage.CrashReport;
+import dev.braid.core.control.ControlMessage.EarlySuccessor;
 import dev.braid.core.control.ControlMessage.Grant;
 import dev.braid.core.control.ControlMessage.Heartbeat;
 import dev.braid.core.control.ControlMessage.JoinRequest;
@@ -13,17 +13,20 @@ import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PeerStatus;
 import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.RuleSwitchRequest;
+import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
-import dev.braid.core.control.ControlMessage.UnreachableServices;
 import dev.braid.core.control.ControlMessage.VersionNotice;
+import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.SendTime;
+import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.placement.FieldCodec;
 import dev.braid.core.placement.StateCodec;
 import dev.braid.core.task.FinalCheckpoint;
@@ -38,12 +41,39 @@ public final class MessageCodec {
   /** A message's type on the wire is the index of its format here. */
   private static final List<Format<?>> FORMATS =
       List.of(
-          new Format<>(Heartbeat.class, MessageCodec::writeHeartbeat, MessageCodec::readHeartbeat),
+          new Format<>(
+              Heartbeat.class,
+              (writer, heartbeat) -> {
+                heartbeat.health().writeTo(writer);
+                writeHeartbeat(writer, heartbeat);
+              },
+              reader -> readHeartbeat(reader, WorkerHealth.readFrom(reader))),
           new Format<>(Grant.class, MessageCodec::writeGrant, MessageCodec::readGrant),
           new Format<>(
               JoinRequest.class,
               (writer, request) -> StateCodec.writeRegistration(writer, request.registration()),
               reader -> new JoinRequest(StateCodec.readRegistration(reader))),
+          new Format<>(
+              SessionEnded.class,
+              (writer, ended) -> {
+                writer.writeVarLong(ended.session());
+                writer.writeLong(ended.nonce());
+              },
+              reader -> new SessionEnded(reader.readVarInt(), reader.readLong())),
+          new Format<>(
+              EarlySuccessor.class,
+              (writer, successor) -> {
+                writer.writeVarLong(successor.session());
+                writer.writeVarLong(successor.taskKey());
+                writer.writeVarLong(successor.epoch());
+                writer.writeVarLong(successor.loop());
+              },
+              reader ->
+                  new EarlySuccessor(
+                      reader.readVarInt(),
+                      reader.readVarLong(),
+                      reader.readVarInt(),
+                      reader.readVarInt())),
           new Format<>(
               VersionNotice.class,
               (writer, notice) -> writer.writeVarLong(notice.stateVersion()),
@@ -58,6 +88,15 @@ public final class MessageCodec {
                   FieldCodec.writeList(writer, update.changes(), StateCodec::writeChange),
               reader -> new StateUpdate(FieldCodec.readList(reader, StateCodec::readChange))),
           new Format<>(TaskReports.class, MessageCodec::writeReports, MessageCodec::readReports),
+          new Format<>(
+              ControlMessage.LoadReport.class,
+              (writer, report) -> {
+                writer.writeVarLong(report.session());
+                report.measurement().writeTo(writer);
+              },
+              reader ->
+                  new ControlMessage.LoadReport(
+                      reader.readVarInt(), LoadMeasurement.readFrom(reader))),
           new Format<>(
               PartitionCount.class,
               (writer, count) -> {
@@ -81,15 +120,6 @@ public final class MessageCodec {
                           reader.readVarInt(),
                           reader.readVarLong()))),
           new Format<>(
-              BrokenLinks.class,
-              (writer, links) -> {
-                writer.writeVarLong(links.session());
-                FieldCodec.writeList(writer, links.peerAddresses(), ByteWriter::writeString);
-              },
-              reader ->
-                  new BrokenLinks(
-                      reader.readVarInt(), FieldCodec.readList(reader, ByteReader::readString))),
-          new Format<>(
               StoredChange.class,
               (writer, stored) -> {
                 StateCodec.writeChange(writer, stored.change());
@@ -98,15 +128,6 @@ public final class MessageCodec {
               reader -> new StoredChange(StateCodec.readChange(reader), reader.readString())),
           new Format<>(CrashReport.class, MessageCodec::writeCrash, MessageCodec::readCrash),
           new Format<>(PeerStatus.class, MessageCodec::writeStatus, MessageCodec::readStatus),
-          new Format<>(
-              UnreachableServices.class,
-              (writer, report) -> {
-                writer.writeVarLong(report.session());
-                FieldCodec.writeList(writer, report.services(), MessageCodec::writeService);
-              },
-              reader ->
-                  new UnreachableServices(
-                      reader.readVarInt(), FieldCodec.readList(reader, MessageCodec::readService))),
           new Format<>(
               PreloadedTasks.class,
               (writer, preloaded) -> {
@@ -153,6 +174,7 @@ public final class MessageCodec {
     return new Envelope(clusterId, senderAddress, FORMATS.get(typeIndex).decoder().apply(reader));
   }
 
+  /** Writes the fields that a grant repeats, which are all but the health. */
   private static void writeHeartbeat(ByteWriter writer, Heartbeat heartbeat) {
     writer.writeVarLong(heartbeat.session());
     writer.writeLong(heartbeat.sendTime().nanos());
@@ -161,12 +183,13 @@ public final class MessageCodec {
     writer.writeVarLong(heartbeat.pendingRestoreBytes());
   }
 
-  private static Heartbeat readHeartbeat(ByteReader reader) {
+  private static Heartbeat readHeartbeat(ByteReader reader, WorkerHealth health) {
     return new Heartbeat(
         reader.readVarInt(),
         new SendTime(reader.readLong(), reader.readLong()),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        health);
   }
 
   private static void writeGrant(ByteWriter writer, Grant grant) {
@@ -181,7 +204,7 @@ public final class MessageCodec {
 
   private static Grant readGrant(ByteReader reader) {
     return new Grant(
-        readHeartbeat(reader),
+        readHeartbeat(reader, WorkerHealth.NORMAL),
         reader.readVarInt(),
         FieldCodec.readIntegers(reader),
         reader.readVarLong(),
@@ -231,6 +254,8 @@ public final class MessageCodec {
     FieldCodec.writeEnum(writer, report.finalCheckpoint());
     writer.writeVarLong(report.knownSinkCount());
     writer.writeBoolean(report.needsHandover());
+    writer.writeBoolean(report.needsCheckpointRecord());
+    ResultLoss.writeList(report.resultLosses(), writer);
   }
 
   private static TaskReport readReport(ByteReader reader) {
@@ -248,7 +273,9 @@ public final class MessageCodec {
         state == TaskState.FAILED ? Diagnosis.readFrom(reader) : Diagnosis.EXTERNAL,
         FieldCodec.readEnum(reader, FinalCheckpoint.class),
         reader.readVarInt(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.readBoolean(),
+        ResultLoss.readList(reader));
   }
 
   private static void writeCrash(ByteWriter writer, CrashReport report) {
@@ -266,16 +293,6 @@ public final class MessageCodec {
         TaskId.unpack(reader.readVarInt()),
         reader.readVarInt(),
         reader.readString());
-  }
-
-  private static void writeService(ByteWriter writer, ExternalService service) {
-    FieldCodec.writeEnum(writer, service.kind());
-    writer.writeString(service.address());
-  }
-
-  private static ExternalService readService(ByteReader reader) {
-    return new ExternalService(
-        FieldCodec.readEnum(reader, ExternalService.Kind.class), reader.readString());
   }
 
   private static void writeStatus(ByteWriter writer, PeerStatus status) {

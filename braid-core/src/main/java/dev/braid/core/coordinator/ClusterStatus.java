@@ -22,6 +22,8 @@ public record ClusterStatus(
   /** The life cycle of a session. */
   public enum WorkerState {
     ACTIVE,
+    /** It gets tasks only if no other worker can take them. */
+    QUARANTINED,
     DRAINING,
     DRAINED,
     SUSPECTED,
@@ -37,6 +39,9 @@ public record ClusterStatus(
   }
 
   private Stream<WorkerStatus> streamActiveWorkers() {
-    return workers.stream().filter(worker -> worker.state() == WorkerState.ACTIVE);
+    return workers.stream()
+        .filter(
+            worker ->
+                worker.state() == WorkerState.ACTIVE || worker.state() == WorkerState.QUARANTINED);
   }
 }

@@ -4,17 +4,16 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage;
-import dev.braid.core.control.ControlMessage.BrokenLinks;
 import dev.braid.core.control.ControlMessage.Grant;
 import dev.braid.core.control.ControlMessage.Heartbeat;
 import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PeerStatus;
 import dev.braid.core.control.ControlMessage.PreloadedTasks;
+import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
-import dev.braid.core.control.ControlMessage.UnreachableServices;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.Envelope;
@@ -29,6 +28,7 @@ import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
 import dev.braid.core.repair.RepairPlan;
@@ -52,6 +52,8 @@ public final class Coordinator {
   private final Consumer<String> onFatalError;
   private final Messenger messenger;
   private final PauseDetector pauses;
+  private final PauseGuard pauseGuard;
+  private final FenceNotifier fenceNotifier;
   private final StoreProbe probe;
   private final StateReplica replica;
   private final StatePublisher publisher;
@@ -70,9 +72,6 @@ public final class Coordinator {
   private @Nullable PeerStatus lastStatus;
   private long nextTickNanos;
   private long nextRoundNanos;
-
-  /** The read that shows, after a pause, that this process has not been replaced meanwhile. */
-  private long readBeforeGrant;
 
   private boolean isHalted;
 
@@ -115,6 +114,8 @@ public final class Coordinator {
     restoreBudget = new RestoreBudget(coordinatorSettings);
     detector = new FailureDetector(clock, settings);
     peers = new PeerTracker(clock, settings);
+    pauseGuard = new PauseGuard(clock, settings, replica, peers);
+    fenceNotifier = new FenceNotifier(messenger);
     reports = new ReportTable(clock);
     recoveries = new RecoveryLog(clock, detector, reports);
     planner =
@@ -128,12 +129,24 @@ public final class Coordinator {
             preloads,
             this::requestRound);
     operations = new OperationQueue(clock, replica);
-    statusView = new StatusView(detector, peers, reports, preloads);
+    statusView = new StatusView(detector, peers, reports, preloads, planner::isQuarantined);
   }
 
   /** Returns whether this process holds its slot and grants leases. */
   public boolean isReady() {
-    return !isHalted && membership.isRegistered() && replica.hasRead(readBeforeGrant);
+    return !isHalted && membership.isRegistered() && pauseGuard.permitsGrants();
+  }
+
+  /** Returns whether a majority of the coordinators, including this one, is reachable. */
+  public boolean reachesMajority() {
+    ClusterState state = getClusterState();
+    return IntStream.range(0, state.getCoordinators().size()).filter(peers::isReachable).count()
+        >= state.getMajorityCount();
+  }
+
+  /** Returns whether it misses most workers that the others hear, so that its status is wrong. */
+  public boolean isCutOff() {
+    return isReady() && peers.isCutOffFromWorkers(membership.getSlot(), getClusterState());
   }
 
   public ClusterState getClusterState() {
@@ -159,6 +172,11 @@ public final class Coordinator {
     ControlMessage message = envelope.message();
     if (message instanceof Heartbeat heartbeat) {
       handleHeartbeat(sender, heartbeat);
+    } else if ((message instanceof PeerStatus || message instanceof StoredChange)
+        && !listPeerAddresses().contains(sender)) {
+      // The sender is a new peer, or runs on a copy of the store. Only the store can tell.
+      replica.requestRead();
+      requestRound();
     } else if (message instanceof PeerStatus status) {
       handlePeerStatus(status);
     } else if (message instanceof TaskReports taskReports) {
@@ -166,20 +184,21 @@ public final class Coordinator {
     } else if (message instanceof StoredChange stored) {
       replica.handlePeerChange(stored.change(), stored.tag());
       requestRound();
+    } else if (message instanceof SessionEnded ended) {
+      handleSessionEnd(ended);
     } else if (message instanceof JoinRequest request) {
       handleJoinRequest(sender, request.registration());
     } else if (message instanceof StateRequest request) {
       publisher.handleStateRequest(sender, request.knownVersion());
+    } else if (message instanceof ControlMessage.LoadReport report) {
+      planner.recordLoad(report, getClusterState());
     } else if (message instanceof PartitionCount count) {
       planner.recordPartitionCount(count, getClusterState());
     } else if (message instanceof ControlMessage.RuleSwitchRequest request) {
       planner.recordSwitchProposal(request, getClusterState());
     } else if (message instanceof ControlMessage.CrashReport report) {
       planner.recordCrash(report);
-    } else if (message instanceof BrokenLinks links) {
-      planner.recordBrokenLinks(links);
-    } else if (message instanceof UnreachableServices report) {
-      planner.recordUnreachableServices(report);
+
     } else if (message instanceof PreloadedTasks preloaded) {
       preloads.recordPreloads(preloaded, getClusterState());
     }
@@ -203,7 +222,8 @@ public final class Coordinator {
         nextTickNanos = now + environment.settings().heartbeatIntervalNanos();
       }
       long expiryNanos = grants.findNextExpiryNanos(membership.getAdmissionNanos(), now);
-      nextRoundNanos = Math.min(nextTickNanos, expiryNanos);
+      nextRoundNanos =
+          Math.min(nextTickNanos, Math.min(expiryNanos, detector.findNextTimeoutNanos()));
       runRound(isTick);
     }
     return nextRoundNanos;
@@ -241,14 +261,24 @@ public final class Coordinator {
     addOperation(new RepairOperation(plan), callback);
   }
 
-  /** Returns the reports of the job's tasks that are {@link TaskState#FAILED}. */
+  /** Replaces a sink's claim if it equals {@code expected}, and completes with the stored one. */
+  public void replaceClaim(
+      int jobId,
+      int sinkIndex,
+      TopicClaim expected,
+      TopicClaim replacement,
+      Callback<TopicClaim> callback) {
+    addOperation(new ClaimOperation(jobId, sinkIndex, expected, replacement), callback);
+  }
+
+  /** Returns the reports of the job's tasks that have failed or know of a result loss. */
   public List<TaskReport> listFailures(String jobName) {
     JobState job = getClusterState().findJob(jobName);
     return job == null
         ? List.of()
         : job.listPlacements().stream()
             .map(reports::findReport)
-            .filter(report -> report != null && report.state() == TaskState.FAILED)
+            .filter(report -> report != null && report.needsRepair())
             .toList();
   }
 
@@ -262,6 +292,10 @@ public final class Coordinator {
 
   public ClusterStatus getClusterStatus() {
     return statusView.describeCluster(getClusterState(), replica.isStoreReachable());
+  }
+
+  public HeartbeatStatistics collectHeartbeatStatistics() {
+    return detector.collectStatistics();
   }
 
   public List<JobStatus> listJobs() {
@@ -290,7 +324,8 @@ public final class Coordinator {
   private void handleHeartbeat(String sender, Heartbeat heartbeat) {
     ClusterState state = getClusterState();
     int sessionId = heartbeat.session();
-    detector.recordHeartbeat(sessionId);
+    detector.recordHeartbeat(sessionId, heartbeat.health().isStarved());
+    planner.recordHealth(heartbeat, state);
     if (!isReady() || !state.isSessionActive(sessionId)) {
       messenger.sendMessage(sender, new VersionNotice(state.getVersion()));
       return;
@@ -316,6 +351,18 @@ public final class Coordinator {
     if (!status.suspectedSessions().isEmpty() || !status.confirmedSessions().isEmpty()) {
       requestRound();
     }
+  }
+
+  private void handleSessionEnd(SessionEnded ended) {
+    if (planner.recordSessionEnd(ended, getClusterState())) {
+      // The sender tries only once, and may not reach the coordinator that writes.
+      messenger.broadcastMessage(listPeerAddresses(), ended);
+      requestRound();
+    }
+  }
+
+  private void sendFenceNotices() {
+    fenceNotifier.sendNotices(planner.listFencedSessions(getClusterState()), getClusterState());
   }
 
   private void handleTaskReports(TaskReports message) {
@@ -348,11 +395,15 @@ public final class Coordinator {
       return;
     }
     replica.maybeStartRead();
+    pauseGuard.maybeResumeWithoutRead(membership.getSlot());
     if (isReady()) {
       publishStatus(isTick);
+      sendFenceNotices();
     }
     if (!replica.isStoreReachable()) {
       predecessorCheck.recordStoreOutage();
+    } else if (isReady()) {
+      planner.maybeSendEarlySuccessors(getClusterState(), membership.getSlot(), messenger);
     }
     if (!replica.canWrite()) {
       return;
@@ -401,9 +452,11 @@ public final class Coordinator {
   }
 
   private void checkForPause() {
-    if (pauses.detectPause()) {
+    detector.recordActivity();
+    long pauseNanos = pauses.measurePauseNanos();
+    if (pauseNanos > 0) {
       detector.restartObservation();
-      readBeforeGrant = replica.requestRead();
+      pauseGuard.recordPause(pauseNanos);
       requestRound();
     }
   }
@@ -436,7 +489,10 @@ public final class Coordinator {
       grants.handleState(current);
       restoreBudget.handleState(current);
       peers.handleState(current);
-      detector.handleState(current);
+      detector.handleStateChange(previous, current, change);
+      fenceNotifier.handleStateChange(current, change);
+      // A task whose notice comes before its placement lists its checkpoints only once.
+      sendFenceNotices();
     }
 
     @Override

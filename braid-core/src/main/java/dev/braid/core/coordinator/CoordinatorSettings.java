@@ -9,8 +9,10 @@ import java.util.concurrent.TimeUnit;
  * @param hasRestoreBudget whether restoring workers share a part of the store's capacity
  * @param storeBytesPerSecond the bandwidth that the object store gives this cluster
  * @param storeRequestsPerSecond the request rate that the object store gives this cluster
- * @param hasRebalancing whether tasks move to workers that join while a job runs
- * @param rebalanceDelayMillis how long the set of workers must be unchanged before they do
+ * @param hasRebalancing whether tasks move to workers that join while a job runs, and off
+ *     overloaded ones
+ * @param rebalanceDelayMillis how long the set of workers must be unchanged before new ones get
+ *     tasks
  * @param hasStandbys whether a worker in another rack keeps each aggregate task's state in its disk
  *     cache, and succeeds the task's worker. A lost rack then downloads only recent changes. It is
  *     off by default because it doubles the disk space and reads everything that checkpoints and

@@ -3,6 +3,8 @@ package dev.braid.core.coordinator;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
 import java.util.HashMap;
@@ -18,16 +20,24 @@ import org.jspecify.annotations.Nullable;
  * never whether that is safe.
  *
  * <p>A coordinator that has just started, was paused or has heard from no worker at all blames
- * itself: it starts a new observation, in which every worker gets extra time to reconnect.
+ * itself: it starts a new observation, in which every worker gets extra time to reconnect. Its
+ * shorter stalls count toward no worker's silence, since heartbeats may be waiting to be read.
  */
 final class FailureDetector {
   private static final long NO_HEARTBEAT = -1;
+
+  /** How long a worker that was revoked for its silence keeps its timeout for its next session. */
+  private static final long HISTORY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Clock clock;
   private final ControlSettings settings;
   private final Map<Integer, Liveness> sessions = new LinkedHashMap<>();
   private final Map<String, Liveness> sessionsByAddress = new HashMap<>();
   private final Map<String, Liveness> sessionsByNodeId = new HashMap<>();
+  private final Map<String, Liveness> revokedByNodeId = new HashMap<>();
+  private final GapHistogram gaps = new GapHistogram();
+  private long lastActivityNanos;
+  private long stalledNanos;
   private long observationStartNanos;
   private long lastContactNanos;
   private long lastRevokedHeartbeatNanos = NO_HEARTBEAT;
@@ -35,14 +45,17 @@ final class FailureDetector {
   private static final class Liveness {
     final WorkerSession session;
     final long joinNanos;
+    final SuspicionTimeout timeout;
     long firstHeartbeatNanos = Clock.NEVER;
     long lastHeartbeatNanos = NO_HEARTBEAT;
+    long stalledNanosAtHeartbeat;
     boolean isDisconnected;
 
     /** Whether another process asks to join as this worker. */
     boolean isSuperseded;
 
-    Liveness(WorkerSession session, long joinNanos) {
+    Liveness(WorkerSession session, long joinNanos, SuspicionTimeout timeout) {
+      this.timeout = timeout;
       this.session = session;
       this.joinNanos = joinNanos;
     }
@@ -51,10 +64,14 @@ final class FailureDetector {
   FailureDetector(Clock clock, ControlSettings settings) {
     this.clock = clock;
     this.settings = settings;
+    lastActivityNanos = clock.getNanos();
   }
 
-  /** Tracks the active sessions of {@code state}. */
-  void handleState(ClusterState state) {
+  /** Tracks the active sessions of {@code state}, to which {@code change} has led. */
+  void handleStateChange(ClusterState previous, ClusterState state, StateChange change) {
+    revokedByNodeId
+        .values()
+        .removeIf(revoked -> clock.getNanos() - revoked.lastHeartbeatNanos > HISTORY_NANOS);
     for (Liveness liveness : List.copyOf(sessions.values())) {
       if (!state.isSessionActive(liveness.session.id())) {
         sessions.remove(liveness.session.id());
@@ -62,16 +79,37 @@ final class FailureDetector {
         sessionsByNodeId.remove(liveness.session.getNode().id());
         lastRevokedHeartbeatNanos =
             Math.max(lastRevokedHeartbeatNanos, liveness.lastHeartbeatNanos);
+        if (isObserved(liveness) && !liveness.isDisconnected && !liveness.isSuperseded) {
+          revokedByNodeId.put(liveness.session.getNode().id(), liveness);
+        }
       }
     }
     for (WorkerSession session : state.listActiveSessions()) {
       if (!sessions.containsKey(session.id())) {
-        Liveness liveness = new Liveness(session, clock.getNanos());
+        Liveness revoked = revokedByNodeId.remove(session.getNode().id());
+        SuspicionTimeout timeout =
+            revoked == null ? new SuspicionTimeout(settings) : revoked.timeout;
+        timeout.recordNewWork();
+        Liveness liveness = new Liveness(session, clock.getNanos(), timeout);
         sessions.put(session.id(), liveness);
         sessionsByAddress.put(session.getNode().address(), liveness);
         sessionsByNodeId.put(session.getNode().id(), liveness);
       }
     }
+    for (TaskPlacement task : change.tasks()) {
+      TaskPlacement old = previous.findPlacement(task.getKey());
+      Liveness liveness = sessions.get(task.session());
+      if (liveness != null && (old == null || old.session() != task.session())) {
+        liveness.timeout.recordNewWork();
+      }
+    }
+  }
+
+  /** Call it before each event. A coordinator that runs has one in every heartbeat interval. */
+  void recordActivity() {
+    long now = clock.getNanos();
+    stalledNanos += Math.max(0, now - lastActivityNanos - settings.heartbeatIntervalNanos());
+    lastActivityNanos = now;
   }
 
   void restartObservation() {
@@ -80,10 +118,13 @@ final class FailureDetector {
     sessions.values().forEach(liveness -> liveness.isDisconnected = false);
   }
 
-  void recordHeartbeat(int sessionId) {
+  void recordHeartbeat(int sessionId, boolean isStarved) {
     long now = recordContact();
     Liveness liveness = sessions.get(sessionId);
     if (liveness != null) {
+      recordGap(liveness, now);
+      liveness.timeout.recordHeartbeat(isStarved, now);
+      liveness.stalledNanosAtHeartbeat = stalledNanos;
       liveness.firstHeartbeatNanos = Math.min(liveness.firstHeartbeatNanos, now);
       liveness.lastHeartbeatNanos = now;
       liveness.isDisconnected = false;
@@ -93,7 +134,12 @@ final class FailureDetector {
 
   /** Suspects the session that {@code registration} would succeed, until its next heartbeat. */
   void recordJoinRequest(WorkerRegistration registration) {
-    recordContact();
+    long now = recordContact();
+    Liveness revoked = revokedByNodeId.get(registration.node().id());
+    if (revoked != null && !revoked.isSuperseded) {
+      revoked.isSuperseded = true;
+      recordGap(revoked, now);
+    }
     Liveness sameAddress = sessionsByAddress.get(registration.node().address());
     Liveness sameId = sessionsByNodeId.get(registration.node().id());
     if (sameAddress != null) {
@@ -156,6 +202,33 @@ final class FailureDetector {
         .toList();
   }
 
+  /** Returns the sessions that are not suspected yet, but will be unless they are heard in time. */
+  List<WorkerSession> listSessionsSuspectedWithin(long durationNanos) {
+    long now = clock.getNanos();
+    return sessions.values().stream()
+        .filter(this::isObserved)
+        .filter(each -> !isUnreachable(each, now) && isUnreachable(each, now + durationNanos))
+        .map(liveness -> liveness.session)
+        .toList();
+  }
+
+  /** Returns the next time at which a silence reaches its timeout. */
+  long findNextTimeoutNanos() {
+    long now = clock.getNanos();
+    return sessions.values().stream()
+        .filter(this::isObserved)
+        .mapToLong(this::computeSuspicionNanos)
+        .filter(deadlineNanos -> deadlineNanos > now)
+        .min()
+        .orElse(Clock.NEVER);
+  }
+
+  HeartbeatStatistics collectStatistics() {
+    return new HeartbeatStatistics(
+        gaps.createSnapshot(),
+        sessions.values().stream().map(liveness -> liveness.timeout.getNanos()).sorted().toList());
+  }
+
   /** Returns whether the session has sent a heartbeat within a lease period and may get tasks. */
   boolean isHealthy(int sessionId) {
     Liveness liveness = sessions.get(sessionId);
@@ -198,9 +271,22 @@ final class FailureDetector {
       return true;
     }
     return isObserved(liveness)
-        ? now - liveness.lastHeartbeatNanos >= settings.suspicionTimeoutNanos()
+        ? now >= computeSuspicionNanos(liveness)
         : now - Math.max(observationStartNanos, liveness.joinNanos)
             >= Math.max(settings.suspicionTimeoutNanos(), settings.joinSettleNanos());
+  }
+
+  private long computeSuspicionNanos(Liveness liveness) {
+    return liveness.lastHeartbeatNanos
+        + liveness.timeout.getNanos()
+        + (stalledNanos - liveness.stalledNanosAtHeartbeat);
+  }
+
+  private void recordGap(Liveness liveness, long now) {
+    if (isObserved(liveness)) {
+      gaps.recordGap(now - liveness.lastHeartbeatNanos);
+      liveness.timeout.recordGap(now - liveness.lastHeartbeatNanos, now);
+    }
   }
 
   /** A heartbeat during the warm-up does not count, since it may have been queued in a pause. */

@@ -1,6 +1,6 @@
 package dev.braid.core.coordinator;
 
-import dev.braid.core.control.ExternalService;
+import dev.braid.core.health.ExternalService;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ViewGroup;
 import dev.braid.core.plan.JobPlan;

@@ -6,8 +6,10 @@ import dev.braid.core.control.ControlMessage;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.CoordinatorRecord;
 import dev.braid.core.placement.CoordinatorRecord.Admission;
+import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.TopicClaim;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -187,8 +189,21 @@ final class Membership {
     if (unadmittedCount > coordinatorCount / 2) {
       records.replaceAll(
           other -> other.isAdmitted() ? other : other.withAdmission(Admission.TAKEOVER));
+      suspendClaims(draft);
     }
     draft.setCoordinators(records);
+  }
+
+  /** A cluster on a copy of the store also starts with a takeover, so each claim is verified. */
+  private static void suspendClaims(StateDraft draft) {
+    for (JobState job : draft.getState().getJobs()) {
+      for (int sinkIndex = 0; sinkIndex < job.getTopology().results().size(); sinkIndex++) {
+        TopicClaim claim = job.getDefinition().getClaim(sinkIndex);
+        if (claim.isHeld()) {
+          draft.putClaim(job, sinkIndex, claim.withState(TopicClaim.State.UNVERIFIED));
+        }
+      }
+    }
   }
 
   private CoordinatorRecord createSuccessor(CoordinatorRecord previous) {

@@ -1,12 +1,9 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
-import dev.braid.core.host.TaskReport;
-import dev.braid.core.host.TaskState;
-import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.LoadTable;
 import dev.braid.core.placement.Rebalancer;
 import dev.braid.core.placement.StandbyPlacer;
 import dev.braid.core.placement.StateChange;
@@ -15,179 +12,273 @@ import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.TaskPlacer;
 import dev.braid.core.placement.WorkerSession;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Plans moves for drains and rebalancing, in batches, and standbys. A move has three writes: its
- * successor, the request to hand over, and the next epoch, which {@link TaskPlanner} stores after
- * the predecessor has stopped. All progress is in the state, so any coordinator can continue.
+ * Plans moves off impaired, draining and overloaded workers and onto new ones, and standbys. A move
+ * has three writes: its successor, the request to hand over from {@link MoveTracker}, and the next
+ * epoch, which {@link TaskPlanner} stores after the predecessor has stopped.
  */
 final class MovePlanner {
   private static final int MAX_MOVES_PER_WORKER = 8;
   private static final int MAX_DRAIN_MOVES = 64;
   private static final int MAX_REBALANCE_MOVES = 16;
+  private static final int MAX_REBALANCE_TARGETS = 8;
+  private static final int MAX_URGENT_MOVES_PER_CHANGE = 256;
   private static final int MAX_STANDBYS_PER_CHANGE = 256;
 
-  /** A batch that makes no progress for this long is cancelled, so that others get their turn. */
-  private static final long BATCH_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+  /** A task leaves an impaired worker unless it would saturate every other. */
+  private static final double MAX_URGENT_UTILIZATION = 1;
+
+  /** Planning reads all placements, so while nothing changes it pauses: for 1 s at 40,000 tasks. */
+  private static final long IDLE_NANOS_PER_TASK = 25_000;
 
   private final Clock clock;
   private final CoordinatorSettings settings;
   private final FailureDetector detector;
   private final ReportTable reports;
-  private final PreloadTable preloads;
+  private final LoadTable loads;
+  private final MoveTracker moves;
   private final AddedSinkPlanner addedSinks;
+  private final OverloadPlanner overloads;
   private final long delayNanos;
   private final SettlingTimer membershipTimer;
   private final SettlingTimer revocationTimer;
-  private long lastProgressNanos;
 
-  /** A version in which no draining session has a task, so that idle rounds need not scan. */
-  private long drainedVersion;
+  /** By task key, the id of the worker that the task has lost last. */
+  private final Map<Long, String> formerWorkerIds = new HashMap<>();
+
+  private Set<Integer> impairedSessionIds = Set.of();
+  private long nextPlanningNanos;
+  private int rebalanceRoundCount;
+
+  /**
+   * What one round of planning works on. {@code activeMoves} are those that no held or failed task
+   * blocks.
+   */
+  private record Round(
+      StateDraft draft,
+      ClusterState state,
+      List<WorkerSession> candidates,
+      TaskDependencies dependencies,
+      List<TaskPlacement> activeMoves) {
+    boolean canRebalance(TaskPlacement task) {
+      return !task.isMoving() && dependencies.canRestart(task);
+    }
+
+    void startMoves(List<TaskPlacement> nextEpochs, Successor.Phase phase) {
+      for (TaskPlacement next : nextEpochs) {
+        TaskPlacement current = Objects.requireNonNull(state.findPlacement(next.getKey()));
+        draft.putTask(current.withSuccessor(new Successor(next.session(), next.loop(), phase)));
+      }
+    }
+
+    int countFreeSlots(int maxMoveCount) {
+      return Math.max(0, maxMoveCount - activeMoves.size() - draft.countTaskUpdates());
+    }
+  }
 
   MovePlanner(
       Clock clock,
       CoordinatorSettings settings,
       FailureDetector detector,
       ReportTable reports,
-      PreloadTable preloads) {
+      PreloadTable preloads,
+      LoadTable loads) {
     this.clock = clock;
     this.settings = settings;
     this.detector = detector;
     this.reports = reports;
-    this.preloads = preloads;
-    addedSinks = new AddedSinkPlanner(detector, reports);
+    this.loads = loads;
+    moves = new MoveTracker(clock, detector, preloads);
+    addedSinks = new AddedSinkPlanner(reports);
+    overloads = new OverloadPlanner(clock, loads);
     delayNanos = TimeUnit.MILLISECONDS.toNanos(settings.rebalanceDelayMillis());
     membershipTimer = new SettlingTimer(clock, delayNanos);
     revocationTimer = new SettlingTimer(clock, delayNanos);
   }
 
   void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
-    boolean hasRevocation = change.sessions().stream().anyMatch(WorkerSession::isRevoked);
+    boolean hasRevocation =
+        previous.getSessions().stream()
+            .anyMatch(session -> !session.isRevoked() && !current.isSessionActive(session.id()));
     if (hasRevocation) {
       revocationTimer.recordEvent();
+      recordFormerWorkers(previous, current, change);
     }
     if (hasRevocation
         || current.getHeader().lastSessionId() > previous.getHeader().lastSessionId()) {
       membershipTimer.recordEvent();
     }
-    if (change.tasks().stream().anyMatch(TaskPlacement::isMoving)) {
-      lastProgressNanos = clock.getNanos();
-    }
+    moves.handleStateChange(current, change);
+    nextPlanningNanos = 0;
   }
 
-  /** Adds what is due to {@code draft}. {@code listCandidates} returns who may get tasks. */
-  void editDraft(StateDraft draft, Function<ClusterState, List<WorkerSession>> listCandidates) {
+  /**
+   * Adds what is due to {@code draft}.
+   *
+   * @param listCandidates returns who may get tasks
+   * @param newImpairedSessionIds the workers whose tasks are to leave at once, all together and
+   *     without a preload
+   */
+  void editDraft(
+      StateDraft draft,
+      Function<ClusterState, List<WorkerSession>> listCandidates,
+      Set<Integer> newImpairedSessionIds) {
     if (!draft.isEmpty() || !detector.hasObservedAllWorkers()) {
       // Recoveries and operations come first, and their writes stay small.
       return;
     }
+    if (!impairedSessionIds.equals(newImpairedSessionIds)) {
+      impairedSessionIds = new TreeSet<>(newImpairedSessionIds);
+      nextPlanningNanos = 0;
+    }
     ClusterState state = draft.getState();
     List<JobState> jobs = state.getJobs().stream().filter(JobState::isRunning).toList();
-    addedSinks.planHandovers(draft, jobs);
-    if (!draft.isEmpty()) {
+    TaskDependencies dependencies = new TaskDependencies(state, detector, reports);
+    moves.advanceMoves(draft, dependencies, impairedSessionIds);
+    if (draft.isEmpty()) {
+      addedSinks.planHandovers(draft, jobs, dependencies);
+    }
+    if (!draft.isEmpty() || clock.getNanos() < nextPlanningNanos) {
       return;
     }
-    if (jobs.stream().anyMatch(JobState::hasMoves)) {
-      jobs.stream().filter(JobState::hasMoves).forEach(job -> advanceMoves(draft, job));
-      return;
-    }
-    List<WorkerSession> candidates = listCandidates.apply(state);
-    if (candidates.isEmpty()) {
-      return;
-    }
-    planDrains(draft, state, candidates);
-    if (draft.isEmpty() && settings.hasRebalancing() && membershipTimer.isSettled()) {
-      planRebalancing(draft, state, candidates, jobs);
+    List<WorkerSession> candidates =
+        listCandidates.apply(state).stream()
+            .filter(session -> !impairedSessionIds.contains(session.id()))
+            .toList();
+    if (!candidates.isEmpty()) {
+      List<TaskPlacement> activeMoves =
+          moves.listMovingTasks(state).stream()
+              .filter(task -> !dependencies.isBlocked(task))
+              .toList();
+      planMoves(new Round(draft, state, candidates, dependencies, activeMoves), jobs);
     }
     if (draft.isEmpty()) {
-      planStandbys(draft, state, candidates, jobs);
+      long taskCount = jobs.stream().mapToLong(job -> job.getTopology().countTasks()).sum();
+      nextPlanningNanos = clock.getNanos() + taskCount * IDLE_NANOS_PER_TASK;
     }
   }
 
-  /**
-   * Hands over the preloaded tasks of one stage. A successor's barrier waits for other stages (R7),
-   * so overlapping handovers of two stages would add up their pauses.
-   */
-  private void advanceMoves(StateDraft draft, JobState job) {
-    List<TaskPlacement> moves =
-        job.listPlacements().stream().filter(TaskPlacement::isMoving).toList();
-    if (clock.getNanos() - lastProgressNanos >= BATCH_TIMEOUT_NANOS) {
-      moves.forEach(move -> draft.putTask(move.withSuccessor(null)));
-      return;
-    }
-    List<TaskPlacement> ready =
-        moves.stream()
-            .filter(
-                move ->
-                    preloads.isPreloaded(move) && detector.isHealthy(move.getSuccessorSession()))
-            .toList();
-    if (ready.isEmpty()
-        || moves.stream().anyMatch(TaskPlacement::isHandingOver)
-        || !isSteady(job)) {
-      return;
-    }
-    TaskId first = ready.get(0).task();
-    for (TaskPlacement move : ready) {
-      if (move.task().kind() == first.kind() && move.task().stage() == first.stage()) {
-        draft.putTask(move.withSuccessor(Objects.requireNonNull(move.successor()).startHandover()));
+  private void recordFormerWorkers(
+      ClusterState previous, ClusterState current, StateChange change) {
+    formerWorkerIds.keySet().removeIf(key -> current.findPlacement(key) == null);
+    for (TaskPlacement task : change.tasks()) {
+      TaskPlacement earlier = previous.findPlacement(task.getKey());
+      WorkerSession session = earlier == null ? null : previous.findSession(earlier.session());
+      if (session != null && !current.isSessionActive(session.id())) {
+        formerWorkerIds.put(task.getKey(), session.getNode().id());
       }
     }
   }
 
-  private void planDrains(StateDraft draft, ClusterState state, List<WorkerSession> candidates) {
+  private void planMoves(Round round, List<JobState> jobs) {
+    StateDraft draft = round.draft();
+    planUrgentMoves(round);
+    if (draft.isEmpty()) {
+      planDrains(round);
+    }
+    if (draft.isEmpty()
+        && settings.hasRebalancing()
+        && round.countFreeSlots(MAX_REBALANCE_MOVES) > 0) {
+      round.startMoves(
+          overloads.selectMoves(
+              round.state(),
+              round.candidates(),
+              round::canRebalance,
+              round.countFreeSlots(MAX_REBALANCE_MOVES)),
+          Successor.Phase.PRELOAD);
+      if (draft.isEmpty() && membershipTimer.isSettled()) {
+        planRebalancing(round);
+      }
+    }
+    if (draft.isEmpty() && round.activeMoves().isEmpty()) {
+      planStandbys(draft, round.state(), round.candidates(), jobs);
+    }
+  }
+
+  private void planUrgentMoves(Round round) {
+    if (!impairedSessionIds.isEmpty()) {
+      round.startMoves(
+          new TaskPlacer(round.state(), round.candidates(), loads)
+              .moveTasks(
+                  task ->
+                      impairedSessionIds.contains(task.session())
+                          && !task.isMoving()
+                          && round.dependencies().canLeaveImpairedWorker(task),
+                  MAX_URGENT_MOVES_PER_CHANGE,
+                  MAX_URGENT_UTILIZATION),
+          Successor.Phase.HANDOVER);
+    }
+  }
+
+  /**
+   * Starts the next moves once half of the last ones have ended, so that they share their writes.
+   */
+  private void planDrains(Round round) {
     Set<Integer> draining =
-        state.listActiveSessions().stream()
+        round.state().listActiveSessions().stream()
             .filter(WorkerSession::isDraining)
             .map(WorkerSession::id)
             .collect(Collectors.toSet());
-    if (draining.isEmpty() || state.getVersion() == drainedVersion) {
-      return;
+    int maxCount = Math.min(MAX_DRAIN_MOVES, MAX_MOVES_PER_WORKER * draining.size());
+    int movingCount =
+        (int)
+            round.activeMoves().stream().filter(task -> draining.contains(task.session())).count();
+    if (!draining.isEmpty() && movingCount <= maxCount / 2) {
+      round.startMoves(
+          new TaskPlacer(round.state(), round.candidates(), loads)
+              .placeTasks(
+                  task ->
+                      draining.contains(task.session())
+                          && !task.isMoving()
+                          && round.dependencies().canHandOver(task),
+                  maxCount - movingCount),
+          Successor.Phase.PRELOAD);
     }
-    if (Collections.disjoint(draining, state.countTasksBySession().keySet())) {
-      drainedVersion = state.getVersion();
-      return;
-    }
-    Set<Integer> steadyJobs =
-        state.getJobs().stream()
-            .filter(job -> job.isRunning() && isSteady(job))
-            .map(JobState::getId)
-            .collect(Collectors.toSet());
-    startMoves(
-        draft,
-        state,
-        new TaskPlacer(state, candidates)
-            .placeTasks(
-                placement ->
-                    draining.contains(placement.session())
-                        && steadyJobs.contains(placement.jobId()),
-                Math.min(MAX_DRAIN_MOVES, MAX_MOVES_PER_WORKER * draining.size())));
   }
 
   /** Only a new session receives tasks, and only until it once has its share, so nothing flaps. */
-  private void planRebalancing(
-      StateDraft draft, ClusterState state, List<WorkerSession> candidates, List<JobState> jobs) {
+  private void planRebalancing(Round round) {
+    Set<Integer> receivingSessionIds =
+        round.activeMoves().stream()
+            .map(TaskPlacement::getSuccessorSession)
+            .collect(Collectors.toSet());
     List<WorkerSession> targets =
-        candidates.stream()
+        round.candidates().stream()
             .filter(session -> session.mode() == WorkerSession.Mode.NEEDS_SHARE)
+            .filter(session -> !receivingSessionIds.contains(session.id()))
             .filter(session -> detector.measureMembershipNanos(session.id()) >= delayNanos)
-            .toList();
-    if (targets.isEmpty() || !jobs.stream().allMatch(this::isSteady)) {
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (targets.isEmpty()) {
       return;
     }
-    Rebalancer rebalancer = new Rebalancer(state, candidates);
-    for (WorkerSession target : targets) {
-      int maxCount = Math.min(MAX_MOVES_PER_WORKER, MAX_REBALANCE_MOVES - draft.countTaskUpdates());
-      startMoves(draft, state, rebalancer.selectTasks(target, maxCount));
-    }
-    if (draft.isEmpty()) {
-      targets.forEach(draft::settleSession);
+    Rebalancer rebalancer =
+        new Rebalancer(round.state(), round.candidates(), loads, round::canRebalance);
+    // Each target costs a pass over all tasks, even if it can take none. So they take turns.
+    Collections.rotate(targets, rebalanceRoundCount++ % targets.size() * MAX_REBALANCE_TARGETS);
+    for (WorkerSession target :
+        targets.subList(0, Math.min(targets.size(), MAX_REBALANCE_TARGETS))) {
+      if (rebalancer.hasShare(target)) {
+        round.draft().settleSession(target);
+      } else {
+        round.startMoves(
+            rebalancer.selectTasks(
+                target,
+                task -> target.getNode().id().equals(formerWorkerIds.get(task.getKey())),
+                Math.min(MAX_MOVES_PER_WORKER, round.countFreeSlots(MAX_REBALANCE_MOVES))),
+            Successor.Phase.PRELOAD);
+      }
     }
   }
 
@@ -198,7 +289,7 @@ final class MovePlanner {
       jobs.stream()
           .filter(job -> job.countStandbys() > 0)
           .flatMap(job -> job.listPlacements().stream())
-          .filter(placement -> placement.successor() != null)
+          .filter(placement -> placement.successor() != null && !placement.isMoving())
           .limit(MAX_STANDBYS_PER_CHANGE)
           .forEach(placement -> draft.putTask(placement.withSuccessor(null)));
     } else if (revocationTimer.isSettled()
@@ -208,31 +299,5 @@ final class MovePlanner {
           .placeStandbys(MAX_STANDBYS_PER_CHANGE)
           .forEach(draft::putTask);
     }
-  }
-
-  private static void startMoves(
-      StateDraft draft, ClusterState state, List<TaskPlacement> nextEpochs) {
-    for (TaskPlacement next : nextEpochs) {
-      TaskPlacement current = Objects.requireNonNull(state.findPlacement(next.getKey()));
-      draft.putTask(
-          current.withSuccessor(
-              new Successor(next.session(), next.loop(), Successor.Phase.PRELOAD)));
-    }
-  }
-
-  /** Returns whether no task is recovering. Nothing waits for a sink, so a failed one may move. */
-  private boolean isSteady(JobState job) {
-    for (TaskPlacement placement : job.listPlacements()) {
-      TaskReport report = reports.findReport(placement);
-      if (report == null || !detector.isHealthy(placement.session())) {
-        return false;
-      }
-      boolean isFailedSink =
-          report.state() == TaskState.FAILED && placement.task().kind() == TaskKind.SINK;
-      if (!report.state().isPublishing() && !isFailedSink) {
-        return false;
-      }
-    }
-    return true;
   }
 }

@@ -17,14 +17,14 @@ final class PauseDetector {
     lastWallMillis = clock.getWallMillis();
   }
 
-  /** Returns whether more than the threshold has passed since the previous call. */
-  boolean detectPause() {
+  /** Returns the time since the previous call if that exceeds the threshold, and otherwise 0. */
+  long measurePauseNanos() {
     long nanos = clock.getNanos();
     long wallMillis = clock.getWallMillis();
     long gapNanos =
         Math.max(nanos - lastNanos, TimeUnit.MILLISECONDS.toNanos(wallMillis - lastWallMillis));
     lastNanos = nanos;
     lastWallMillis = wallMillis;
-    return gapNanos > thresholdNanos;
+    return gapNanos > thresholdNanos ? gapNanos : 0;
   }
 }

@@ -100,6 +100,22 @@ final class PeerTracker {
     return suspected;
   }
 
+  /**
+   * Returns whether {@code slot} suspects most workers, while a majority of the coordinators does
+   * not.
+   */
+  boolean isCutOffFromWorkers(int slot, ClusterState state) {
+    int maxCount = state.getSessions().size() / 2;
+    PeerStatus status = findRecentStatus(slot);
+    return status != null
+        && status.suspectedSessions().size() > maxCount
+        && peers.keySet().stream()
+                .map(this::findRecentStatus)
+                .filter(peer -> peer != null && peer.suspectedSessions().size() <= maxCount)
+                .count()
+            >= state.getMajorityCount();
+  }
+
   /** Returns the revoked sessions that a majority has confirmed, which fences them. */
   List<Integer> listConfirmedSessions(ClusterState state) {
     return confirmations.entrySet().stream()

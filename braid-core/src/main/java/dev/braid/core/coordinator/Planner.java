@@ -4,25 +4,32 @@ import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.control.Messenger;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.LoadTable;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.state.object.ObjectStore;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Plans the changes that follow from what every coordinator observes, and says when to store them.
  */
 final class Planner {
   private final PeerTracker peers;
-  private final BrokenLinkTracker brokenLinks;
-  private final ServiceReachability services;
+  private final ReportTable reports;
+  private final HealthTracker health;
   private final SessionPlanner sessions;
+  private final LoadTable loads;
   private final TaskPlanner tasks;
   private final RuleSwitchPlanner ruleSwitches = new RuleSwitchPlanner();
   private final MovePlanner moves;
   private final CancelPlanner cancellations;
   private final CrashPlanner crashes;
+  private final EarlySuccessorPlanner earlySuccessors;
+  private final FailoverWarmUp warmUp;
   private final JobCleaner cleaner;
   private final WriteScheduler scheduler;
 
@@ -38,29 +45,46 @@ final class Planner {
     Clock clock = environment.clock();
     ControlSettings settings = environment.settings();
     this.peers = peers;
-    brokenLinks = new BrokenLinkTracker(clock, detector);
-    services = new ServiceReachability(clock, detector);
-    sessions = new SessionPlanner(clock, settings, detector, peers, brokenLinks, services);
-    tasks = new TaskPlanner(clock, settings, detector, brokenLinks, services, reports);
-    moves = new MovePlanner(clock, coordinatorSettings, detector, reports, preloads);
+    this.reports = reports;
+    health = new HealthTracker(clock);
+    sessions = new SessionPlanner(clock, settings, detector, peers, health);
+    loads = new LoadTable(clock, detector::measureMembershipNanos);
+    tasks = new TaskPlanner(clock, settings, detector, health, reports, loads);
+    moves = new MovePlanner(clock, coordinatorSettings, detector, reports, preloads, loads);
     cancellations = new CancelPlanner(reports);
     crashes = new CrashPlanner(clock, detector);
+    earlySuccessors = new EarlySuccessorPlanner(clock, settings, detector);
+    warmUp = new FailoverWarmUp(clock, settings);
     cleaner = new JobCleaner(store, clock, onProgress);
     scheduler = new WriteScheduler(clock, settings);
   }
 
   /** Call it before the failure detector forgets the sessions that {@code change} revokes. */
   void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
-    brokenLinks.handleChange(change);
+
     crashes.handleChange(change);
     sessions.handleStateChange(previous, current, change);
     tasks.handleStateChange(previous, current);
+    loads.handleStateChange(current, change);
     moves.handleStateChange(previous, current, change);
   }
 
   /** Queues a request that has no session yet, and returns whether it is new. */
   boolean queueJoinRequest(WorkerRegistration registration) {
     return sessions.queueJoinRequest(registration);
+  }
+
+  void recordLoad(ControlMessage.LoadReport report, ClusterState state) {
+    loads.recordMeasurement(report.session(), report.measurement(), state);
+  }
+
+  /** Takes the proof that a session has ended, and returns whether it is new. */
+  boolean recordSessionEnd(ControlMessage.SessionEnded ended, ClusterState state) {
+    return sessions.recordSessionEnd(ended, state);
+  }
+
+  Set<Integer> listFencedSessions(ClusterState state) {
+    return sessions.listFencedSessions(state);
   }
 
   void recordPartitionCount(ControlMessage.PartitionCount message, ClusterState state) {
@@ -71,16 +95,16 @@ final class Planner {
     ruleSwitches.recordProposal(request.proposal(), state);
   }
 
-  void recordUnreachableServices(ControlMessage.UnreachableServices report) {
-    services.recordReport(report);
+  void recordHealth(ControlMessage.Heartbeat heartbeat, ClusterState state) {
+    health.recordHeartbeat(heartbeat, state);
+  }
+
+  boolean isQuarantined(int sessionId) {
+    return health.isQuarantined(sessionId);
   }
 
   void recordCrash(ControlMessage.CrashReport report) {
     crashes.recordReport(report);
-  }
-
-  void recordBrokenLinks(ControlMessage.BrokenLinks report) {
-    brokenLinks.recordReport(report);
   }
 
   /**
@@ -88,6 +112,7 @@ final class Planner {
    * now. Edits that the draft already has are known to this coordinator alone, and do not wait.
    */
   boolean completeDraft(StateDraft draft, ClusterState state, int ownSlot) {
+    warmUp.maybePlanFailover(state, ownSlot, createPlacer(state));
     boolean hasOwnEdits = !draft.isEmpty();
     int rank = peers.computeWriterRank(ownSlot);
     if (rank == 0) {
@@ -96,20 +121,39 @@ final class Planner {
     if (!hasOwnEdits && !scheduler.isPlanningDue(rank)) {
       return false;
     }
+    health.updateVerdict(state);
     cleaner.editDraft(draft);
     cancellations.editDraft(draft);
     sessions.editDraft(draft, state);
     crashes.editDraft(draft, state);
+    earlySuccessors.editDraft(draft);
     tasks.editDraft(draft, state, crashes::isAwaitingReport);
     ruleSwitches.editDraft(draft, state);
+    reports
+        .listCheckpointRecordRequests(draft.getState())
+        .forEach(placement -> draft.putTask(placement.withCheckpoints(true)));
     if (rank == 0) {
       // Moves are not urgent, and a single planner cannot disagree with another.
-      moves.editDraft(draft, tasks::listCandidates);
+      moves.editDraft(draft, tasks::listCandidates, health.getImpairedSessions());
     }
     return hasOwnEdits || scheduler.shouldWrite(rank, draft, state.getVersion());
   }
 
+  /** Tells other workers to load the tasks of a silent one, if this coordinator would revoke it. */
+  void maybeSendEarlySuccessors(ClusterState state, int ownSlot, Messenger messenger) {
+    if (peers.computeWriterRank(ownSlot) == 0) {
+      earlySuccessors.maybeSendPlan(state, createPlacer(state), messenger);
+    }
+  }
+
   void logRevocations(StateChange storedChange) {
     sessions.logRevocations(storedChange);
+  }
+
+  /**
+   * Returns what places the tasks of a draft that is based on {@code state}, and is never stored.
+   */
+  private Consumer<StateDraft> createPlacer(ClusterState state) {
+    return draft -> tasks.editDraft(draft, state, task -> false);
   }
 }

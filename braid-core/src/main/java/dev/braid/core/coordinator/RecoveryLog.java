@@ -191,10 +191,12 @@ final class RecoveryLog {
     TaskPlacement placement = job.getPlacement(lostEpoch.task());
     TaskReport report = reports.findReport(placement);
     TaskState state = report == null ? TaskState.RESTORING : report.state();
+    boolean hasStarted = state == TaskState.CATCHING_UP || state.isPublishing();
     return switch (phase) {
       case PLACED -> placement.epoch() > lostEpoch.epoch();
-      case FENCED -> placement.isFenced();
-      case RESTORED -> state == TaskState.CATCHING_UP || state.isPublishing();
+      // A notice can start a task before its fence is stored.
+      case FENCED -> placement.isFenced() || hasStarted;
+      case RESTORED -> hasStarted;
       case RUNNING -> state.isPublishing();
     };
   }

@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
@@ -57,9 +58,11 @@ final class RepairOperation implements Operation<JobTopology> {
     draft.putJob(repaired);
     for (TaskReport failure : plan.failures()) {
       TaskPlacement placement = job.getPlacement(failure.task());
+      boolean isRebuilt = failure.diagnosis().kind() == Diagnosis.Kind.STATE_LOST;
       draft.putTask(
           placement
               .permitAttempt()
+              .withCheckpoints(placement.hasCheckpoints() && !isRebuilt)
               .withSuccessor(null)
               .startNextEpoch(placement.session(), placement.loop()));
     }

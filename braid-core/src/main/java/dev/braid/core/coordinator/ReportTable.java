@@ -28,6 +28,9 @@ final class ReportTable {
   /** The tasks that have asked for a handover. */
   private final Set<Long> handoverKeys = new TreeSet<>();
 
+  /** The tasks that have asked for a record of their checkpoints. */
+  private final Set<Long> checkpointRecordKeys = new TreeSet<>();
+
   private final Map<Integer, Long> receivedSequences = new HashMap<>();
 
   /**
@@ -95,10 +98,13 @@ final class ReportTable {
 
   /** Returns the tasks whose current epoch waits for a handover to feed an added sink. */
   List<TaskPlacement> listHandoverRequests(ClusterState state) {
-    handoverKeys.retainAll(entries.keySet());
-    return handoverKeys.stream()
-        .flatMap(key -> Stream.ofNullable(state.findPlacement(key)))
-        .filter(placement -> findEntry(placement) != null)
+    return listRequests(handoverKeys, state);
+  }
+
+  /** Returns the tasks whose current epoch has checkpoints that {@code state} has yet to record. */
+  List<TaskPlacement> listCheckpointRecordRequests(ClusterState state) {
+    return listRequests(checkpointRecordKeys, state).stream()
+        .filter(placement -> !placement.hasCheckpoints())
         .toList();
   }
 
@@ -123,6 +129,14 @@ final class ReportTable {
     return report == null
         ? placement.isAssigned()
         : !hasStopped(report) && report.knownSinkCount() <= sink;
+  }
+
+  private List<TaskPlacement> listRequests(Set<Long> keys, ClusterState state) {
+    keys.retainAll(entries.keySet());
+    return keys.stream()
+        .flatMap(key -> Stream.ofNullable(state.findPlacement(key)))
+        .filter(placement -> findEntry(placement) != null)
+        .toList();
   }
 
   private @Nullable Entry findEntry(TaskPlacement placement) {
@@ -153,17 +167,25 @@ final class ReportTable {
     } else {
       handoverKeys.remove(key);
     }
+    if (report.needsCheckpointRecord()) {
+      checkpointRecordKeys.add(key);
+    } else {
+      checkpointRecordKeys.remove(key);
+    }
     if (isEndReport(report)) {
       endReports.put(key, report);
     }
   }
 
   private static boolean hasStopped(TaskReport report) {
-    return isEndReport(report) || report.state() == TaskState.HELD;
+    return isEndReport(report)
+        || report.state() == TaskState.HELD
+        || report.state() == TaskState.FAILED;
   }
 
+  /** A source that is held or has failed still serves replays, so only a stop is a fence (R6). */
   private static boolean isEndReport(TaskReport report) {
-    return report.state() == TaskState.STOPPED || report.state() == TaskState.FAILED;
+    return report.state() == TaskState.STOPPED;
   }
 
   private static boolean isOutdated(TaskReport report, ClusterState state) {

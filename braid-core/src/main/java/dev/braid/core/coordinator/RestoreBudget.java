@@ -7,8 +7,9 @@ import java.util.Map;
 
 /**
  * Divides the object store's capacity among the restoring workers, in proportion to the bytes that
- * each has left. They then finish together, so the budget is in use until the end. Every
- * coordinator hears every heartbeat and computes the same shares, so nothing is stored.
+ * each had to download. Those that start together then finish together, so the budget is in use
+ * until the end. Every coordinator hears every heartbeat and computes the same shares, so nothing
+ * is stored.
  */
 final class RestoreBudget {
   /** The rest of the capacity is left for checkpoints, compactions and the cluster's state. */
@@ -18,8 +19,14 @@ final class RestoreBudget {
   private static final long MIN_REQUESTS_PER_SECOND = 20;
 
   private final CoordinatorSettings settings;
-  private final Map<Integer, Long> pendingBytesBySession = new HashMap<>();
-  private long totalPendingBytes;
+
+  /**
+   * The most bytes that were pending since none were. With shares by the pending bytes themselves,
+   * the end of a restore would wait for all preloads.
+   */
+  private final Map<Integer, Long> peakBytesBySession = new HashMap<>();
+
+  private long totalPeakBytes;
   private int workerCount = 1;
 
   RestoreBudget(CoordinatorSettings settings) {
@@ -27,15 +34,17 @@ final class RestoreBudget {
   }
 
   void handleState(ClusterState state) {
-    pendingBytesBySession.keySet().removeIf(sessionId -> !state.isSessionActive(sessionId));
-    totalPendingBytes = pendingBytesBySession.values().stream().reduce(0L, Long::sum);
+    peakBytesBySession.keySet().removeIf(sessionId -> !state.isSessionActive(sessionId));
+    totalPeakBytes = peakBytesBySession.values().stream().reduce(0L, Long::sum);
     workerCount = Math.max(1, state.getSessions().size());
   }
 
   /** Records what an active session has left to download, and returns its share. */
   RestoreShare updateShare(int sessionId, long pendingBytes) {
-    Long previousBytes = pendingBytesBySession.put(sessionId, pendingBytes);
-    totalPendingBytes += pendingBytes - (previousBytes == null ? 0 : previousBytes);
+    long previousPeakBytes = peakBytesBySession.getOrDefault(sessionId, 0L);
+    long peakBytes = pendingBytes == 0 ? 0 : Math.max(previousPeakBytes, pendingBytes);
+    peakBytesBySession.put(sessionId, peakBytes);
+    totalPeakBytes += peakBytes - previousPeakBytes;
     if (!settings.hasRestoreBudget()) {
       return RestoreShare.UNLIMITED;
     }
@@ -44,7 +53,7 @@ final class RestoreBudget {
       // This applies to a new restore until the next heartbeat. Other lookups are not restores.
       return new RestoreShare((long) (bytesPerSecond / workerCount), Long.MAX_VALUE);
     }
-    double fraction = (double) pendingBytes / (double) totalPendingBytes;
+    double fraction = (double) peakBytes / (double) totalPeakBytes;
     double requestsPerSecond = RESTORE_FRACTION * (double) settings.storeRequestsPerSecond();
     return new RestoreShare(
         (long) (fraction * bytesPerSecond),

@@ -1,119 +1,136 @@
 package dev.braid.core.coordinator;
 
-import dev.braid.base.runtime.Clock;
-import dev.braid.core.control.ControlMessage;
-import dev.braid.core.control.ExternalService;
+import dev.braid.core.health.ExternalService;
+import dev.braid.core.health.WorkerHealth.SilentService;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TaskPlacement;
-import dev.braid.core.placement.WorkerSession;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the workers that are cut off from Kafka or from the object store while others are not. An
  * outage of the service itself cuts off no worker, because moving tasks would not help.
  */
 final class ServiceReachability {
-  /** A longer gap between two reports ends a period. */
-  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private final Map<ReportKey, SilenceHistory> histories = new HashMap<>();
 
-  private final Clock clock;
-  private final FailureDetector detector;
+  private record ReportKey(int session, ExternalService service) {}
 
-  /** For each service, the last period in which each session has reported it. */
-  private final Map<ExternalService, Map<Integer, ReportPeriod>> reports = new LinkedHashMap<>();
+  private record Report(SessionHealth session, SilentService silence, SilenceHistory history) {}
 
-  ServiceReachability(Clock clock, FailureDetector detector) {
-    this.clock = clock;
-    this.detector = detector;
+  /** {@code sessions} are those with a recent heartbeat. */
+  void addFindings(
+      HealthVerdict verdict,
+      ClusterState state,
+      Map<Integer, SessionHealth> sessions,
+      long nowNanos) {
+    histories.keySet().removeIf(key -> !state.isSessionActive(key.session()));
+    collectReports(sessions, nowNanos)
+        .forEach(
+            (service, reports) -> {
+              if (sessions.values().stream()
+                      .filter(session -> provesReachability(session, service, state))
+                      .count()
+                  < reports.size()) {
+                reports.forEach(report -> report.history().recordOutage(nowNanos));
+                return;
+              }
+              reports.stream()
+                  .filter(report -> report.silence().isOverdue())
+                  .forEach(report -> verdict.excludedSessions().add(report.session().id));
+              boolean isServiceSlow = 2 * countRecentSilences(service, nowNanos) > sessions.size();
+              revokeDependentSessions(
+                  verdict, state, service, confirmCuts(reports, isServiceSlow, nowNanos));
+            });
   }
 
-  void recordReport(ControlMessage.UnreachableServices report) {
-    long now = clock.getNanos();
-    for (ExternalService service : report.services()) {
-      reports
-          .computeIfAbsent(service, absent -> new TreeMap<>())
-          .compute(
-              report.session(),
-              (session, period) -> ReportPeriod.addReport(period, now, REPORT_TIMEOUT_NANOS));
+  /** Updates the histories, and returns the current reports of each service. */
+  private Map<ExternalService, List<Report>> collectReports(
+      Map<Integer, SessionHealth> sessions, long nowNanos) {
+    Map<ExternalService, List<Report>> reports = new LinkedHashMap<>();
+    for (SessionHealth session : sessions.values()) {
+      for (SilentService silence : session.getHealth().silentServices()) {
+        SilenceHistory history =
+            histories.computeIfAbsent(
+                new ReportKey(session.id, silence.service()),
+                key -> new SilenceHistory(key.service().kind()));
+        history.recordReport(silence, nowNanos);
+        reports
+            .computeIfAbsent(silence.service(), absent -> new ArrayList<>())
+            .add(new Report(session, silence, history));
+      }
     }
-  }
-
-  /** Returns the sessions that should get no tasks, each with the services that it cannot reach. */
-  Map<Integer, List<ExternalService>> findCutOffSessions(ClusterState state) {
-    return findCutOffSessions(state, false);
-  }
-
-  /**
-   * A confirmed cut starts later and ends sooner. Without those margins, a coordinator could move a
-   * task to a worker just before it, or another coordinator, revokes that worker for the task (P4).
-   */
-  private Map<Integer, List<ExternalService>> findCutOffSessions(
-      ClusterState state, boolean needsConfirmation) {
-    long now = clock.getNanos();
-    Map<Integer, List<ExternalService>> cutOff = new TreeMap<>();
-    reports.forEach(
-        (service, periods) -> {
-          long confirmationNanos = service.kind().getConfirmationNanos();
-          periods.values().removeIf(period -> now - period.lastNanos() > confirmationNanos);
-          if (periods.isEmpty() || !isReachedByHalf(service, periods.keySet(), state)) {
-            return;
+    histories.forEach(
+        (key, history) -> {
+          SessionHealth session = sessions.get(key.session());
+          if (session != null && !isReporting(session, key.service())) {
+            history.recordAnswer(nowNanos);
           }
-          periods.forEach(
-              (session, period) -> {
-                long ageNanos = now - period.lastNanos();
-                boolean isConfirmed =
-                    period.getDurationNanos() >= confirmationNanos
-                        && ageNanos < REPORT_TIMEOUT_NANOS / 2;
-                if (needsConfirmation ? isConfirmed : ageNanos < REPORT_TIMEOUT_NANOS) {
-                  cutOff.computeIfAbsent(session, absent -> new ArrayList<>()).add(service);
-                }
-              });
         });
-    reports.values().removeIf(Map::isEmpty);
+    histories.values().removeIf(history -> history.isObsolete(nowNanos));
+    return reports;
+  }
+
+  private long countRecentSilences(ExternalService service, long nowNanos) {
+    return histories.entrySet().stream()
+        .filter(entry -> entry.getKey().service().equals(service))
+        .filter(entry -> entry.getValue().hasRecentSilence(nowNanos))
+        .count();
+  }
+
+  private static boolean isReporting(SessionHealth session, ExternalService service) {
+    return session.getHealth().silentServices().stream()
+        .anyMatch(silence -> silence.service().equals(service));
+  }
+
+  /** Returns whether {@code session} shows that tasks could reach {@code service} elsewhere. */
+  private static boolean provesReachability(
+      SessionHealth session, ExternalService service, ClusterState state) {
+    return !session.getHealth().isStarved(service.kind().getThread())
+        && !isReporting(session, service)
+        && !Objects.requireNonNull(state.findSession(session.id)).isDraining();
+  }
+
+  /** Returns the sessions whose silence has lasted long enough to be a cut. */
+  private static Set<Integer> confirmCuts(
+      List<Report> reports, boolean isServiceSlow, long nowNanos) {
+    Set<Integer> cutOff = new HashSet<>();
+    for (Report report : reports) {
+      SessionHealth session = report.session();
+      long steadyNanos = TimeUnit.MILLISECONDS.toNanos(session.measureSteadyMillis(nowNanos));
+      long silenceNanos = Math.min(report.silence().getSilenceNanos(), steadyNanos);
+      if (!session.getHealth().isStarved(report.silence().service().kind().getThread())
+          && report
+              .history()
+              .confirmCut(
+                  silenceNanos, isServiceSlow || session.wasRecentlyStarved(nowNanos), nowNanos)) {
+        cutOff.add(session.id);
+      }
+    }
     return cutOff;
   }
 
-  /** Returns a worker whose tasks need a service that it is cut off from, and can move, or null. */
-  @Nullable WorkerSession selectWorkerToMove(ClusterState state) {
-    Map<Integer, List<ExternalService>> cutOff = findCutOffSessions(state, true);
-    if (cutOff.isEmpty()
-        || state.listActiveSessions().stream()
-            .noneMatch(session -> canTakeTasks(session) && !cutOff.containsKey(session.id()))) {
-      return null;
+  /** Revokes those of the {@code cutOff} sessions that have a task which needs {@code service}. */
+  private static void revokeDependentSessions(
+      HealthVerdict verdict, ClusterState state, ExternalService service, Set<Integer> cutOff) {
+    if (cutOff.isEmpty()) {
+      return;
     }
     for (JobState job : state.getJobs().stream().filter(JobState::isRunning).toList()) {
       for (TaskPlacement placement : job.listPlacements()) {
-        if (cutOff.getOrDefault(placement.session(), List.of()).stream()
-            .anyMatch(service -> service.isNeededBy(job.getTopology().plan(), placement.task()))) {
-          return state.findSession(placement.session());
+        if (cutOff.contains(placement.session())
+            && service.isNeededBy(job.getTopology().plan(), placement.task())) {
+          verdict.revocationCauses().put(placement.session(), "it cannot reach " + service);
         }
       }
     }
-    return null;
-  }
-
-  /** A session counts as reaching the service if it has had the time to report it, and has not. */
-  private boolean isReachedByHalf(
-      ExternalService service, Set<Integer> reporters, ClusterState state) {
-    long minMembershipNanos =
-        service.kind().getFirstAnswerTimeoutNanos() + service.kind().getConfirmationNanos();
-    long reachingCount =
-        state.listActiveSessions().stream()
-            .filter(session -> canTakeTasks(session) && !reporters.contains(session.id()))
-            .filter(session -> detector.measureMembershipNanos(session.id()) >= minMembershipNanos)
-            .count();
-    return reachingCount >= Math.max(1, reporters.stream().filter(state::isSessionActive).count());
-  }
-
-  private boolean canTakeTasks(WorkerSession session) {
-    return !session.isDraining() && detector.isHealthy(session.id());
   }
 }

@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.NodeInfo;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,13 +28,15 @@ final class SessionPlanner {
   private final ControlSettings settings;
   private final FailureDetector detector;
   private final PeerTracker peers;
-  private final BrokenLinkTracker brokenLinks;
-  private final ServiceReachability services;
+  private final HealthTracker health;
   private final RevocationThrottle throttle;
   private final Map<String, JoinAttempt> joinsByAddress = new LinkedHashMap<>();
 
   /** Why a draft revokes each session. Its write may be pending, or may have failed. */
   private final Map<Integer, String> revocationCauses = new TreeMap<>();
+
+  /** The sessions that are proved to have ended, until the state no longer has them. */
+  private final Set<Integer> endedSessionIds = new TreeSet<>();
 
   private record JoinAttempt(WorkerRegistration registration, long arrivalNanos) {}
 
@@ -41,20 +45,20 @@ final class SessionPlanner {
       ControlSettings settings,
       FailureDetector detector,
       PeerTracker peers,
-      BrokenLinkTracker brokenLinks,
-      ServiceReachability services) {
+      HealthTracker health) {
     this.clock = clock;
     this.settings = settings;
     this.detector = detector;
     this.peers = peers;
-    this.brokenLinks = brokenLinks;
-    this.services = services;
+    this.health = health;
     throttle = new RevocationThrottle(clock);
   }
 
   void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
     throttle.handleStateChange(previous, current);
-    revocationCauses.keySet().removeIf(id -> current.findSession(id) == null);
+    // A change that both revokes and fences a session is logged after this call.
+    revocationCauses.keySet().removeIf(id -> previous.findSession(id) == null);
+    endedSessionIds.removeIf(id -> current.findSession(id) == null);
     for (WorkerSession session : change.sessions()) {
       JoinAttempt attempt = joinsByAddress.get(session.getNode().address());
       if (attempt != null && attempt.registration().equals(session.registration())) {
@@ -71,11 +75,35 @@ final class SessionPlanner {
     return previous == null || !previous.registration().equals(registration);
   }
 
+  /** Takes the proof that a session has ended, and returns whether it is new. */
+  boolean recordSessionEnd(SessionEnded ended, ClusterState state) {
+    boolean isNew = ended.appliesTo(state) && endedSessionIds.add(ended.session());
+    if (isNew) {
+      LOG.info(
+          "Session {} is proved to have ended, so nothing waits for its lease", ended.session());
+    }
+    return isNew;
+  }
+
+  /** Returns the sessions of {@code state} that can never hold a lease again (R12). */
+  Set<Integer> listFencedSessions(ClusterState state) {
+    Set<Integer> sessionIds = new TreeSet<>(endedSessionIds);
+    sessionIds.addAll(peers.listConfirmedSessions(state));
+    return sessionIds;
+  }
+
   /** Adds what is due to {@code draft}, whose base is {@code state}. */
   void editDraft(StateDraft draft, ClusterState state) {
-    peers.listConfirmedSessions(state).forEach(draft::fenceSession);
     List<WorkerSession> revoked = selectRevocations(state);
+    revoked.removeIf(session -> endedSessionIds.contains(session.id()));
+    for (int sessionId : endedSessionIds) {
+      if (state.isSessionActive(sessionId)) {
+        revoked.add(state.findSession(sessionId));
+        revocationCauses.put(sessionId, "its process has exited");
+      }
+    }
     draft.revokeSessions(revoked);
+    listFencedSessions(state).forEach(draft::fenceSession);
     addJoins(draft);
   }
 
@@ -93,8 +121,10 @@ final class SessionPlanner {
 
   private List<WorkerSession> selectRevocations(ClusterState state) {
     List<WorkerSession> revoked = new ArrayList<>();
-    int tokenCount = throttle.countAvailableTokens();
-    for (WorkerSession session : peers.listSuspectedSessions(state)) {
+    List<WorkerSession> suspected = peers.listSuspectedSessions(state);
+    int tokenCount =
+        health.isPartitioned(suspected, state) ? suspected.size() : throttle.countAvailableTokens();
+    for (WorkerSession session : suspected) {
       // A worker that has restarted is no sign of overload, and its successor is waiting.
       if (detector.isSuperseded(session.id())
           || (detector.isUnreachable(session.id()) && tokenCount-- > 0)) {
@@ -102,18 +132,17 @@ final class SessionPlanner {
         revocationCauses.put(session.id(), detector.describeSuspicion(session.id()));
       }
     }
-    if (revoked.isEmpty() && tokenCount > 0) {
-      WorkerSession cutOff = services.selectWorkerToMove(state);
-      WorkerSession moved = cutOff != null ? cutOff : brokenLinks.selectWorkerToMove(state);
-      if (moved != null) {
-        revoked.add(moved);
-        revocationCauses.put(
-            moved.id(),
-            cutOff != null
-                ? "it cannot reach " + services.findCutOffSessions(state).get(moved.id())
-                : "it has the most broken links to other workers");
-      }
-    }
+    // Starved workers give no evidence of a cut, so these revocations need no throttle.
+    health
+        .getRevocationCauses()
+        .forEach(
+            (sessionId, cause) -> {
+              WorkerSession session = state.findSession(sessionId);
+              if (session != null && !session.isRevoked() && !revoked.contains(session)) {
+                revoked.add(session);
+                revocationCauses.put(sessionId, cause);
+              }
+            });
     return revoked;
   }
 

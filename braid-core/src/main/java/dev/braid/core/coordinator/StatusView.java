@@ -12,6 +12,7 @@ import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerSession;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Joins the stored state with what this coordinator has heard from workers and peers. */
@@ -20,13 +21,19 @@ final class StatusView {
   private final PeerTracker peers;
   private final ReportTable reports;
   private final PreloadTable preloads;
+  private final IntPredicate isQuarantined;
 
   StatusView(
-      FailureDetector detector, PeerTracker peers, ReportTable reports, PreloadTable preloads) {
+      FailureDetector detector,
+      PeerTracker peers,
+      ReportTable reports,
+      PreloadTable preloads,
+      IntPredicate isQuarantined) {
     this.detector = detector;
     this.peers = peers;
     this.reports = reports;
     this.preloads = preloads;
+    this.isQuarantined = isQuarantined;
   }
 
   ClusterStatus describeCluster(ClusterState state, boolean isStoreReachable) {
@@ -72,6 +79,8 @@ final class StatusView {
       state = WorkerState.SUSPECTED;
     } else if (session.isDraining()) {
       state = taskCount == 0 ? WorkerState.DRAINED : WorkerState.DRAINING;
+    } else if (isQuarantined.test(session.id())) {
+      state = WorkerState.QUARANTINED;
     }
     return new WorkerStatus(
         session.getNode(), session.id(), session.registration().loopCount(), state, taskCount);

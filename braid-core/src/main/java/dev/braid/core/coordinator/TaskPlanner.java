@@ -9,6 +9,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.LoadTable;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
@@ -17,7 +18,6 @@ import dev.braid.core.placement.WorkerSession;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -37,9 +37,9 @@ final class TaskPlanner {
   private final Clock clock;
   private final ControlSettings settings;
   private final FailureDetector detector;
-  private final BrokenLinkTracker brokenLinks;
-  private final ServiceReachability services;
+  private final HealthTracker health;
   private final ReportTable reports;
+  private final LoadTable loads;
   private final Map<Integer, Integer> partitionCounts = new TreeMap<>();
   private long lastJoinNanos;
 
@@ -47,15 +47,15 @@ final class TaskPlanner {
       Clock clock,
       ControlSettings settings,
       FailureDetector detector,
-      BrokenLinkTracker brokenLinks,
-      ServiceReachability services,
-      ReportTable reports) {
+      HealthTracker health,
+      ReportTable reports,
+      LoadTable loads) {
     this.clock = clock;
     this.settings = settings;
     this.detector = detector;
-    this.brokenLinks = brokenLinks;
-    this.services = services;
+    this.health = health;
     this.reports = reports;
+    this.loads = loads;
   }
 
   void handleStateChange(ClusterState previous, ClusterState current) {
@@ -123,11 +123,16 @@ final class TaskPlanner {
     }
   }
 
-  /** Completes a handover, unless the successor looks dead. Any other task restarts in place. */
+  /**
+   * Completes a handover, unless the successor looks dead. Any other task restarts in place, unless
+   * its worker is impaired.
+   */
   private TaskPlacement createNextEpoch(TaskPlacement stopped) {
     Successor successor = stopped.successor();
     if (successor == null || !stopped.isHandingOver()) {
-      return stopped.startNextEpoch(stopped.session(), stopped.loop());
+      return health.getImpairedSessions().contains(stopped.session())
+          ? stopped.unassignStopped()
+          : stopped.startNextEpoch(stopped.session(), stopped.loop());
     }
     return detector.isHealthy(successor.session())
         ? stopped.withSuccessor(null).startNextEpoch(successor.session(), successor.loop())
@@ -140,11 +145,11 @@ final class TaskPlanner {
         || state.getJobs().stream().noneMatch(JobState::needsPlacement)) {
       return;
     }
-    List<WorkerSession> candidates = listCandidates(state);
+    List<WorkerSession> candidates = health.selectRecoveryTargets(listCandidates(state), state);
     if (candidates.isEmpty()) {
       return;
     }
-    TaskPlacer placer = new TaskPlacer(state, candidates);
+    TaskPlacer placer = new TaskPlacer(state, candidates, loads);
     boolean isColdStart =
         !placer.hasLoadedCandidate()
             && candidates.stream().noneMatch(session -> detector.isSurvivor(session.id()));
@@ -168,11 +173,6 @@ final class TaskPlanner {
         state.listActiveSessions().stream()
             .filter(session -> !session.isDraining() && detector.isHealthy(session.id()))
             .toList();
-    Set<Integer> cutOff = services.findCutOffSessions(state).keySet();
-    List<WorkerSession> connected =
-        healthy.stream()
-            .filter(session -> !brokenLinks.isExcluded(session) && !cutOff.contains(session.id()))
-            .toList();
-    return connected.isEmpty() ? healthy : connected;
+    return health.selectCandidates(healthy, state);
   }
 }

@@ -3,6 +3,7 @@ package dev.braid.core.edge;
 import dev.braid.core.channel.SourceProgress;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 
 /**
  * Waits until a recovered task's cursors have reached the first head that each source reported
@@ -40,6 +41,14 @@ final class Barrier {
     if (isPassed()) {
       heads = new long[0];
     }
+  }
+
+  boolean isPending(int partition) {
+    return pendingPartitions.get(partition);
+  }
+
+  void forEachPending(IntConsumer action) {
+    pendingPartitions.stream().forEach(action);
   }
 
   boolean isPassed() {

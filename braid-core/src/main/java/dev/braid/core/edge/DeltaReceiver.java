@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.PoolAccount;
+import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
@@ -27,12 +28,13 @@ import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.TaskStore;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +48,15 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   /** The credit shrinks with the task's share of the worker's memory, down to this. */
   private static final int MIN_CREDIT_BYTES = 32 << 10;
 
+  /** Applies the entries of a frame, and returns the number of deltas among them. */
+  public interface EntryApplier {
+    int applyEntries(int partition, ByteReader entries);
+  }
+
   private final TaskContext context;
   private final TaskStore store;
   private final int group;
-  private final ToIntFunction<ByteReader> deltaApplier;
+  private final EntryApplier deltaApplier;
   private final Subscriptions subscriptions;
   private final Cursors cursors;
   private final String viewName;
@@ -69,25 +76,28 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private final BitSet backlogPartitions = new BitSet();
   private final BitSet partitionsAwaitingCredit = new BitSet();
 
+  /** The {@link SourceProgress#replayNumber} of each partition's last frame. The default is 0. */
+  private final Int2IntMap replayNumbers = new Int2IntOpenHashMap(0);
+
   // These two wrap around, and are only subtracted.
   private int[] consumedBytes = new int[0];
   private int[] creditBytes = new int[0];
 
   private long[] completeThroughMillis = new long[0];
   private @Nullable Barrier barrier;
+  private long nextRecoveryStatusNanos;
   private long deltaCount;
   private long capturedDeltaCount;
   private boolean isStopping;
 
   /**
    * Subscribes from the cursors at the start of {@code metadata}, or from the job's start offsets.
-   * {@code deltaApplier} applies a frame's entries, and returns their number.
    */
   public DeltaReceiver(
       TaskContext context,
       TaskStore store,
       Optional<ByteReader> metadata,
-      ToIntFunction<ByteReader> deltaApplier) {
+      EntryApplier deltaApplier) {
     this.context = context;
     this.store = store;
     this.frameMemory = context.openMemoryAccount(MemoryArea.DEFERRED_FRAMES);
@@ -112,6 +122,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     laggingPartitions.set(0, cursors.size(), !context.isFirstEpoch());
     barrier = new Barrier(cursors.size());
     subscriptions.subscribeAll(cursors.size());
+    nextRecoveryStatusNanos = context.getCadence().getNextNoticeNanos(context.getNanos());
   }
 
   public boolean isStarted() {
@@ -155,7 +166,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   }
 
   public void handleFrame(int partition, DeltaFrame frame, SourceProgress progress) {
-    if (!subscriptions.acceptMessage(partition, frame.subscription())) {
+    if (!acceptFrame(partition, frame.subscription(), progress.replayNumber())) {
       return;
     }
     boolean isNotice = !frame.deltas().hasRemaining();
@@ -193,7 +204,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         subscriptions.sendStatus(partition);
       }
     }
-    long deadlineNanos = subscriptions.step(nowNanos);
+    long deadlineNanos = Math.min(subscriptions.step(nowNanos), repeatRecoveryStatuses(nowNanos));
     if (deferredFrames.isBlocked()) {
       return Math.min(deadlineNanos, nowNanos + context.getSettings().retryIntervalNanos());
     }
@@ -206,6 +217,13 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
    */
   public long computeCompleteThroughMillis() {
     return Arrays.stream(completeThroughMillis).min().orElse(0);
+  }
+
+  /** Returns the first offset of each partition that is not applied. */
+  public long[] copyCursors() {
+    long[] offsets = new long[cursors.size()];
+    Arrays.setAll(offsets, cursors::get);
+    return offsets;
   }
 
   /** Returns the {@link InputProgress}, or {@link Horizon#NO_TIME} while that is unknown. */
@@ -274,7 +292,39 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         cursors.get(partition),
         cursors.getLeaderEpoch(partition),
         creditBytes[partition],
-        cursors.getRetained(partition));
+        cursors.getRetained(partition),
+        isRecovering(partition));
+  }
+
+  private boolean isRecovering(int partition) {
+    return barrier == null || barrier.isPending(partition);
+  }
+
+  /**
+   * A source task and its replay tasks count cursors and credit separately. So a subscription
+   * belongs to the first that answers it, and a frame of another one opens a new subscription.
+   */
+  private boolean acceptFrame(int partition, long subscriptionId, int replayNumber) {
+    if (subscriptions.isCurrent(partition, subscriptionId)
+        && replayNumber != replayNumbers.get(partition)) {
+      replayNumbers.put(partition, replayNumber);
+      if (subscriptions.isAnswered(partition)) {
+        subscriptions.subscribe(partition);
+      }
+    }
+    return subscriptions.acceptMessage(partition, subscriptionId);
+  }
+
+  /** A replay task that takes over in the middle of a replay learns of it only from a status. */
+  private long repeatRecoveryStatuses(long nowNanos) {
+    if (barrier == null || barrier.isPassed()) {
+      return Clock.NEVER;
+    }
+    if (nowNanos >= nextRecoveryStatusNanos) {
+      nextRecoveryStatusNanos = context.getCadence().getNextNoticeNanos(nowNanos);
+      barrier.forEachPending(subscriptions::sendStatus);
+    }
+    return nextRecoveryStatusNanos;
   }
 
   private void applyFrame(int partition, DeltaFrame frame, SourceProgress progress) {
@@ -285,15 +335,20 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     long cursor = cursors.get(partition);
     if (frame.toOffset() > cursor) {
       if (frame.fromOffset() != cursor) {
-        subscriptions.subscribe(partition);
+        subscriptions.subscribeAfterLoss(partition);
         return;
       }
       consumedBytes[partition] += frame.deltas().getRemaining();
-      deltaCount += deltaApplier.applyAsInt(frame.deltas());
+      deltaCount += deltaApplier.applyEntries(partition, frame.deltas());
       cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
     }
 
     recordProgress(partition, progress);
+    if (progress.replayNumber() > 0 && !isRecovering(partition)) {
+      // Only the source task sends what follows the head.
+      subscriptions.subscribe(partition);
+      return;
+    }
     boolean isSourceWaiting = isNotice && cursors.get(partition) < progress.head();
     if (isSourceWaiting
         || creditBytes[partition] - consumedBytes[partition] < getWindowBytes() / 2) {

@@ -13,7 +13,9 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +63,8 @@ public final class RowReceiver implements Subscriptions.Receiver {
   /** The edges on which this task has not been current since its restart. */
   private final BitSet laggingEdges = new BitSet();
 
-  /** The edges whose current subscription asks for every row. */
-  private final BitSet edgesWithLostRows = new BitSet();
+  /** {@link RowStatus#retainedPosition} of each edge whose subscription asks for every row. */
+  private final Map<Integer, ResultPosition> retainedPositions = new HashMap<>();
 
   private boolean isOpen;
 
@@ -81,10 +83,30 @@ public final class RowReceiver implements Subscriptions.Receiver {
     subscriptions.subscribeAll(senders.size());
   }
 
+  /** Starts without subscriptions, in place of {@link #subscribeAll}. */
+  public void startWithClosedEdges() {
+    isOpen = true;
+    subscriptions.startWithClosedEdges(senders.size());
+  }
+
+  /** Subscribes to the edge if it is closed. */
+  public void openEdge(int edge) {
+    if (subscriptions.isClosed(edge)) {
+      subscriptions.subscribe(edge);
+    }
+  }
+
+  /** Tells the sender to stop, unless the edge is closed already. */
+  public void closeEdge(int edge) {
+    if (!subscriptions.isClosed(edge)) {
+      subscriptions.unsubscribe(edge);
+    }
+  }
+
   /** Opens a subscription that asks for every row, because confirmed rows were lost. */
-  public void subscribeToAllRows(int edge) {
+  public void subscribeToAllRows(int edge, ResultPosition retainedPosition) {
     subscriptions.subscribe(edge);
-    edgesWithLostRows.set(edge);
+    retainedPositions.put(edge, retainedPosition);
   }
 
   /** Sends and accepts nothing until the next {@link #subscribeAll}. */
@@ -101,12 +123,17 @@ public final class RowReceiver implements Subscriptions.Receiver {
   public void handleFrame(Message message) {
     int edge = senders.findEdge(message.header().sender());
     RowFrame frame = RowFrame.readFrom(message.payload());
+    if (edge >= 0 && subscriptions.isClosed(edge)) {
+      // The status that closed the edge may have been lost.
+      subscriptions.sendStatus(edge);
+      return;
+    }
     if (!isOpen || !subscriptions.acceptMessage(edge, frame.subscription())) {
       return;
     }
     long expectedSequence = receivedSequences[edge] + (frame.isNotice() ? 0 : 1);
     if (frame.sequence() > expectedSequence) {
-      subscriptions.subscribe(edge);
+      subscriptions.subscribeAfterLoss(edge);
     } else if (frame.sequence() == expectedSequence) {
       receivedSequences[edge] = frame.sequence();
       if (frame.isCurrent()) {
@@ -123,6 +150,11 @@ public final class RowReceiver implements Subscriptions.Receiver {
   /** Returns whether each sender has been current, with nothing left to send, since the restart. */
   public boolean hasCaughtUp() {
     return laggingEdges.isEmpty();
+  }
+
+  /** Returns whether the edge is one that {@link #hasCaughtUp} waits for. */
+  public boolean isLagging(int edge) {
+    return laggingEdges.get(edge);
   }
 
   public boolean isCurrent(int edge, RowFrame frame) {
@@ -164,18 +196,19 @@ public final class RowReceiver implements Subscriptions.Receiver {
   public void resetEdge(int edge) {
     receivedSequences[edge] = 0;
     confirmedSequences[edge] = 0;
-    edgesWithLostRows.clear(edge);
+    retainedPositions.remove(edge);
   }
 
   @Override
   public Payload createStatus(int edge, Subscription subscription) {
     return new RowStatus(
         subscription,
+        subscriptions.isClosed(edge),
         listener.getCoveredStamp(edge),
         confirmedSequences[edge],
         laggingEdges.get(edge),
         listener.getResultPosition(),
-        edgesWithLostRows.get(edge),
+        retainedPositions.getOrDefault(edge, ResultPosition.NONE),
         listener.getHorizonMillis(),
         listener.getExpiryBackup(),
         listener.isBackupUrgent());

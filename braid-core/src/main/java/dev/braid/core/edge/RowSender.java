@@ -7,12 +7,14 @@ import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.RowStatus;
+import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.task.TaskContext;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,11 +134,15 @@ public final class RowSender {
     RowStatus status = RowStatus.readFrom(message.payload());
     Subscribers.Match match =
         subscribers.matchStatus(edge, status.subscription(), message.origin());
+    if (match != Subscribers.Match.STALE && status.isClosed()) {
+      closeEdge(edge);
+      return false;
+    }
     if (match == Subscribers.Match.NEW) {
       rows.requeueInFlightRows(edge);
-      if (status.hasLostRows()) {
+      if (!status.retainedPosition().isNone()) {
         rows.forgetConfirmations(edge);
-        table.handleLostRows(edge, status.resultPosition().offsets());
+        table.handleLostRows(edge, status.retainedPosition());
       }
       subscriptionOffsets[edge] = null;
       sentSequences[edge] = 0;
@@ -161,10 +167,31 @@ public final class RowSender {
           && status.confirmedSequence() == sentSequences[edge]) {
         edgesAwaitingConfirmation.clear(edge);
         rows.confirmInFlightRows(edge);
+        table.handleConfirmedFrame(edge);
         progressNanos[edge] = context.getNanos();
+      }
+      if (status.confirmedSequence() == sentSequences[edge]) {
+        table.handleSettledRange(
+            edge,
+            Objects.requireNonNull(subscriptionOffsets[edge]),
+            status.resultPosition().offsets());
       }
     }
     return match == Subscribers.Match.NEW;
+  }
+
+  /**
+   * Closes the edges whose subscriber is no longer the receiver's newest epoch. An owner's
+   * successor that has no marker never subscribes, so nothing else would end those subscriptions.
+   */
+  public void closeSupersededEdges() {
+    for (int edge = 0; edge < receivers.size(); edge++) {
+      if (subscribers.isSubscribed(edge)
+          && TaskContext.getSubscriberEpoch(subscribers.getSubscriptionId(edge))
+              < context.getPlacement().getEpoch(getReceiver(edge))) {
+        closeEdge(edge);
+      }
+    }
   }
 
   /**
@@ -258,6 +285,15 @@ public final class RowSender {
         : rows.hasSpilledRowsBefore(edge, offsets);
   }
 
+  /**
+   * Only an edge to an owner closes. Its next snapshot finds the discarded rows by their stamps.
+   */
+  private void closeEdge(int edge) {
+    subscribers.endSubscription(edge);
+    rows.discardRows(edge);
+    table.handleClose(edge);
+  }
+
   private long countQueuedRows() {
     return IntStream.range(0, receivers.size()).mapToLong(rows::countQueuedRows).sum();
   }
@@ -291,7 +327,7 @@ public final class RowSender {
             ? roundRowCounts[edge] - queuedRowCount + rows.countQueuedRows(edge)
             : 0;
     boolean isRoundOpen = isFilling || roundRowCounts[edge] > 0;
-    boolean hasMoreRows = isRoundOpen || rows.getSpilledEdges().get(edge);
+    boolean hasMoreRows = isRoundOpen || table.hasSpilledRows(edge);
     send(
         edge,
         false,
@@ -310,6 +346,13 @@ public final class RowSender {
 
   private boolean isSnapshotSent(int edge) {
     return snapshotRowCounts[edge] == 0 && !edgesWithSpilledSnapshot.get(edge);
+  }
+
+  private OffsetRanges selectSettledRanges(int edge, boolean isNotice, long[] scanOffsets) {
+    if (scanOffsets.length > 0) {
+      return table.listSettledRanges(edge);
+    }
+    return isNotice ? OffsetRanges.NONE : table.takeCheckpointRanges(edge);
   }
 
   private void send(
@@ -331,9 +374,11 @@ public final class RowSender {
             isCurrent && isDrained,
             hasSentAllRows ? completeThroughMillis : 0,
             scanOffsets,
-            scanOffsets.length > 0 ? rows.getConfirmedPosition(edge) : ResultPosition.NONE,
+            scanOffsets.length > 0 ? table.getRequiredPosition(edge) : ResultPosition.NONE,
+            selectSettledRanges(edge, isNotice, scanOffsets),
             table.createExpiryReport(edge, hasSentAllRows),
             hasSentAllRows ? table.getLastStamp() : 0,
+            hasSentAllRows ? table.pollCoveredCursors(edge) : NO_OFFSETS,
             new ByteReader(entries.getArray(), 0, entries.size()));
     subscribers.sendMessage(edge, header, receivers.getTask(edge), frame);
   }

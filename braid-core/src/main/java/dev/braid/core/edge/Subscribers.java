@@ -50,6 +50,12 @@ public final class Subscribers {
     endpoints[edge] = null;
   }
 
+  /** Stops serving the edge, and treats further statuses of its subscription as stale. */
+  void endSubscription(int edge) {
+    unsubscribe(edge);
+    ids[edge]++;
+  }
+
   public long getSubscriptionId(int edge) {
     return ids[edge];
   }

@@ -32,6 +32,9 @@ final class Subscriptions {
   private final Receiver receiver;
   private final BitSet unansweredEdges = new BitSet();
 
+  /** The edges without a subscription. They repeat no status, and ignore new epochs. */
+  private final BitSet closedEdges = new BitSet(0);
+
   /** The edges whose new subscription the next step sends. Only the last of several is sent. */
   private final BitSet unsentEdges = new BitSet();
 
@@ -44,6 +47,12 @@ final class Subscriptions {
   private long retryIntervalNanos;
   private long nextRetryNanos;
   private long nextStatusNanos;
+
+  /** Until then, another lost message shows that losses are frequent. */
+  private long lossPeriodEndNanos;
+
+  /** The edges that have lost a message in that period. */
+  private final BitSet lossyEdges = new BitSet(0);
 
   Subscriptions(TaskContext context, MessageType statusType, Receiver receiver) {
     this.context = context;
@@ -65,7 +74,7 @@ final class Subscriptions {
     for (int edge = 0; edge < edgeCount; edge++) {
       TaskId sender = receiver.getSender(edge);
       int followedEpoch = previous == null || edge >= knownCount ? 0 : previous.getEpoch(sender);
-      if (followedEpoch < current.getEpoch(sender)) {
+      if (followedEpoch < current.getEpoch(sender) && !isClosed(edge)) {
         subscribe(edge);
       }
     }
@@ -76,13 +85,52 @@ final class Subscriptions {
     followPlacement(edgeCount);
   }
 
-  void subscribe(int edge) {
+  /** Starts with {@code edgeCount} closed edges, in place of {@link #subscribeAll}. */
+  void startWithClosedEdges(int edgeCount) {
+    closedEdges.set(0, edgeCount);
+    followPlacement(edgeCount);
+  }
+
+  boolean isClosed(int edge) {
+    return closedEdges.get(edge);
+  }
+
+  /** Ends the subscription with a last status, whose new id makes all earlier ones stale. */
+  void unsubscribe(int edge) {
+    closedEdges.set(edge);
     serialNumbers[edge]++;
     receiver.resetEdge(edge);
-    unansweredEdges.set(edge);
+    unansweredEdges.clear(edge);
+    sendStatus(edge);
+  }
+
+  void subscribe(int edge) {
+    replaceSubscription(edge);
     unsentEdges.set(edge);
     retryIntervalNanos = context.getCadence().getRetryIntervalNanos();
     nextRetryNanos = context.getCadence().getNextRetryNanos(context.getNanos(), retryIntervalNanos);
+  }
+
+  /**
+   * Subscribes again after a lost message. Each subscription makes the sender repeat its frames,
+   * and full queues drop them. So an edge that has just lost one before waits for the next retry,
+   * whose interval keeps growing.
+   */
+  void subscribeAfterLoss(int edge) {
+    long nowNanos = context.getNanos();
+    if (nowNanos >= lossPeriodEndNanos) {
+      lossyEdges.clear();
+    }
+    lossPeriodEndNanos = nowNanos + 2 * context.getCadence().getMaxRetryIntervalNanos();
+    if (!lossyEdges.get(edge)) {
+      lossyEdges.set(edge);
+      subscribe(edge);
+      return;
+    }
+    if (unansweredEdges.isEmpty()) {
+      nextRetryNanos = context.getCadence().getNextRetryNanos(nowNanos, retryIntervalNanos);
+    }
+    replaceSubscription(edge);
   }
 
   /**
@@ -95,6 +143,10 @@ final class Subscriptions {
       unansweredEdges.clear(edge);
     }
     return isCurrent;
+  }
+
+  boolean isAnswered(int edge) {
+    return !unansweredEdges.get(edge);
   }
 
   boolean hasUnansweredEdges() {
@@ -118,7 +170,9 @@ final class Subscriptions {
   void sendAllStatuses() {
     nextStatusNanos = context.getCadence().getNextStatusNanos(context.getNanos());
     for (int edge = 0; edge < serialNumbers.length; edge++) {
-      sendStatus(edge);
+      if (!isClosed(edge)) {
+        sendStatus(edge);
+      }
     }
     unsentEdges.clear();
   }
@@ -141,6 +195,13 @@ final class Subscriptions {
       unansweredEdges.stream().forEach(this::sendStatus);
     }
     return Math.min(nextStatusNanos, nextRetryNanos);
+  }
+
+  private void replaceSubscription(int edge) {
+    closedEdges.clear(edge);
+    serialNumbers[edge]++;
+    receiver.resetEdge(edge);
+    unansweredEdges.set(edge);
   }
 
   private long getId(int edge) {

@@ -5,6 +5,7 @@ import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.RowStatus;
+import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -32,6 +33,14 @@ public final class UnconfirmedRows {
     /** Learns of a new subscription, and of its {@link RowStatus#coveredStamp}. */
     default void handleSubscription(int edge, long coveredStamp) {}
 
+    /** Learns that the edge has no subscription any more, and that its queue was emptied. */
+    default void handleClose(int edge) {}
+
+    /** Returns {@link RowFrame#coveredCursors} for an edge that has been sent every change. */
+    default long[] pollCoveredCursors(int edge) {
+      return new long[0];
+    }
+
     /** Returns whether a partial task has changed rows for the edge that it has yet to queue. */
     default boolean hasUnqueuedRows(int edge) {
       return false;
@@ -39,6 +48,14 @@ public final class UnconfirmedRows {
 
     /** Returns whether some of those rows belong to the subscription's snapshot. */
     default boolean hasUnqueuedSnapshotRows(int edge) {
+      return false;
+    }
+
+    /**
+     * Returns whether an owner's store has spilled rows of the edge. A spill can be open without
+     * any.
+     */
+    default boolean hasSpilledRows(int edge) {
       return false;
     }
 
@@ -58,9 +75,34 @@ public final class UnconfirmedRows {
 
     /**
      * Makes every row of the edge unconfirmed, because its result partitions have lost confirmed
-     * rows and now end at {@code endOffsets}.
+     * rows. See {@link RowStatus#retainedPosition}.
      */
-    default void handleLostRows(int edge, long[] endOffsets) {}
+    default void handleLostRows(int edge, ResultPosition retainedPosition) {}
+
+    /** Learns that the receiver has confirmed the rows that {@link #writeRow} has last written. */
+    default void handleConfirmedFrame(int edge) {}
+
+    /** Returns {@link RowFrame#confirmedPosition}. */
+    default ResultPosition getRequiredPosition(int edge) {
+      return ResultPosition.NONE;
+    }
+
+    /**
+     * Learns that a sink has confirmed every frame of the subscription, and that its partitions end
+     * at {@code confirmedOffsets}. It confirmed the first frame at {@code subscriptionOffsets}.
+     */
+    default void handleSettledRange(
+        int edge, long[] subscriptionOffsets, long[] confirmedOffsets) {}
+
+    /** Returns {@link RowFrame#settledRanges} for a frame after the first. */
+    default OffsetRanges takeCheckpointRanges(int edge) {
+      return OffsetRanges.NONE;
+    }
+
+    /** Returns {@link RowFrame#settledRanges} for a snapshot. */
+    default OffsetRanges listSettledRanges(int edge) {
+      return OffsetRanges.NONE;
+    }
 
     /** Announces that the rows {@code rows[from]} to {@code rows[to - 1]} are used next. */
     default void prefetchRows(int[] rows, int from, int to) {}
@@ -256,6 +298,14 @@ public final class UnconfirmedRows {
     }
     inFlight[edge] = taken;
     return new Taken(leadingTakenCount, isTruncated);
+  }
+
+  /** Forgets all rows of the edge. */
+  void discardRows(int edge) {
+    queued[edge].forEach(chunk -> chunk.rows().forEach(queuedRows::clear));
+    visitRows(edge, table::releaseRow);
+    queued[edge] = EMPTY;
+    inFlight[edge] = EMPTY;
   }
 
   void confirmInFlightRows(int edge) {

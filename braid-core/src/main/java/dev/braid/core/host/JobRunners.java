@@ -9,8 +9,15 @@ final class JobRunners {
   private final Long2ObjectLinkedOpenHashMap<TaskRunner> runners =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  /** The runners that have not been running yet. They yield to the job's other tasks (P3). */
+  /**
+   * The runners that have not been running yet, except sources. They yield to the job's other tasks
+   * (P3).
+   */
   private final Long2ObjectLinkedOpenHashMap<TaskRunner> recoveringRunners =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The recovering sources. Every owner waits for them, so they have a slice of their own. */
+  private final Long2ObjectLinkedOpenHashMap<TaskRunner> recoveringSources =
       new Long2ObjectLinkedOpenHashMap<>();
 
   private long recoverySliceEndNanos;
@@ -21,12 +28,13 @@ final class JobRunners {
 
   void addRunner(long key, TaskRunner runner) {
     runners.put(key, runner);
-    recoveringRunners.put(key, runner);
+    (runner.isSource() ? recoveringSources : recoveringRunners).put(key, runner);
   }
 
   void removeRunner(long key) {
     runners.remove(key);
     recoveringRunners.remove(key);
+    recoveringSources.remove(key);
   }
 
   boolean isEmpty() {
@@ -46,24 +54,30 @@ final class JobRunners {
             TimeSlice.LIMIT_NANOS,
             runner -> !runner.isRecovering() && runner.isDue(nowNanos),
             runner -> runner.isRecovering() ? Clock.NEVER : runner.step(nowNanos, hasLease));
-    return Math.min(deadline, stepRecoveringTasks(hasLease));
+    deadline =
+        Math.min(deadline, stepRecoveringTasks(recoveringSources, TimeSlice.LIMIT_NANOS, hasLease));
+    if (!recoveringRunners.isEmpty()) {
+      long limitNanos =
+          TimeSlice.computeRecoveryLimitNanos(clock.getNanos() - recoverySliceEndNanos);
+      deadline = Math.min(deadline, stepRecoveringTasks(recoveringRunners, limitNanos, hasLease));
+      recoverySliceEndNanos = clock.getNanos();
+    }
+    return deadline;
   }
 
-  private long stepRecoveringTasks(boolean hasLease) {
-    recoveringRunners.values().removeIf(runner -> !runner.isRecovering());
-    if (recoveringRunners.isEmpty()) {
+  private long stepRecoveringTasks(
+      Long2ObjectLinkedOpenHashMap<TaskRunner> tasks, long limitNanos, boolean hasLease) {
+    tasks.values().removeIf(runner -> !runner.isRecovering());
+    if (tasks.isEmpty()) {
       return Clock.NEVER;
     }
     long nowNanos = clock.getNanos();
-    long deadline =
-        TimeSlice.stepTasks(
-            recoveringRunners,
-            clock,
-            nowNanos,
-            TimeSlice.computeRecoveryLimitNanos(nowNanos - recoverySliceEndNanos),
-            runner -> runner.isDue(nowNanos),
-            runner -> runner.step(nowNanos, hasLease));
-    recoverySliceEndNanos = clock.getNanos();
-    return deadline;
+    return TimeSlice.stepTasks(
+        tasks,
+        clock,
+        nowNanos,
+        limitNanos,
+        runner -> runner.isDue(nowNanos),
+        runner -> runner.step(nowNanos, hasLease));
   }
 }

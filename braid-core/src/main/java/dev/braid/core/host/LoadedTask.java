@@ -63,13 +63,17 @@ final class LoadedTask {
     return store == null ? 0 : store.getRestoredBytes();
   }
 
+  long getStateBytes() {
+    return store == null ? 0 : store.getStateBytes();
+  }
+
   long getPendingBytes() {
     return store == null ? 0 : store.getPendingBytes();
   }
 
   /** Steps the store, and creates the task once it can. Returns the time of the next call. */
   long stepStore(long nowNanos) {
-    long deadline = store == null ? Clock.NEVER : store.step(nowNanos);
+    long deadline = stepStoreWithoutTask(nowNanos);
     if (task == null && (store == null || store.isRestored())) {
       task =
           store == null
@@ -79,6 +83,10 @@ final class LoadedTask {
       earlyMessages.clear();
     }
     return deadline;
+  }
+
+  long stepStoreWithoutTask(long nowNanos) {
+    return store == null ? Clock.NEVER : store.step(nowNanos);
   }
 
   /** Finds out whether the checkpoint that was loaded before the fence is still the newest (R6). */

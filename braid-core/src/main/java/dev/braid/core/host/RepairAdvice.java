@@ -23,7 +23,7 @@ final class RepairAdvice {
               "If the other cluster is gone for good, run `braid repair %s --take-over`"
                   .formatted(job.name());
           case STATE_LOST -> "To rebuild the task from Kafka, run " + repair;
-          case EXPIRY_LOST ->
+          case EXPIRY_LOST, EXPIRED_ROWS_LOST ->
               "To see what would be lost, run %s. To continue, run %s".formatted(repair, accept);
           case DELETED, TRUNCATED, DIVERGED -> "To continue without those records, run " + accept;
           case UNREADABLE ->

@@ -62,6 +62,7 @@ public final class TaskHost {
   private final Long2ObjectLinkedOpenHashMap<TaskPreloader> preloaders =
       new Long2ObjectLinkedOpenHashMap<>();
 
+  private final EarlyLoads earlyLoads;
   private @Nullable Lease lease;
 
   private boolean hasReadMessages;
@@ -79,6 +80,7 @@ public final class TaskHost {
             environment.connectors(),
             environment.memory(),
             environment.settings());
+    this.earlyLoads = new EarlyLoads(environment, services);
     this.reads =
         new ReadRouter(
             environment.clock(),
@@ -119,9 +121,14 @@ public final class TaskHost {
             new TaskRunner(
                 environment, services, assignment.lease(), task, jobs.get(task.jobId())));
         getJobRunners(key).addRunner(key, runners.get(key));
+        EarlyLoad early = earlyLoads.findLoad(task, jobs.get(task.jobId()));
+        if (early != null) {
+          runners.get(key).adoptLoad(early);
+        }
       }
     }
-    applyPreloads(assignment.preloads());
+    earlyLoads.applyAssignment(assignment, jobs::get);
+    applyPreloads(assignment.preloads().stream().filter(each -> !each.isEarlyLoad()).toList());
   }
 
   /**
@@ -155,6 +162,7 @@ public final class TaskHost {
     for (TaskPreloader preloader : preloaders.values()) {
       deadline = Math.min(deadline, preloader.step(nowNanos));
     }
+    deadline = Math.min(deadline, earlyLoads.step());
     deadline = Math.min(deadline, reads.step(nowNanos));
     deadline = Math.min(deadline, pages.step(nowNanos));
     if (!outbox.isEmpty()) {
@@ -198,7 +206,7 @@ public final class TaskHost {
 
   /** Returns the number of tasks that run or are preloaded here. */
   public int countTasks() {
-    return runners.size() + preloaders.size();
+    return runners.size() + preloaders.size() + earlyLoads.countLoads();
   }
 
   public List<TaskStatistics> collectStatistics() {
@@ -280,6 +288,7 @@ public final class TaskHost {
       stopTask(runners.firstLongKey());
     }
     applyPreloads(List.of());
+    earlyLoads.closeLoads();
     outbox.discardMessages();
   }
 
@@ -287,7 +296,7 @@ public final class TaskHost {
     return lease != null && lease.isValid();
   }
 
-  private static long packKey(int jobId, TaskId task) {
+  static long packKey(int jobId, TaskId task) {
     return (long) jobId << 32 | task.pack();
   }
 }

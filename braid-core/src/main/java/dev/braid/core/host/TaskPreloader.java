@@ -135,6 +135,7 @@ final class TaskPreloader {
     if (!isClosed) {
       warmUp =
           new SourceWarmUp(
+              environment.clock(),
               topology.selectGroup(assignment.task().stage()),
               assignment.task().index(),
               partition,

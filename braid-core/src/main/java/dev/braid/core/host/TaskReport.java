@@ -1,8 +1,10 @@
 package dev.braid.core.host;
 
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.task.FinalCheckpoint;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param diagnosis has a meaning only in the state {@link TaskState#FAILED}
  * @param knownSinkCount the number of sinks in the task's copy of the job
  * @param needsHandover whether the task publishes, and needs a new epoch to feed an added sink
+ * @param needsCheckpointRecord whether the cluster state is to record that the task has checkpoints
+ * @param resultLosses the losses that an owner has found, and the operator has yet to accept
  */
 public record TaskReport(
     int jobId,
@@ -23,7 +27,9 @@ public record TaskReport(
     Diagnosis diagnosis,
     FinalCheckpoint finalCheckpoint,
     int knownSinkCount,
-    boolean needsHandover) {
+    boolean needsHandover,
+    boolean needsCheckpointRecord,
+    List<ResultLoss> resultLosses) {
   public TaskReport(
       int jobId,
       TaskId task,
@@ -41,6 +47,12 @@ public record TaskReport(
         Diagnosis.EXTERNAL,
         FinalCheckpoint.PENDING,
         0,
-        false);
+        false,
+        false,
+        List.of());
+  }
+
+  public boolean needsRepair() {
+    return state == TaskState.FAILED || !resultLosses.isEmpty();
   }
 }

@@ -7,6 +7,8 @@ import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.ResultLoss;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.lease.Lease;
@@ -15,8 +17,10 @@ import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.LoopServices;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
+import dev.braid.state.UnreadableSegmentException;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +38,7 @@ final class TaskRunner {
   private final LoopServices services;
   private final Lease lease;
   private final TaskExecutors.TaskExecutor executor;
+  private final ReplayRunner replays;
   private TaskAssignment assignment;
   private JobPlacement placement;
   private TaskState state = TaskState.RESTORING;
@@ -42,10 +47,12 @@ final class TaskRunner {
   private boolean isLoadedAfterFence;
   private boolean isCheckingNewest;
   private boolean hasBeenRunning;
+  private boolean needsCheckpointRecord;
   private long restoredBytes;
   private @Nullable String endCause;
   private Diagnosis diagnosis = Diagnosis.EXTERNAL;
   private FinalCheckpoint finalCheckpoint = FinalCheckpoint.PENDING;
+  private List<ResultLoss> resultLosses = List.of();
   private long deadlineNanos;
   private long holdEndNanos;
   private long handoverRequestNanos;
@@ -60,10 +67,23 @@ final class TaskRunner {
     this.services = services;
     this.lease = lease;
     this.executor = environment.taskExecutors().createExecutor(assignment);
+    this.replays =
+        new ReplayRunner(
+            assignment.task().kind() == TaskKind.SOURCE,
+            environment.chunkBudget(),
+            executor,
+            this::createContext);
     this.assignment = assignment;
     this.placement = placement;
 
     sendReport();
+  }
+
+  /** Continues with {@code early} as this new epoch's load from before the fence. */
+  void adoptLoad(EarlyLoad early) {
+    loaded = early.transferLoad(this::handleEvent);
+    hasLoadedBeforeFence = loaded != null;
+    handleLoadedEvent(current -> current.handlePlacement(placement));
   }
 
   int getEpoch() {
@@ -75,14 +95,18 @@ final class TaskRunner {
     return !hasBeenRunning && !hasEnded();
   }
 
+  boolean isSource() {
+    return assignment.task().kind() == TaskKind.SOURCE;
+  }
+
   boolean isRestored() {
     return loaded != null && loaded.getTask() != null;
   }
 
   void handleAssignment(TaskAssignment newAssignment, JobPlacement newPlacement) {
 
-    if (!hasEnded() && countRebuilds(newPlacement) != countRebuilds(placement)) {
-      // An idle sink task does not notice that its topic was deleted.
+    if (state != TaskState.HELD && countRebuilds(newPlacement) != countRebuilds(placement)) {
+      // An idle sink task does not notice that its topic was deleted, or fails during the repair.
       restart(0, "its result topic was replaced");
     }
     if (!getKafkaAddress(newPlacement).equals(getKafkaAddress(placement))) {
@@ -104,6 +128,7 @@ final class TaskRunner {
             assignment.task(), placement.getTopology(), newPlacement.getTopology());
     assignment = newAssignment;
     placement = newPlacement;
+    replays.handlePlacement(newPlacement);
     handleLoadedEvent(current -> current.handlePlacement(newPlacement));
     if (!isRestored() && loaded != null && loaded.isOutdated()) {
       // The task would be created with the sink, on a store that was opened without its mark.
@@ -118,7 +143,9 @@ final class TaskRunner {
     if (loaded == null && state == TaskState.RESTORING) {
       handleEvent(this::maybeLoadCheckpoint);
     }
-    handleLoadedEvent(current -> current.handleMessage(message));
+    if (!replays.interceptMessage(message)) {
+      handleLoadedEvent(current -> current.handleMessage(message));
+    }
   }
 
   /** A task that is not restored yet has no subscription that a notice could belong to. */
@@ -131,6 +158,13 @@ final class TaskRunner {
 
   /** Steps the task if it is due and {@code hasLease}, and returns the time of the next call. */
   long step(long nowNanos, boolean hasLease) {
+    long epochDeadline = stepEpoch(nowNanos, hasLease);
+    return hasLease && assignment.isFenced()
+        ? Math.min(epochDeadline, replays.step(nowNanos))
+        : epochDeadline;
+  }
+
+  private long stepEpoch(long nowNanos, boolean hasLease) {
     if (state == TaskState.HELD) {
       if (nowNanos < holdEndNanos) {
         return holdEndNanos;
@@ -143,7 +177,7 @@ final class TaskRunner {
     if (hasEnded() || !hasLease) {
       return Clock.NEVER;
     }
-    if (isDue(nowNanos)) {
+    if (nowNanos >= deadlineNanos) {
       deadlineNanos = Clock.NEVER;
       runGuarded(() -> stepTask(nowNanos));
     }
@@ -151,7 +185,7 @@ final class TaskRunner {
   }
 
   boolean isDue(long nowNanos) {
-    return nowNanos >= deadlineNanos;
+    return nowNanos >= deadlineNanos || replays.isDue(nowNanos);
   }
 
   /**
@@ -182,8 +216,11 @@ final class TaskRunner {
     Task task = current == null ? null : current.getTask();
     if (current != null && task != null) {
       statistics.values().put(TaskMetric.RESTORE_PENDING_BYTES, current.getPendingBytes());
+      statistics.values().put(TaskMetric.STATE_BYTES, current.getStateBytes());
+      executor.collectStatistics(statistics);
       task.collectStatistics(statistics);
     }
+    replays.collectStatistics(statistics);
     return statistics;
   }
 
@@ -199,6 +236,7 @@ final class TaskRunner {
     if (task == null) {
       return;
     }
+    replays.setSource(task);
     if (state == TaskState.RESTORING && assignment.isFenced()) {
       maybeStartTask(current, task);
     }
@@ -208,8 +246,13 @@ final class TaskRunner {
     }
     updateFinalCheckpoint(task);
     long taskDeadline = task.step(nowNanos);
+    updateResultLosses(task);
     updateFinalCheckpoint(task);
     deadlineNanos = Math.min(deadlineNanos, taskDeadline);
+    if (needsCheckpointRecord != task.needsCheckpointRecord()) {
+      needsCheckpointRecord = !needsCheckpointRecord;
+      sendReport();
+    }
     if (state != TaskState.RESTORING && task.isPublishing()) {
       setState(task.isCurrent() ? TaskState.RUNNING : TaskState.LAGGING);
     } else if (state != TaskState.RESTORING) {
@@ -228,22 +271,31 @@ final class TaskRunner {
     }
   }
 
+  private void updateResultLosses(Task task) {
+    List<ResultLoss> currentLosses = task.listResultLosses();
+    if (state != TaskState.RESTORING && !currentLosses.equals(resultLosses)) {
+      resultLosses = currentLosses;
+      sendReport();
+    }
+  }
+
   private void maybeLoadCheckpoint() {
     if (loaded == null && (assignment.isFenced() || !hasLoadedBeforeFence)) {
       isLoadedAfterFence = assignment.isFenced();
       hasLoadedBeforeFence |= !isLoadedAfterFence;
-      loaded =
-          new LoadedTask(
-              environment,
-              new TaskContext(
-                  services,
-                  lease,
-                  placement,
-                  assignment.task(),
-                  getEpoch(),
-                  isLoadedAfterFence,
-                  this::handleEvent));
+      loaded = new LoadedTask(environment, createContext(this::handleEvent));
     }
+  }
+
+  private TaskContext createContext(Consumer<Runnable> eventHandler) {
+    return new TaskContext(
+        services,
+        lease,
+        placement,
+        assignment.task(),
+        getEpoch(),
+        isLoadedAfterFence,
+        eventHandler);
   }
 
   private void maybeStartTask(LoadedTask current, Task task) {
@@ -263,6 +315,7 @@ final class TaskRunner {
   }
 
   private void startTask(Task task) {
+    replays.prepareSourceStart();
     task.start();
     setState(TaskState.CATCHING_UP);
   }
@@ -282,17 +335,21 @@ final class TaskRunner {
   private void runGuarded(Runnable action) {
     try {
       executor.execute(action);
-    } catch (PermanentFailureException failure) {
-      if (state == TaskState.RESTORING && !isLoadedAfterFence) {
+    } catch (RuntimeException failure) {
+      boolean isUnreadable =
+          failure instanceof PermanentFailureException
+              || failure instanceof UnreadableSegmentException;
+      if (isUnreadable && state == TaskState.RESTORING && !isLoadedAfterFence) {
         // The predecessor may have replaced what this load was reading.
         discardLoadedTask();
         deadlineNanos = 0;
+      } else if (failure instanceof PermanentFailureException permanent) {
+        failTask(permanent);
       } else {
-        failTask(failure);
+        LOGGER.error(
+            "Task {} epoch {} has crashed and will restart", getName(), getEpoch(), failure);
+        restart(environment.settings().crashHoldNanos(), failure.toString());
       }
-    } catch (RuntimeException failure) {
-      LOGGER.error("Task {} epoch {} has crashed and will restart", getName(), getEpoch(), failure);
-      restart(environment.settings().crashHoldNanos(), failure.toString());
     }
   }
 
@@ -315,6 +372,7 @@ final class TaskRunner {
   }
 
   private void endEpoch(TaskState finalState, @Nullable String cause) {
+    replays.prepareSourceEnd(finalState, diagnosis);
     discardLoadedTask();
     endCause = cause;
     finalCheckpoint = FinalCheckpoint.PENDING;
@@ -326,6 +384,7 @@ final class TaskRunner {
     if (loaded != null) {
       loaded.close();
       loaded = null;
+      replays.setSource(null);
     }
   }
 
@@ -355,7 +414,9 @@ final class TaskRunner {
                 state == TaskState.FAILED ? diagnosis : Diagnosis.EXTERNAL,
                 finalCheckpoint,
                 placement.getTopology().results().size(),
-                needsHandover()));
+                needsHandover(),
+                needsCheckpointRecord,
+                resultLosses));
   }
 
   private String getName() {

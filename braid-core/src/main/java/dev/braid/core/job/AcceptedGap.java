@@ -1,5 +1,6 @@
 package dev.braid.core.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.base.runtime.Diagnosis;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     reveals a later truncation below the gap.
  * @param endLeaderEpoch the partition's leader epoch at the repair, or null. It reveals a later
  *     truncation inside the gap, which would otherwise omit the new records at those offsets.
+ * @param resultLoss with the cause {@code EXPIRED_ROWS_LOST}, what is lost in place of a range
  */
 public record AcceptedGap(
     TaskId source,
@@ -26,7 +28,8 @@ public record AcceptedGap(
     Diagnosis.Kind cause,
     long acceptedWallMillis,
     @Nullable Integer leaderEpoch,
-    @Nullable Integer endLeaderEpoch) {
+    @Nullable Integer endLeaderEpoch,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ResultLoss resultLoss) {
   /**
    * Returns whether one of {@code receivers}, which read the sources of {@code group}, may skip it.
    */
@@ -38,7 +41,10 @@ public record AcceptedGap(
   }
 
   /** Returns what is lost, for the operator. */
-  public String describeLoss() {
+  public String describeLoss(JobTopology job) {
+    if (resultLoss != null) {
+      return resultLoss.describeRows(job);
+    }
     if (cause == Diagnosis.Kind.EXPIRY_LOST) {
       return "the exact expired_count"
           + (tasks.get(0).kind() == TaskKind.AGGREGATE

@@ -33,6 +33,8 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
     LEASE_LAPSED,
     /** A result topic's cleanup settings let Kafka delete current rows. */
     RESULT_TOPIC_DELETES_ROWS,
+    /** A result partition has a {@link ResultLoss} that the operator has yet to accept. */
+    EXPIRED_ROWS_LOST,
     /** A source has unread records and does not advance. */
     SOURCE_STALLED,
     /** A sink task does not confirm an owner's rows. */

@@ -14,4 +14,9 @@ public interface JobPlacement {
 
   /** Returns where the task's current epoch runs, or null while it has no worker. */
   @Nullable Endpoint getEndpoint(TaskId task);
+
+  /** Returns whether the cluster state records that {@code task} has checkpoints (R13). */
+  default boolean hasCheckpoints(TaskId task) {
+    return false;
+  }
 }

@@ -2,6 +2,7 @@ package dev.braid.core.job;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 
 /**
@@ -44,6 +45,14 @@ public final class PartitionGaps {
   /** Returns the end of the omitted range that contains {@code offset}, or else {@code offset}. */
   public long skipOmitted(long offset) {
     return findRangeEnd(offset, AcceptedGap::readOffset);
+  }
+
+  /** Returns the start of the omitted range that contains {@code offset}, if there is one. */
+  public OptionalLong findOmittedStart(long offset) {
+    return Arrays.stream(gaps)
+        .filter(gap -> gap.fromOffset() <= offset && offset < gap.readOffset())
+        .mapToLong(AcceptedGap::fromOffset)
+        .min();
   }
 
   /** Like {@link #skipOmitted}, for the range that yields no deltas. */

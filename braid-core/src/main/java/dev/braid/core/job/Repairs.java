@@ -30,6 +30,16 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
     return streamGaps(task, 0).anyMatch(gap -> gap.cause() == Diagnosis.Kind.EXPIRY_LOST);
   }
 
+  /** Returns those of {@code losses} that no gap accepts, merged into one for each partition. */
+  public List<ResultLoss> listUnacceptedLosses(Stream<ResultLoss> losses) {
+    return ResultLoss.mergeLosses(
+        losses.filter(
+            loss ->
+                gaps.stream()
+                    .map(AcceptedGap::resultLoss)
+                    .noneMatch(accepted -> accepted != null && accepted.coversLoss(loss))));
+  }
+
   /** Returns whether {@code receiver} may skip the offsets {@code [fromOffset, toOffset)}. */
   public boolean permitsSkip(TaskId receiver, int partition, long fromOffset, long toOffset) {
     return streamGaps(receiver, partition)

@@ -1,6 +1,8 @@
 package dev.braid.core.job;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,19 +15,27 @@ import org.jspecify.annotations.Nullable;
  * @param startOffsets each partition's end offset before the job's first row
  * @param ownerStorage the URI of the store whose cluster may write the topic. It is null in a job
  *     of an earlier release until this release has run it.
+ * @param rewrittenOffsets each partition's log start offset when the sink was last rebuilt because
+ *     Kafka had deleted records. It is empty before the first such rebuild.
  */
 public record ResultTopic(
     String topicId,
     List<Long> startOffsets,
     int taskCount,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String ownerStorage) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String ownerStorage,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Long> rewrittenOffsets) {
   /** Creates a topic without an owner. */
   public ResultTopic(String topicId, List<Long> startOffsets, int taskCount) {
-    this(topicId, startOffsets, taskCount, null);
+    this(topicId, startOffsets, taskCount, null, List.of());
   }
 
   public ResultTopic withOwnerStorage(String storage) {
-    return new ResultTopic(topicId, startOffsets, taskCount, storage);
+    return new ResultTopic(topicId, startOffsets, taskCount, storage, rewrittenOffsets);
+  }
+
+  public ResultTopic withRewrittenOffsets(List<Long> logStartOffsets) {
+    return new ResultTopic(topicId, startOffsets, taskCount, ownerStorage, logStartOffsets);
   }
 
   /** Returns whether the store at {@code storage} is a copy of the one that owns this topic. */

@@ -16,6 +16,12 @@ public enum TaskMetric {
   REJECTED_RECORDS(true, "Rejected records of the partition since the job's start, across epochs."),
   UNMATCHED_RECORDS(
       true, "Records with none of the declared fields since the job's start, across epochs."),
+  SHARED_REJECTED_RECORDS(
+      true,
+      "Those of the rejected records that a source of earlier views counts too, across epochs."),
+  SHARED_UNMATCHED_RECORDS(
+      true,
+      "Those of the unmatched records that a source of earlier views counts too, across epochs."),
   BUFFER_BYTES(false, "Size of the source's output buffer."),
   BUFFER_LIMIT_BYTES(false, "Budget that the output buffers of all the worker's sources share."),
   REPLAYED_BUFFER_BYTES(true, "Delta bytes replayed from the output buffer."),
@@ -34,6 +40,9 @@ public enum TaskMetric {
   RESULT_LOSSES(
       true,
       "Times that an owner had to send all its rows again, because the result topic lost some."),
+  LOOP_MICROS(true, "Time for which the task has occupied its event loop."),
+  BACKGROUND_MICROS(true, "Time for which the task has occupied background threads."),
+  STATE_BYTES(false, "Size of the task's current runs in the object store."),
   CHECKPOINTS(true, "Confirmed checkpoints."),
   CHECKPOINT_AGE_MILLIS(
       false, "Time since the last confirmed checkpoint, or since the epoch's start."),

@@ -1,71 +1,175 @@
 package dev.braid.core.placement;
 
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.load.LoadMeasurement;
+import dev.braid.core.load.TaskLoad;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The tasks of all running jobs by stage, and their counts on the workers that may get tasks. */
+/**
+ * The tasks of all running jobs by stage, and their load on the workers that may get tasks. A task
+ * with a planned move already counts on its target.
+ */
 final class ClusterLoad {
   /** From this many workers on, sources get workers of their own, which bounds the connections. */
   private static final int LARGE_CLUSTER_WORKER_COUNT = 256;
 
-  private final Map<Integer, WorkerLoad> loads = new LinkedHashMap<>();
-  private final List<List<TaskPlacement>> stages = new ArrayList<>();
+  /** Utilizations within one such step count as equal, so that noise does not override counts. */
+  private static final double UTILIZATION_STEP = 0.1;
 
-  ClusterLoad(ClusterState state, List<WorkerSession> candidates) {
-    candidates.forEach(session -> loads.put(session.id(), new WorkerLoad(session)));
-    for (JobState job : state.getJobs()) {
-      if (!job.isRunning()) {
-        continue;
-      }
-      Map<Integer, List<TaskPlacement>> jobStages = new LinkedHashMap<>();
-      for (TaskPlacement placement : job.listPlacements()) {
-        jobStages
-            .computeIfAbsent(TaskTable.getStageKey(placement.task()), key -> new ArrayList<>())
-            .add(placement);
-        WorkerLoad load = findWorker(placement.session());
-        if (load != null) {
-          load.countExistingTask(placement);
-        }
-      }
-      stages.addAll(jobStages.values());
+  private static final int RAMP_STEP_COUNT = 4;
+
+  private final LoadTable table;
+  private final Int2ObjectLinkedOpenHashMap<WorkerLoad> workers =
+      new Int2ObjectLinkedOpenHashMap<>();
+  private final List<Stage> stages = new ArrayList<>();
+  private final int[] rackSizes;
+
+  ClusterLoad(ClusterState state, List<WorkerSession> candidates, LoadTable table) {
+    this.table = table;
+    table.updateMedianSpeed();
+    List<String> racks =
+        candidates.stream().map(session -> session.getNode().rack()).distinct().sorted().toList();
+    rackSizes = new int[racks.size()];
+    double maxRampFactor =
+        candidates.stream()
+            .mapToDouble(session -> table.computeRampFactor(session.id()))
+            .max()
+            .orElse(1);
+    for (WorkerSession session : candidates) {
+      int rackIndex = Collections.binarySearch(racks, session.getNode().rack());
+      rackSizes[rackIndex]++;
+      workers.put(session.id(), createWorker(session, rackIndex, maxRampFactor));
     }
-    stages.sort(Comparator.comparing(stage -> !isSourceStage(stage)));
+    for (JobState job : state.getJobs()) {
+      if (job.isRunning()) {
+        Int2ObjectLinkedOpenHashMap<Stage> jobStages = new Int2ObjectLinkedOpenHashMap<>();
+        for (TaskPlacement placement : job.listPlacements()) {
+          countExistingTask(
+              jobStages.computeIfAbsent(
+                  TaskTable.getStageKey(placement.task()), key -> new Stage()),
+              placement);
+        }
+        stages.addAll(jobStages.values());
+      }
+    }
+    stages.sort(Comparator.comparing(stage -> stage.getKind() != TaskKind.SOURCE));
   }
 
-  static boolean isSourceStage(List<TaskPlacement> stage) {
-    return stage.get(0).task().kind() == TaskKind.SOURCE;
+  /** Returns the step of utilizations that contains {@code utilization}. */
+  static double quantizeUtilization(double utilization) {
+    return Math.floor(Math.max(0, utilization) / UTILIZATION_STEP);
   }
 
-  /** Returns the stages, those of sources first. The caller may replace their elements. */
-  List<List<TaskPlacement>> getStages() {
+  /** Returns the stages, those of sources first. */
+  List<Stage> getStages() {
     return stages;
   }
 
   List<WorkerLoad> listWorkers() {
-    return List.copyOf(loads.values());
+    return List.copyOf(workers.values());
   }
 
   @Nullable WorkerLoad findWorker(int sessionId) {
-    return loads.get(sessionId);
+    return workers.get(sessionId);
+  }
+
+  int getRackSize(WorkerLoad worker) {
+    return rackSizes[worker.getRackIndex()];
   }
 
   boolean isLargeCluster() {
-    return loads.size() >= LARGE_CLUSTER_WORKER_COUNT;
+    return workers.size() >= LARGE_CLUSTER_WORKER_COUNT;
   }
 
-  /** Makes the workers' stage counts those of {@code stage}. */
-  void countStageTasks(List<TaskPlacement> stage) {
-    loads.values().forEach(WorkerLoad::clearStageCounts);
-    for (TaskPlacement placement : stage) {
-      WorkerLoad load = findWorker(placement.session());
-      if (load != null) {
-        load.countStageTask(placement);
-      }
+  TaskCost getCost(TaskPlacement placement) {
+    return computeCost(table.findTask(placement.getKey()));
+  }
+
+  /** Takes a task that is to move off its current worker, if that is a candidate. */
+  private void removeTask(Stage stage, TaskPlacement placement) {
+    WorkerLoad worker = findWorker(placement.session());
+    if (worker != null) {
+      worker.removeTask(placement.loop(), getCost(placement));
+      stage.addToCounts(worker, placement.loop(), -1);
     }
+  }
+
+  /** Returns the task's next epoch on {@code worker}, and counts it there instead. */
+  TaskPlacement assignTask(Stage stage, TaskPlacement placement, WorkerLoad worker) {
+    removeTask(stage, placement);
+    TaskCost cost = getCost(placement);
+    Successor successor = placement.successor();
+    int loop =
+        successor != null && successor.session() == worker.getSessionId()
+            ? successor.loop()
+            : selectLoop(stage, worker, cost);
+    worker.addTask(placement.task(), loop, cost);
+    worker.countRestore(cost);
+    stage.addToCounts(worker, loop, 1);
+    return placement.startNextEpoch(worker.getSessionId(), loop);
+  }
+
+  /** Tasks of unknown cost never raise a loop's utilization, so they are spread by their counts. */
+  private static int selectLoop(Stage stage, WorkerLoad worker, TaskCost cost) {
+    boolean isMeasured = !cost.equals(TaskCost.UNKNOWN);
+    return IntStream.range(0, worker.getLoopCount())
+        .boxed()
+        .min(
+            Comparator.<Integer>comparingDouble(
+                    loop -> isMeasured ? quantizeUtilization(worker.getLoopUtilization(loop)) : 0)
+                .thenComparingInt(loop -> stage.countTasks(worker, loop))
+                .thenComparingInt(loop -> worker.getTaskCount(loop)))
+        .orElseThrow();
+  }
+
+  /** The ramp is relative to the oldest worker and rounded up, so a new cluster has none. */
+  private WorkerLoad createWorker(WorkerSession session, int rackIndex, double maxRampFactor) {
+    LoadMeasurement measurement =
+        Objects.requireNonNullElseGet(
+            table.findWorker(session.id()),
+            () -> LoadMeasurement.ofTasks(0, session.registration().loopCount(), List.of()));
+    double rampFactor =
+        Math.ceil(RAMP_STEP_COUNT * table.computeRampFactor(session.id()) / maxRampFactor)
+            / RAMP_STEP_COUNT;
+    return new WorkerLoad(
+        session,
+        rackIndex,
+        measurement,
+        table.computeRelativeSpeed(measurement.speed()),
+        rampFactor);
+  }
+
+  private void countExistingTask(Stage stage, TaskPlacement placement) {
+    stage.getTasks().add(placement);
+    Successor move = placement.isAssigned() && placement.isMoving() ? placement.successor() : null;
+    WorkerLoad worker = findWorker(move == null ? placement.session() : move.session());
+    if (worker == null) {
+      return;
+    }
+    int loop = move == null ? placement.loop() : move.loop();
+    LoadTable.MeasuredTask measured = table.findTask(placement.getKey());
+    TaskCost cost = computeCost(measured);
+    worker.addTask(placement.task(), loop, cost);
+    stage.addToCounts(worker, loop, 1);
+    boolean hasJustArrived = measured != null && measured.session() != worker.getSessionId();
+    if (move != null || hasJustArrived || !placement.isFenced()) {
+      worker.countRestore(cost);
+    }
+  }
+
+  private TaskCost computeCost(LoadTable.@Nullable MeasuredTask measured) {
+    if (measured == null) {
+      return TaskCost.UNKNOWN;
+    }
+    double speed = table.computeRelativeSpeed(measured.speed());
+    TaskLoad load = measured.load();
+    return new TaskCost(speed * load.loopCores(), speed * load.totalCores(), load.stateBytes());
   }
 }

@@ -6,13 +6,16 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.job.JobTopology;
+import java.util.List;
 
 /**
  * A job without its placement.
  *
  * @param topologyJson the stored form of {@code topology}, which is kept so that it is encoded once
+ * @param claims the claims by sink index. Sinks beyond its end have {@link TopicClaim#INITIAL}.
  */
-public record JobDefinition(JobTopology topology, String topologyJson, Phase phase) {
+public record JobDefinition(
+    JobTopology topology, String topologyJson, Phase phase, List<TopicClaim> claims) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final ObjectReader READER = MAPPER.readerFor(JobTopology.class);
   private static final ObjectWriter WRITER = MAPPER.writerFor(JobTopology.class);
@@ -39,21 +42,29 @@ public record JobDefinition(JobTopology topology, String topologyJson, Phase pha
 
   public static JobDefinition of(JobTopology topology, Phase phase) {
     try {
-      return new JobDefinition(topology, WRITER.writeValueAsString(topology), phase);
+      return new JobDefinition(topology, WRITER.writeValueAsString(topology), phase, List.of());
     } catch (JsonProcessingException failure) {
       throw new IllegalArgumentException("cannot encode job " + topology.name(), failure);
     }
   }
 
-  static JobDefinition parse(String topologyJson, Phase phase) {
+  static JobDefinition parse(String topologyJson, Phase phase, List<TopicClaim> claims) {
     try {
-      return new JobDefinition(READER.readValue(topologyJson), topologyJson, phase);
+      return new JobDefinition(READER.readValue(topologyJson), topologyJson, phase, claims);
     } catch (JsonProcessingException failure) {
       throw new FormatException("malformed job topology: " + failure.getOriginalMessage());
     }
   }
 
   public JobDefinition withPhase(Phase newPhase) {
-    return new JobDefinition(topology, topologyJson, newPhase);
+    return new JobDefinition(topology, topologyJson, newPhase, claims);
+  }
+
+  public TopicClaim getClaim(int sinkIndex) {
+    return sinkIndex < claims.size() ? claims.get(sinkIndex) : TopicClaim.INITIAL;
+  }
+
+  JobDefinition withClaims(List<TopicClaim> newClaims) {
+    return new JobDefinition(topology, topologyJson, phase, newClaims);
   }
 }

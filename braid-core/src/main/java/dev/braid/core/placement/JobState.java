@@ -38,6 +38,11 @@ public final class JobState implements JobPlacement {
   }
 
   @Override
+  public boolean hasCheckpoints(TaskId task) {
+    return tasks.hasCheckpoints(task);
+  }
+
+  @Override
   public int countWorkers() {
     return sessions.size();
   }
@@ -73,7 +78,8 @@ public final class JobState implements JobPlacement {
         tasks.getLoop(task),
         tasks.getUnfencedSessions(task),
         tasks.getSuccessor(task),
-        tasks.getCrashes().get(task.pack()));
+        tasks.getCrashes().get(task.pack()),
+        hasCheckpoints(task));
   }
 
   /** Returns the placements of all tasks, in the order of {@link JobTopology#listTasks}. */

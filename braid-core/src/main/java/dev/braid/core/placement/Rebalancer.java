@@ -1,75 +1,123 @@
 package dev.braid.core.placement;
 
+import dev.braid.core.job.TaskKind;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the tasks that bring new workers up to their share, which is the mean number of tasks per
- * event loop, rounded down. No worker is taken below its own share, so no task has to move back.
+ * Chooses the tasks that bring new workers up to their share, which is the mean number of tasks for
+ * their capacity, rounded down. No worker is taken below its own share, so no task has to move
+ * back.
  */
 public final class Rebalancer {
   private static final Comparator<Choice> PREFERENCE =
-      Comparator.comparingDouble(Choice::stageSurplus)
-          .thenComparingDouble(choice -> choice.donor().getTasksPerLoop());
+      Comparator.comparing(Choice::hasRunOnTarget)
+          .thenComparingDouble(Choice::stageSurplus)
+          .thenComparingDouble(choice -> choice.donor().getTasksPerCapacity())
+          .thenComparingDouble(choice -> -choice.cost().totalCores());
 
   private final ClusterLoad load;
+  private final Predicate<TaskPlacement> canMove;
+  private final Set<Long> selectedKeys = new HashSet<>();
   private final long taskCount;
-  private final long loopCount;
+  private final double capacity;
 
-  /** A task that could move, and how many more of its stage per loop its worker would have. */
+  /** A task that could move, and how many more of its stage per capacity its worker would have. */
   private record Choice(
-      List<TaskPlacement> stage, int index, WorkerLoad donor, double stageSurplus) {}
+      Stage stage,
+      TaskPlacement task,
+      TaskCost cost,
+      WorkerLoad donor,
+      boolean hasRunOnTarget,
+      double stageSurplus) {}
 
-  /** Balances the tasks of {@code state} among {@code candidates}, which is not empty. */
-  public Rebalancer(ClusterState state, List<WorkerSession> candidates) {
-    load = new ClusterLoad(state, candidates);
+  /** Balances the tasks that match {@code canMove} among {@code candidates}, which is not empty. */
+  public Rebalancer(
+      ClusterState state,
+      List<WorkerSession> candidates,
+      LoadTable loads,
+      Predicate<TaskPlacement> canMove) {
+    this.canMove = canMove;
+    load = new ClusterLoad(state, candidates, loads);
     taskCount = load.listWorkers().stream().mapToLong(WorkerLoad::getTaskCount).sum();
-    loopCount = load.listWorkers().stream().mapToLong(WorkerLoad::getLoopCount).sum();
+    capacity = load.listWorkers().stream().mapToDouble(WorkerLoad::getCapacity).sum();
   }
 
-  /** Returns the next epochs of at most {@code maxTaskCount} tasks on {@code target}. */
-  public List<TaskPlacement> selectTasks(WorkerSession target, int maxTaskCount) {
+  /** Returns whether {@code target} has its share, with the tasks that are moving to it. */
+  public boolean hasShare(WorkerSession target) {
     WorkerLoad receiver = Objects.requireNonNull(load.findWorker(target.id()));
+    return receiver.getTaskCount() >= computeShare(receiver);
+  }
+
+  /**
+   * Returns the next epochs of at most {@code maxTaskCount} tasks on {@code target}. One call at
+   * most doubles its tasks, so that a new JVM compiles their code under a light load.
+   *
+   * @param hasRunOnTarget matches the tasks whose state the target probably has in its disk cache
+   */
+  public List<TaskPlacement> selectTasks(
+      WorkerSession target, Predicate<TaskPlacement> hasRunOnTarget, int maxTaskCount) {
+    WorkerLoad receiver = Objects.requireNonNull(load.findWorker(target.id()));
+    int batchSize = Math.min(maxTaskCount, Math.max(2, receiver.getTaskCount()));
     List<TaskPlacement> placements = new ArrayList<>();
-    while (placements.size() < maxTaskCount && receiver.getTaskCount() < computeShare(receiver)) {
-      Choice choice = findBestChoice(receiver);
+    while (placements.size() < batchSize && !hasShare(target)) {
+      Choice choice = findBestChoice(receiver, hasRunOnTarget);
       if (choice == null) {
         break;
       }
-      TaskPlacement current = choice.stage().get(choice.index());
-      load.countStageTasks(choice.stage());
-      choice.donor().removeTask(current);
-      TaskPlacement next = receiver.assignTask(current);
-      choice.stage().set(choice.index(), next);
-      placements.add(next);
+      selectedKeys.add(choice.task().getKey());
+      placements.add(load.assignTask(choice.stage(), choice.task(), receiver));
     }
     return placements;
   }
 
-  private @Nullable Choice findBestChoice(WorkerLoad receiver) {
+  private @Nullable Choice findBestChoice(
+      WorkerLoad receiver, Predicate<TaskPlacement> hasRunOnTarget) {
     Choice best = null;
-    for (List<TaskPlacement> stage : load.getStages()) {
-      if (load.isLargeCluster() && ClusterLoad.isSourceStage(stage)) {
+    for (Stage stage : load.getStages()) {
+      if (load.isLargeCluster() && stage.getKind() == TaskKind.SOURCE) {
         continue;
       }
-      load.countStageTasks(stage);
-      double receiverTasksPerLoop = (receiver.getStageCount() + 1.0) / receiver.getLoopCount();
-      for (int index = 0; index < stage.size(); index++) {
-        WorkerLoad donor = load.findWorker(stage.get(index).session());
-        if (donor != null && donor.getTaskCount() > computeShare(donor)) {
-          Choice choice =
-              new Choice(stage, index, donor, donor.getStageTasksPerLoop() - receiverTasksPerLoop);
-          best = best == null || PREFERENCE.compare(choice, best) > 0 ? choice : best;
+      double receiverDensity = (stage.countTasks(receiver) + 1) / receiver.getCapacity();
+      for (TaskPlacement task : stage.getTasks()) {
+        WorkerLoad donor = load.findWorker(task.session());
+        if (donor == null || donor.getTaskCount() <= computeShare(donor)) {
+          continue;
+        }
+        Choice choice =
+            new Choice(
+                stage,
+                task,
+                load.getCost(task),
+                donor,
+                hasRunOnTarget.test(task),
+                stage.computeTasksPerCapacity(donor) - receiverDensity);
+        if ((best == null || PREFERENCE.compare(choice, best) > 0)
+            && isPermitted(choice, receiver)) {
+          best = choice;
         }
       }
     }
     return best;
   }
 
+  /** A move may overload the receiver only if the task is worse off where it is. */
+  private boolean isPermitted(Choice choice, WorkerLoad receiver) {
+    TaskPlacement task = choice.task();
+    double maxUtilization =
+        Math.max(LoadTable.OVERLOAD_UTILIZATION, choice.donor().getUtilization(task.loop()));
+    return !selectedKeys.contains(task.getKey())
+        && receiver.predictUtilization(choice.cost()) <= maxUtilization
+        && canMove.test(task);
+  }
+
   private long computeShare(WorkerLoad worker) {
-    return taskCount * worker.getLoopCount() / loopCount;
+    return (long) (taskCount * worker.getCapacity() / capacity);
   }
 }

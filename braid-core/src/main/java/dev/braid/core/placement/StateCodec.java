@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.job.TaskId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,7 @@ public final class StateCodec {
         FieldCodec.readList(reader, item -> readCoordinator(item, formatVersion)),
         FieldCodec.readList(reader, StateCodec::readSession),
         FieldCodec.readIntegers(reader),
-        FieldCodec.readList(reader, StateCodec::readJob),
+        FieldCodec.readList(reader, item -> readJob(item, formatVersion)),
         FieldCodec.readIntegers(reader),
         FieldCodec.readList(reader, item -> readTask(item, formatVersion)));
   }
@@ -133,11 +134,23 @@ public final class StateCodec {
   private static void writeJob(ByteWriter writer, JobDefinition job) {
     writer.writeString(job.topologyJson());
     FieldCodec.writeEnum(writer, job.phase());
+    FieldCodec.writeList(writer, job.claims(), StateCodec::writeClaim);
   }
 
-  private static JobDefinition readJob(ByteReader reader) {
+  private static JobDefinition readJob(ByteReader reader, int formatVersion) {
     return JobDefinition.parse(
-        reader.readString(), FieldCodec.readEnum(reader, JobDefinition.Phase.class));
+        reader.readString(),
+        FieldCodec.readEnum(reader, JobDefinition.Phase.class),
+        formatVersion >= 3 ? FieldCodec.readList(reader, StateCodec::readClaim) : List.of());
+  }
+
+  private static void writeClaim(ByteWriter writer, TopicClaim claim) {
+    writer.writeVarLong(claim.generation());
+    FieldCodec.writeEnum(writer, claim.state());
+  }
+
+  private static TopicClaim readClaim(ByteReader reader) {
+    return new TopicClaim(reader.readVarInt(), FieldCodec.readEnum(reader, TopicClaim.State.class));
   }
 
   private static void writeTask(ByteWriter writer, TaskPlacement placement) {
@@ -161,6 +174,7 @@ public final class StateCodec {
       writer.writeLong(crash.wallMillis());
       writer.writeString(crash.cause());
     }
+    writer.writeBoolean(placement.hasCheckpoints());
   }
 
   private static TaskPlacement readTask(ByteReader reader, int formatVersion) {
@@ -172,7 +186,8 @@ public final class StateCodec {
         reader.readVarInt(),
         FieldCodec.readIntegers(reader),
         readSuccessor(reader),
-        formatVersion >= 3 && reader.readBoolean() ? readCrash(reader) : null);
+        formatVersion >= 3 && reader.readBoolean() ? readCrash(reader) : null,
+        formatVersion >= 3 && reader.readBoolean());
   }
 
   private static CrashRecord readCrash(ByteReader reader) {

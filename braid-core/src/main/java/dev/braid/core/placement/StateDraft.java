@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the edits that one compare-and-swap is to store. */
@@ -13,7 +14,7 @@ public final class StateDraft {
   private final ClusterState base;
   private final List<WorkerSession> sessions = new ArrayList<>();
   private final List<Integer> fencedSessions = new ArrayList<>();
-  private final List<JobDefinition> jobs = new ArrayList<>();
+  private final Map<Integer, JobDefinition> jobs = new LinkedHashMap<>();
   private final List<Integer> removedJobs = new ArrayList<>();
   private final Map<Long, TaskPlacement> tasks = new LinkedHashMap<>();
   private List<CoordinatorRecord> coordinators = List.of();
@@ -127,8 +128,24 @@ public final class StateDraft {
     return ++lastJobId;
   }
 
+  /** Stores a job's topology and phase. An existing job keeps its claims. */
   public void putJob(JobDefinition definition) {
-    jobs.add(definition);
+    JobState stored = base.findJob(definition.topology().id());
+    jobs.put(
+        definition.topology().id(),
+        stored == null ? definition : definition.withClaims(findEditedJob(stored).claims()));
+    markEdited();
+  }
+
+  /** Stores the claim to the result topic of one sink of {@code job}. */
+  public void putClaim(JobState job, int sinkIndex, TopicClaim claim) {
+    JobDefinition definition = findEditedJob(job);
+    jobs.put(
+        job.getId(),
+        definition.withClaims(
+            IntStream.range(0, definition.topology().results().size())
+                .mapToObj(index -> index == sinkIndex ? claim : definition.getClaim(index))
+                .toList()));
     markEdited();
   }
 
@@ -151,9 +168,13 @@ public final class StateDraft {
         coordinators,
         List.copyOf(sessions),
         List.copyOf(fencedSessions),
-        List.copyOf(jobs),
+        List.copyOf(jobs.values()),
         List.copyOf(removedJobs),
         List.copyOf(tasks.values()));
+  }
+
+  private JobDefinition findEditedJob(JobState job) {
+    return jobs.getOrDefault(job.getId(), job.getDefinition());
   }
 
   private void setMode(WorkerSession session, WorkerSession.Mode mode) {

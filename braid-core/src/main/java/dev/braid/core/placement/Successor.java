@@ -12,14 +12,16 @@ public record Successor(int session, int loop, Phase phase) {
     /** The task is to move once it is preloaded. */
     PRELOAD,
     /** The current epoch is asked to checkpoint and stop. */
-    HANDOVER
+    HANDOVER,
+    /** The handover has taken too long, so the current epoch stops without that checkpoint. */
+    FORCED_STOP
   }
 
   public boolean isStandby() {
     return phase == Phase.STANDBY;
   }
 
-  public Successor startHandover() {
-    return new Successor(session, loop, Phase.HANDOVER);
+  public Successor withPhase(Phase newPhase) {
+    return new Successor(session, loop, newPhase);
   }
 }

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param unfencedSessions the revoked sessions that may still run an earlier epoch (R6)
  * @param successor never a revoked or draining session
  * @param crash null unless an epoch of the task has ended a worker
+ * @param hasCheckpoints whether the task has lost its state if its storage prefix has no
+ *     checkpoint. It is recorded only for owners of a view with a retention (R13).
  */
 public record TaskPlacement(
     int jobId,
@@ -22,7 +24,8 @@ public record TaskPlacement(
     int loop,
     List<Integer> unfencedSessions,
     @Nullable Successor successor,
-    @Nullable CrashRecord crash) {
+    @Nullable CrashRecord crash,
+    boolean hasCheckpoints) {
 
   /** Returns a key that is unique among the tasks of all jobs. */
   public static long packKey(int jobId, TaskId task) {
@@ -47,7 +50,11 @@ public record TaskPlacement(
   }
 
   public boolean isHandingOver() {
-    return successor != null && successor.phase() == Successor.Phase.HANDOVER;
+    return successor != null && (successor.phase() == Successor.Phase.HANDOVER || isForcedToStop());
+  }
+
+  public boolean isForcedToStop() {
+    return successor != null && successor.phase() == Successor.Phase.FORCED_STOP;
   }
 
   public int getSuccessorSession() {
@@ -56,12 +63,17 @@ public record TaskPlacement(
 
   public TaskPlacement withSuccessor(@Nullable Successor newSuccessor) {
     return new TaskPlacement(
-        jobId, task, epoch, session, loop, unfencedSessions, newSuccessor, crash);
+        jobId, task, epoch, session, loop, unfencedSessions, newSuccessor, crash, hasCheckpoints);
   }
 
   public TaskPlacement withCrash(CrashRecord newCrash) {
     return new TaskPlacement(
-        jobId, task, epoch, session, loop, unfencedSessions, successor, newCrash);
+        jobId, task, epoch, session, loop, unfencedSessions, successor, newCrash, hasCheckpoints);
+  }
+
+  public TaskPlacement withCheckpoints(boolean newHasCheckpoints) {
+    return new TaskPlacement(
+        jobId, task, epoch, session, loop, unfencedSessions, successor, crash, newHasCheckpoints);
   }
 
   /** Lets a task that has ended workers run again, until it ends one more. */
@@ -73,18 +85,19 @@ public record TaskPlacement(
   public TaskPlacement startNextEpoch(int newSession, int newLoop) {
     Successor next = newSession == session ? successor : null;
     return new TaskPlacement(
-        jobId, task, epoch + 1, newSession, newLoop, unfencedSessions, next, crash);
+        jobId, task, epoch + 1, newSession, newLoop, unfencedSessions, next, crash, hasCheckpoints);
   }
 
   /** Returns this task without a worker, after its worker has reported that the epoch ended. */
   public TaskPlacement unassignStopped() {
     return new TaskPlacement(
-        jobId, task, epoch, WorkerSession.NONE, 0, unfencedSessions, null, crash);
+        jobId, task, epoch, WorkerSession.NONE, 0, unfencedSessions, null, crash, hasCheckpoints);
   }
 
   /** Returns this task without a worker, after its session has been revoked. */
   public TaskPlacement unassignRevoked() {
     List<Integer> sessions = Stream.concat(unfencedSessions.stream(), Stream.of(session)).toList();
-    return new TaskPlacement(jobId, task, epoch, WorkerSession.NONE, 0, sessions, successor, crash);
+    return new TaskPlacement(
+        jobId, task, epoch, WorkerSession.NONE, 0, sessions, successor, crash, hasCheckpoints);
   }
 }

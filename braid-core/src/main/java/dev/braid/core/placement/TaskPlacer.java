@@ -1,33 +1,50 @@
 package dev.braid.core.placement;
 
+import dev.braid.core.job.TaskKind;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** One round of placement: chooses workers for tasks of running jobs, sources first. */
+/** One round of placement: chooses workers for tasks of running jobs. */
 public final class TaskPlacer {
-  private static final int MIN_SOURCE_WORKER_COUNT = 32;
-  private static final int WORKERS_PER_SOURCE_WORKER = 20;
+
+  /** Bounds the time of a round. More tasks than this allows are spread by their counts. */
+  private static final int MAX_COMPARISON_COUNT = 2_000_000;
+
+  /** An overloaded worker is relieved down to this utilization, and no target is taken above it. */
+  private static final double RELIEVED_UTILIZATION = 0.7;
+
+  /** Moving a lighter task would not be worth its pause. */
+  private static final double MIN_RELIEF_CORES = 0.005;
 
   private final ClusterLoad load;
+  private final Map<Boolean, TargetSelector> selectorsBySourceFlag = new TreeMap<>();
+
+  private record SelectedTask(Stage stage, TaskPlacement placement, TaskCost cost) {
+    static final Comparator<SelectedTask> HEAVIEST_FIRST =
+        Comparator.<SelectedTask>comparingDouble(task -> -task.cost().totalCores())
+            .thenComparingLong(task -> -task.cost().stateBytes());
+
+    boolean hasRows() {
+      return stage.getKind() == TaskKind.AGGREGATE || stage.getKind() == TaskKind.PARTIAL;
+    }
+  }
 
   /** Prepares to place the tasks of {@code state} on {@code candidates}, which is not empty. */
-  public TaskPlacer(ClusterState state, List<WorkerSession> candidates) {
-    load = new ClusterLoad(state, candidates);
+  public TaskPlacer(ClusterState state, List<WorkerSession> candidates, LoadTable loads) {
+    load = new ClusterLoad(state, candidates, loads);
   }
 
   /** Returns whether any candidate already runs a task. */
   public boolean hasLoadedCandidate() {
-    return load.listWorkers().stream().anyMatch(WorkerLoad::hadTasks);
-  }
-
-  /** Returns the next epochs of at most {@code maxTaskCount} tasks that have no worker. */
-  public List<TaskPlacement> placeTasks(int maxTaskCount) {
-    return placeTasks(placement -> !placement.isAssigned(), maxTaskCount);
+    return load.listWorkers().stream().anyMatch(worker -> worker.getTaskCount() > 0);
   }
 
   /**
@@ -35,72 +52,94 @@ public final class TaskPlacer {
    * none of which may be on a candidate. A task goes to its successor if that is a candidate.
    */
   public List<TaskPlacement> placeTasks(Predicate<TaskPlacement> needsWorker, int maxTaskCount) {
+    List<SelectedTask> selected = streamTasks(needsWorker).limit(maxTaskCount).toList();
+    boolean comparesLoads =
+        hasLoadedCandidate()
+            && (long) selected.size() * load.listWorkers().size() <= MAX_COMPARISON_COUNT;
     List<TaskPlacement> placements = new ArrayList<>();
-    for (List<TaskPlacement> stage : load.getStages()) {
-      List<TaskPlacement> selected =
-          stage.stream().filter(needsWorker).limit(maxTaskCount - placements.size()).toList();
-      if (selected.isEmpty()) {
-        continue;
+    List<SelectedTask> restoredTasks = new ArrayList<>();
+    Map<Stage, List<TaskPlacement>> countedTasks = new LinkedHashMap<>();
+    for (SelectedTask task : selected) {
+      WorkerLoad successor = load.findWorker(task.placement().getSuccessorSession());
+      if (successor != null) {
+        placements.add(load.assignTask(task.stage(), task.placement(), successor));
+      } else if (comparesLoads && task.placement().epoch() > 0) {
+        restoredTasks.add(task);
+      } else {
+        countedTasks
+            .computeIfAbsent(task.stage(), stage -> new ArrayList<>())
+            .add(task.placement());
       }
-      load.countStageTasks(stage);
-      List<TaskPlacement> remaining = new ArrayList<>();
-      for (TaskPlacement placement : selected) {
-        WorkerLoad successor = load.findWorker(placement.getSuccessorSession());
-        if (successor == null) {
-          remaining.add(placement);
-        } else {
-          placements.add(successor.assignTask(placement));
-        }
+    }
+    restoredTasks.sort(
+        Comparator.comparing((SelectedTask task) -> task.stage().getKind() != TaskKind.SOURCE)
+            .thenComparing(SelectedTask.HEAVIEST_FIRST));
+    restoredTasks.forEach(task -> assignByLoad(task, Double.MAX_VALUE).ifPresent(placements::add));
+    countedTasks.forEach(
+        (stage, tasks) -> {
+          StageBalancer balancer =
+              new StageBalancer(load, stage, SourcePacking.selectWorkers(load, stage));
+          tasks.forEach(task -> placements.add(balancer.assignTask(task)));
+        });
+    return placements;
+  }
+
+  /**
+   * Returns the next epochs of at most {@code maxTaskCount} tasks that match {@code shouldMove}. It
+   * leaves out those that would take every candidate above {@code maxUtilization}.
+   */
+  public List<TaskPlacement> moveTasks(
+      Predicate<TaskPlacement> shouldMove, int maxTaskCount, double maxUtilization) {
+    List<TaskPlacement> placements = new ArrayList<>();
+    for (SelectedTask task : streamTasks(shouldMove).sorted(SelectedTask.HEAVIEST_FIRST).toList()) {
+      if (placements.size() < maxTaskCount) {
+        assignByLoad(task, maxUtilization).ifPresent(placements::add);
       }
-      StageBalancer balancer = new StageBalancer(selectWorkers(stage));
-      remaining.forEach(placement -> placements.add(balancer.assignTask(placement)));
     }
     return placements;
   }
 
-  private List<WorkerLoad> selectWorkers(List<TaskPlacement> stage) {
-    List<WorkerLoad> workers = load.listWorkers();
-    if (!load.isLargeCluster()) {
-      return workers;
-    }
-    if (ClusterLoad.isSourceStage(stage)) {
-      return selectSourceWorkers(workers);
-    }
-    List<WorkerLoad> receivers = workers.stream().filter(worker -> !worker.hostsSource()).toList();
-    return receivers.size() >= workers.size() / 2 ? receivers : workers;
-  }
-
   /**
-   * Returns the workers that host sources. More are added, from all racks in turn, only once a
-   * quarter is missing, so that one lost worker's sources spread over the others. A rack's largest
-   * workers come first, since a source sends to all workers.
+   * Returns the next epochs of at most {@code maxTaskCount} tasks that match {@code canMove} and
+   * whose move relieves the candidate {@code sessionId}. Sources and sinks come first, since they
+   * have no rows to load.
    */
-  private static List<WorkerLoad> selectSourceWorkers(List<WorkerLoad> workers) {
-    int targetCount = Math.max(MIN_SOURCE_WORKER_COUNT, workers.size() / WORKERS_PER_SOURCE_WORKER);
-    List<WorkerLoad> selected = new ArrayList<>();
-    Map<String, Integer> rackRanks = new HashMap<>();
-    for (WorkerLoad worker : workers) {
-      if (worker.hostsSource()) {
-        selected.add(worker);
-        rackRanks.merge(worker.getRack(), 1, Integer::sum);
+  public List<TaskPlacement> relieveWorker(
+      int sessionId, Predicate<TaskPlacement> canMove, int maxTaskCount) {
+    WorkerLoad worker = Objects.requireNonNull(load.findWorker(sessionId));
+    List<SelectedTask> tasks =
+        streamTasks(task -> task.session() == sessionId && canMove.test(task))
+            .filter(task -> task.cost().totalCores() >= MIN_RELIEF_CORES)
+            .sorted(
+                Comparator.comparing(SelectedTask::hasRows)
+                    .thenComparing(SelectedTask.HEAVIEST_FIRST))
+            .toList();
+    List<TaskPlacement> placements = new ArrayList<>();
+    for (SelectedTask task : tasks) {
+      if (placements.size() < maxTaskCount
+          && worker.getUtilization(task.placement().loop()) > RELIEVED_UTILIZATION) {
+        assignByLoad(task, RELIEVED_UTILIZATION).ifPresent(placements::add);
       }
     }
-    if (selected.size() * 4 >= targetCount * 3) {
-      return selected;
-    }
-    Map<Integer, List<WorkerLoad>> workersByRank = new TreeMap<>();
-    workers.stream()
-        .filter(worker -> !worker.hostsSource())
-        .sorted(
-            Comparator.comparingInt(WorkerLoad::getLoopCount)
-                .reversed()
-                .thenComparingDouble(WorkerLoad::getTasksPerLoop))
-        .forEachOrdered(
-            worker -> {
-              int rank = rackRanks.merge(worker.getRack(), 1, Integer::sum);
-              workersByRank.computeIfAbsent(rank, key -> new ArrayList<>()).add(worker);
-            });
-    workersByRank.values().forEach(selected::addAll);
-    return selected.subList(0, targetCount);
+    return placements;
+  }
+
+  private Stream<SelectedTask> streamTasks(Predicate<TaskPlacement> filter) {
+    return load.getStages().stream()
+        .flatMap(
+            stage ->
+                stage.getTasks().stream()
+                    .filter(filter)
+                    .map(task -> new SelectedTask(stage, task, load.getCost(task))));
+  }
+
+  private Optional<TaskPlacement> assignByLoad(SelectedTask task, double maxUtilization) {
+    Stage stage = task.stage();
+    TargetSelector selector =
+        selectorsBySourceFlag.computeIfAbsent(
+            stage.getKind() == TaskKind.SOURCE,
+            isSource -> new TargetSelector(load, SourcePacking.selectWorkers(load, stage)));
+    return Optional.ofNullable(selector.selectWorker(stage, task.placement(), maxUtilization))
+        .map(worker -> load.assignTask(stage, task.placement(), worker));
   }
 }

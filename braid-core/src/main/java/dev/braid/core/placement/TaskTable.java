@@ -23,7 +23,8 @@ final class TaskTable {
   private static final int SUCCESSOR_SESSION = 3;
   private static final int SUCCESSOR_LOOP = 4;
   private static final int SUCCESSOR_PHASE = 5;
-  private static final int FIELD_COUNT = 6;
+  private static final int HAS_CHECKPOINTS = 6;
+  private static final int FIELD_COUNT = 7;
   private static final Successor.Phase[] PHASES = Successor.Phase.values();
   private static final TaskChunk EMPTY_CHUNK = new TaskChunk(FIELD_COUNT);
   private static final TaskChunk[] EMPTY_STAGE = {};
@@ -95,6 +96,10 @@ final class TaskTable {
 
   int getLoop(TaskId task) {
     return getField(task, LOOP);
+  }
+
+  boolean hasCheckpoints(TaskId task) {
+    return getField(task, HAS_CHECKPOINTS) != 0;
   }
 
   List<Integer> getUnfencedSessions(TaskId task) {
@@ -171,6 +176,7 @@ final class TaskTable {
     chunk.setField(offset, EPOCH, placement.epoch());
     chunk.setField(offset, SESSION, placement.session());
     chunk.setField(offset, LOOP, placement.loop());
+    chunk.setField(offset, HAS_CHECKPOINTS, placement.hasCheckpoints() ? 1 : 0);
     chunk.setField(offset, SUCCESSOR_SESSION, placement.getSuccessorSession());
     if (successor != null) {
       chunk.setField(offset, SUCCESSOR_LOOP, successor.loop());

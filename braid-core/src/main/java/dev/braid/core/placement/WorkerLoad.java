@@ -1,100 +1,162 @@
 package dev.braid.core.placement;
 
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.load.LoadMeasurement;
 import java.util.Arrays;
 
-/** The task counts of one worker's event loops: in total, and for the stage being placed. */
+/** One worker's task counts and predicted utilization during a round of placement. */
 final class WorkerLoad {
+  /** Even a saturated worker takes a part of the restores, in case all are saturated. */
+  private static final double MIN_HEADROOM = 0.1;
+
+  /**
+   * More idle time earns no more restores, because an idle JVM has compiled little of their code.
+   */
+  private static final double MAX_HEADROOM = 0.5;
+
   private final WorkerSession session;
+  private final int rackIndex;
+  private final LoadMeasurement measurement;
+  private final double speed;
+  private final double rampFactor;
   private final int[] loopTaskCounts;
-  private final int[] loopStageCounts;
+  private final double[] loopUtilizations;
+  private double coreUtilization;
+  private double meanLoopUtilization;
+  private double minLoopUtilization = Double.NaN;
   private int taskCount;
-  private int stageCount;
-  private boolean wasEmpty = true;
+  private int restoreCount;
+  private long restoreBytes;
   private boolean hostsSource;
 
-  WorkerLoad(WorkerSession session) {
+  /** {@code speed} is relative to the median worker. The utilization starts without any task. */
+  WorkerLoad(
+      WorkerSession session,
+      int rackIndex,
+      LoadMeasurement measurement,
+      double speed,
+      double rampFactor) {
     this.session = session;
+    this.rackIndex = rackIndex;
+    this.measurement = measurement;
+    this.speed = speed;
+    this.rampFactor = rampFactor;
     loopTaskCounts = new int[session.registration().loopCount()];
-    loopStageCounts = new int[loopTaskCounts.length];
+    loopUtilizations = new double[loopTaskCounts.length];
+    meanLoopUtilization = measurement.baseLoopCores() / measurement.cpuShare();
+    Arrays.fill(loopUtilizations, meanLoopUtilization);
+    coreUtilization = measurement.baseCores() / measurement.coreCount();
   }
 
   int getSessionId() {
     return session.id();
   }
 
-  String getRack() {
-    return session.getNode().rack();
+  int getRackIndex() {
+    return rackIndex;
   }
 
   int getLoopCount() {
     return loopTaskCounts.length;
   }
 
+  /** Returns the number of event loops of median speed that this worker equals. */
+  double getCapacity() {
+    return getLoopCount() * speed;
+  }
+
   int getTaskCount() {
     return taskCount;
   }
 
-  int getStageCount() {
-    return stageCount;
+  int getTaskCount(int loop) {
+    return loopTaskCounts[loop];
   }
 
-  double getStageTasksPerLoop() {
-    return (double) stageCount / loopTaskCounts.length;
+  double getTasksPerCapacity() {
+    return taskCount / getCapacity();
   }
 
-  double getTasksPerLoop() {
-    return (double) taskCount / loopTaskCounts.length;
+  int getRestoreCount() {
+    return restoreCount;
   }
 
-  /** Returns whether the worker had a task before this round of placement. */
-  boolean hadTasks() {
-    return !wasEmpty;
+  long getRestoreBytes() {
+    return restoreBytes;
   }
 
   boolean hostsSource() {
     return hostsSource;
   }
 
-  void countExistingTask(TaskPlacement placement) {
-    wasEmpty = false;
-    countTask(placement);
+  double getLoopUtilization(int loop) {
+    return loopUtilizations[loop];
   }
 
-  void removeTask(TaskPlacement placement) {
-    loopTaskCounts[placement.loop()]--;
-    taskCount--;
+  /** Returns the utilization that delays the tasks on {@code loop}. */
+  double getUtilization(int loop) {
+    return Math.max(coreUtilization, loopUtilizations[loop]);
   }
 
-  void clearStageCounts() {
-    Arrays.fill(loopStageCounts, 0);
-    stageCount = 0;
+  /** Returns the capacity that is free for restores. */
+  double computeSpareCapacity() {
+    double headroom =
+        Math.max(MIN_HEADROOM, 1 - Math.max(getMachineUtilization(), meanLoopUtilization));
+    return getCapacity() * measurement.cpuShare() * rampFactor * Math.min(MAX_HEADROOM, headroom);
   }
 
-  void countStageTask(TaskPlacement placement) {
-    loopStageCounts[placement.loop()]++;
-    stageCount++;
-  }
-
-  /** Starts the task's next epoch on the loop with the fewest tasks of its stage, then in total. */
-  TaskPlacement assignTask(TaskPlacement unassigned) {
-    int bestLoop = 0;
-    for (int loop = 1; loop < loopTaskCounts.length; loop++) {
-      int stageDifference = loopStageCounts[loop] - loopStageCounts[bestLoop];
-      if (stageDifference < 0
-          || (stageDifference == 0 && loopTaskCounts[loop] < loopTaskCounts[bestLoop])) {
-        bestLoop = loop;
-      }
+  /** Returns the utilization after adding a task of {@code cost} to the least busy loop. */
+  double predictUtilization(TaskCost cost) {
+    if (Double.isNaN(minLoopUtilization)) {
+      minLoopUtilization = Arrays.stream(loopUtilizations).min().orElseThrow();
     }
-    TaskPlacement placement = unassigned.startNextEpoch(session.id(), bestLoop);
-    countTask(placement);
-    countStageTask(placement);
-    return placement;
+    return Math.max(
+        coreUtilization + computeCoreShare(cost), minLoopUtilization + computeLoopShare(cost));
   }
 
-  private void countTask(TaskPlacement placement) {
-    loopTaskCounts[placement.loop()]++;
-    taskCount++;
-    hostsSource |= placement.task().kind() == TaskKind.SOURCE;
+  /**
+   * Returns the speed at which a task of {@code cost} could catch up here, relative to an idle
+   * median worker.
+   */
+  double predictSpareSpeed(TaskCost cost) {
+    double utilization =
+        Math.max(predictUtilization(cost), getMachineUtilization() + computeCoreShare(cost));
+    return speed * rampFactor * Math.max(0, 1 - utilization);
+  }
+
+  void addTask(TaskId task, int loop, TaskCost cost) {
+    updateLoad(loop, cost, 1);
+    hostsSource |= task.kind() == TaskKind.SOURCE;
+  }
+
+  void removeTask(int loop, TaskCost cost) {
+    updateLoad(loop, cost, -1);
+  }
+
+  void countRestore(TaskCost cost) {
+    restoreCount++;
+    restoreBytes += cost.stateBytes();
+  }
+
+  private void updateLoad(int loop, TaskCost cost, int sign) {
+    loopTaskCounts[loop] += sign;
+    taskCount += sign;
+    coreUtilization += sign * computeCoreShare(cost);
+    loopUtilizations[loop] += sign * computeLoopShare(cost);
+    meanLoopUtilization += sign * computeLoopShare(cost) / getLoopCount();
+    minLoopUtilization = Double.NaN;
+  }
+
+  private double getMachineUtilization() {
+    return coreUtilization + measurement.foreignUtilization();
+  }
+
+  private double computeCoreShare(TaskCost cost) {
+    return cost.totalCores() / (speed * measurement.coreCount());
+  }
+
+  private double computeLoopShare(TaskCost cost) {
+    return cost.loopCores() / (speed * measurement.cpuShare());
   }
 }

@@ -42,6 +42,7 @@ final class ExpiryLosses {
                     Kind.EXPIRY_LOST,
                     wallMillis,
                     null,
+                    null,
                     null))
         .toList();
   }

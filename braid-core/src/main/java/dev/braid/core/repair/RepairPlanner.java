@@ -3,11 +3,13 @@ package dev.braid.core.repair;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.Diagnosis.Kind;
 import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.Repairs;
+import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -55,14 +57,43 @@ public final class RepairPlanner {
   }
 
   /**
-   * Plans the repair of {@code failures}.
+   * Plans the repair of the failures and the result losses in {@code reports}.
    *
    * @throws IllegalArgumentException if the job cannot continue with a recreated input topic yet
    */
   public static RepairPlan planRepair(
-      JobTopology job, List<TaskReport> failures, TopicSnapshot topics, long wallMillis) {
-    return new RepairPlan(
-        job, new RepairPlanner(job, topics, wallMillis).repairJob(failures), failures);
+      JobTopology job, List<TaskReport> reports, TopicSnapshot topics, long wallMillis) {
+    List<TaskReport> failures =
+        reports.stream().filter(report -> report.state() == TaskState.FAILED).toList();
+    RepairPlanner planner = new RepairPlanner(job, topics, wallMillis);
+    listResultLosses(job, reports).forEach(planner::acceptResultLoss);
+    return new RepairPlan(job, planner.repairJob(failures), failures);
+  }
+
+  /** Returns the losses in {@code reports} that the operator has yet to accept. */
+  public static List<ResultLoss> listResultLosses(JobTopology job, List<TaskReport> reports) {
+    return job.repairs()
+        .listUnacceptedLosses(
+            reports.stream()
+                .flatMap(report -> report.resultLosses().stream())
+                .filter(loss -> loss.sink() < job.results().size()));
+  }
+
+  private void acceptResultLoss(ResultLoss loss) {
+    int group = job.findGroup(job.plan().sinks().get(loss.sink()).view());
+    int taskIndex = loss.partition() % job.results().get(loss.sink()).taskCount();
+    gaps.add(
+        new AcceptedGap(
+            TaskId.ofSource(group, 0),
+            List.of(new TaskId(TaskKind.SINK, loss.sink(), taskIndex)),
+            0,
+            0,
+            0,
+            Kind.EXPIRED_ROWS_LOST,
+            wallMillis,
+            null,
+            null,
+            loss));
   }
 
   private JobTopology repairJob(List<TaskReport> failures) {
@@ -153,7 +184,13 @@ public final class RepairPlanner {
       case DIVERGED ->
           beginGeneration(
               source, Diagnosis.ofKind(Kind.DIVERGED), 0, JobOffsets.toKafkaOffset(sentOffset));
-      case EXTERNAL, TOPIC_CHANGED, TOPIC_IN_USE, FUNCTION_FAILED, STATE_OUTDATED, EXPIRY_LOST -> {}
+      case EXTERNAL,
+          TOPIC_CHANGED,
+          TOPIC_IN_USE,
+          FUNCTION_FAILED,
+          STATE_OUTDATED,
+          EXPIRY_LOST,
+          EXPIRED_ROWS_LOST -> {}
     }
   }
 
@@ -173,10 +210,13 @@ public final class RepairPlanner {
 
   private void addSourceGap(
       TaskId source, Diagnosis cause, long fromOffset, long readOffset, long toOffset) {
-    boolean omitsPresentOffsets =
-        JobOffsets.getGeneration(toOffset) == getGaps(source).getGeneration();
+
     int endLeaderEpoch = topics.leaderEpochs().get(source.index());
     Integer leaderEpoch = cause.leaderEpoch() < 0 ? null : cause.leaderEpoch();
+    // A new generation that starts at a known truncation is checked through leaderEpoch.
+    boolean needsEndCheck =
+        JobOffsets.getGeneration(toOffset) == getGaps(source).getGeneration()
+            || (leaderEpoch == null && JobOffsets.toKafkaOffset(toOffset) > 0);
     gaps.add(
         new AcceptedGap(
             source,
@@ -187,7 +227,8 @@ public final class RepairPlanner {
             cause.kind(),
             wallMillis,
             leaderEpoch,
-            omitsPresentOffsets && endLeaderEpoch >= 0 ? endLeaderEpoch : null));
+            needsEndCheck && endLeaderEpoch >= 0 ? endLeaderEpoch : null,
+            null));
   }
 
   /** A receiver reports only its first loss, so this covers all partitions that may have one. */
@@ -230,6 +271,7 @@ public final class RepairPlanner {
                 toOffset,
                 group.cause(),
                 wallMillis,
+                null,
                 null,
                 null));
       }

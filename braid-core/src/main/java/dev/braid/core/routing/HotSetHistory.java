@@ -27,6 +27,11 @@ public final class HotSetHistory {
     return new HotSetHistory(new TreeMap<>(Map.of(firstBlock, HotSet.createEmpty(viewCount))));
   }
 
+  /** Returns a history that has no hot set. */
+  public static HotSetHistory createEmpty() {
+    return new HotSetHistory(new TreeMap<>());
+  }
+
   public HotSet getHotSet(long block) {
     return findRun(block).getValue();
   }
@@ -54,6 +59,13 @@ public final class HotSetHistory {
     return new HotSetHistory(
         new TreeMap<>(
             setsByFirstBlock.subMap(findRun(firstBlock).getKey(), true, lastBlock, true)));
+  }
+
+  /** Returns an independent copy in which all hot sets after {@code lastBlock} are missing. */
+  public HotSetHistory copyThrough(long lastBlock) {
+    NavigableMap<Long, HotSet> sets = new TreeMap<>(setsByFirstBlock.headMap(lastBlock, true));
+    sets.put(lastBlock + 1, GAP);
+    return new HotSetHistory(sets);
   }
 
   public void discardBefore(long block) {

@@ -1,6 +1,7 @@
 package dev.braid.core.sink;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.channel.RowStatus;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
@@ -70,38 +71,49 @@ final class CheckedResultWriter {
   }
 
   /**
-   * Finds out whether the partitions hold every record before {@code earlier}. The callback runs
-   * during this call if that needs no request.
+   * Finds out whether the partitions hold every record before {@code earlier}. The result is {@link
+   * RowStatus#retainedPosition}. The callback runs during this call if that needs no request.
    */
-  void checkContains(ResultPosition earlier, Callback<Boolean> callback) {
-    long[] offsets = earlier.offsets();
+  void findTruncation(ResultPosition earlier, Callback<ResultPosition> callback) {
     if (!earlier.isNone()
-        && (JobOffsets.getGeneration(offsets[0]) != JobOffsets.getGeneration(position.offsets()[0])
-            || !ResultPosition.isAtMost(offsets, position.offsets()))) {
-      callback.handleSuccess(false);
+        && JobOffsets.getGeneration(earlier.offsets()[0])
+            != JobOffsets.getGeneration(position.offsets()[0])) {
+      callback.handleSuccess(position);
       return;
     }
     int[] epochs = earlier.leaderEpochs();
-    int[] uncertainIndexes =
-        IntStream.range(0, epochs.length)
-            .filter(index -> epochs[index] != ResultPosition.UNKNOWN_EPOCH)
-            .filter(index -> epochs[index] != position.leaderEpochs()[index])
-            .toArray();
-    if (uncertainIndexes.length == 0) {
-      callback.handleSuccess(true);
+    if (IntStream.range(0, epochs.length).noneMatch(index -> hasOtherEpoch(earlier, index))) {
+      callback.handleSuccess(computeRetainedPosition(earlier, position));
       return;
     }
     writer.findEpochEnds(
         Arrays.stream(epochs).map(epoch -> Math.max(0, epoch)).toArray(),
         chainCallback(
-            callback,
-            ends ->
-                callback.handleSuccess(
-                    Arrays.stream(uncertainIndexes)
-                        .allMatch(
-                            index ->
-                                ends.leaderEpochs()[index] == epochs[index]
-                                    && ends.offsets()[index] >= offsets[index]))));
+            callback, ends -> callback.handleSuccess(computeRetainedPosition(earlier, ends))));
+  }
+
+  /** {@code epochEnds} tells where the leader epochs of {@code earlier} end in the partitions. */
+  private ResultPosition computeRetainedPosition(ResultPosition earlier, ResultPosition epochEnds) {
+    long[] offsets = new long[earlier.offsets().length];
+    int[] epochs = new int[offsets.length];
+    boolean isTruncated = false;
+    for (int index = 0; index < offsets.length; index++) {
+      offsets[index] = position.offsets()[index];
+      epochs[index] = ResultWriter.CURRENT_EPOCH;
+      if (hasOtherEpoch(earlier, index)) {
+        offsets[index] = Math.min(offsets[index], epochEnds.offsets()[index]);
+        epochs[index] = epochEnds.leaderEpochs()[index];
+      }
+      isTruncated |=
+          offsets[index] < earlier.offsets()[index]
+              || epochs[index] < earlier.leaderEpochs()[index];
+    }
+    return isTruncated ? new ResultPosition(offsets, epochs) : ResultPosition.NONE;
+  }
+
+  private boolean hasOtherEpoch(ResultPosition earlier, int index) {
+    int epoch = earlier.leaderEpochs()[index];
+    return epoch != ResultPosition.UNKNOWN_EPOCH && epoch != position.leaderEpochs()[index];
   }
 
   private void checkLeaders(ResultPosition expected, Callback<ResultPosition> callback) {

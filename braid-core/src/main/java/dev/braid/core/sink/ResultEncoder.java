@@ -10,14 +10,19 @@ import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.state.table.KeyHash;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Turns frames into the records of one transaction. It runs off the event loop, one call at a time.
  */
 final class ResultEncoder {
-  /** The records of the first {@code frameCount} frames. */
-  record Transaction(ResultBatch batch, int frameCount) {}
+  /** The records of the first frames, and their encoded {@link VersionEntry entries} by frame. */
+  record Transaction(ResultBatch batch, List<byte[]> frameEntries) {
+    int frameCount() {
+      return frameEntries.size();
+    }
+  }
 
   private final int sink;
   private final RowLayout layout;
@@ -27,9 +32,11 @@ final class ResultEncoder {
   private final int[] partitions;
 
   private final RowFormatter formatter;
+  private final VersionHasher hasher;
   private final ByteWriter json = new ByteWriter();
 
-  ResultEncoder(JobTopology topology, TaskId task) {
+  ResultEncoder(JobTopology topology, TaskId task, VersionHasher hasher) {
+    this.hasher = hasher;
     this.sink = task.stage();
     this.partitions = topology.results().get(sink).listPartitions(task.index());
     ViewPlan view = topology.plan().views().get(topology.plan().sinks().get(sink).view());
@@ -45,32 +52,34 @@ final class ResultEncoder {
    */
   Transaction encodeFrames(List<SinkFrame> frames, long maxBytes) {
     ResultBatch batch = new ResultBatch();
-    int frameCount = 0;
-    while (frameCount < frames.size() && batch.getSizeBytes() < maxBytes) {
-      SinkFrame sinkFrame = frames.get(frameCount++);
-      TopicScan scan = sinkFrame.scan();
+    List<byte[]> frameEntries = new ArrayList<>();
+    ByteWriter entries = new ByteWriter();
+    while (frameEntries.size() < frames.size() && batch.getSizeBytes() < maxBytes) {
+      SinkFrame sinkFrame = frames.get(frameEntries.size());
+      entries.clear();
       EntryCodec.readEntries(
           sinkFrame.frame().rows(),
           layout,
           (key, offset, length, row, blobs) -> {
-            VersionEntry written =
-                scan == null ? null : scan.getVersions().findEntry(key, offset, length);
+            VersionEntry written = sinkFrame.findLastRecord(key, offset, length);
             json.clear();
             json.writeByte('{');
             formatter.writeFields(key, offset, length, row, blobs, json);
             json.writeByte('}');
+            long valueHash = KeyHash.hashKey(json.getArray(), 0, json.size());
             // Comparing versions would drop a new row after Kafka has lost acknowledged input,
             // which the job cannot always notice. Otherwise another value has a higher version.
-            if (written == null
-                || written.valueHash() != KeyHash.hashKey(json.getArray(), 0, json.size())) {
+            if (written == null || written.valueHash() != valueHash) {
               int partition =
                   partitions.length == 1
                       ? partitions[0]
                       : router.getResultPartition(sink, key, offset, length);
               batch.addRecord(partition, key, offset, length, json);
+              hasher.createEntry(key, offset, length, valueHash).writeTo(entries);
             }
           });
+      frameEntries.add(entries.toByteArray());
     }
-    return new Transaction(batch, frameCount);
+    return new Transaction(batch, frameEntries);
   }
 }

@@ -1,11 +1,22 @@
 package dev.braid.core.sink;
 
 import dev.braid.core.channel.RowFrame;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A frame on its way into a transaction.
  *
- * @param scan for a frame of a snapshot, the scan with the versions to leave out; otherwise null
+ * @param scans for a frame of a snapshot, the scans with the versions to leave out. The one with
+ *     the later offsets is first.
  */
-record SinkFrame(int edge, RowFrame frame, @Nullable TopicScan scan) {}
+record SinkFrame(int edge, RowFrame frame, List<TopicScan> scans) {
+  /** Returns the key's last record in the scanned ranges, or null. It may block on the disk. */
+  @Nullable VersionEntry findLastRecord(byte[] key, int offset, int length) {
+    VersionEntry entry = null;
+    for (int index = 0; index < scans.size() && entry == null; index++) {
+      entry = scans.get(index).getVersions().findEntry(key, offset, length);
+    }
+    return entry;
+  }
+}

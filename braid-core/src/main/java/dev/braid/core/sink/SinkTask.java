@@ -24,6 +24,7 @@ import dev.braid.state.store.DiskCache;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -60,11 +61,14 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   /** The frames of the transaction that is being encoded or committed. */
   private List<SinkFrame> openFrames = List.of();
 
-  private @Nullable ResultBatch encodedBatch;
+  private ResultEncoder.@Nullable Transaction encoded;
   private SinkState state = SinkState.CREATED;
 
   /** Each initialization replaces it. */
   private CheckedResultWriter checkedWriter;
+
+  /** The position when the last subscriptions ended. The scans have read only records before it. */
+  private ResultPosition scannedPosition = ResultPosition.NONE;
 
   /** The number of first frames whose position is being looked up. */
   private int positionCheckCount;
@@ -83,7 +87,8 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     this.context = context;
     this.commitIntervalNanos = TimeUnit.MILLISECONDS.toNanos(plan.commitIntervalMillis());
     this.memory = context.openMemoryAccount(MemoryArea.SINKS);
-    this.encoder = new ResultEncoder(topology, context.getId());
+    VersionHasher hasher = new VersionHasher(context.getServices().random().nextLong());
+    this.encoder = new ResultEncoder(topology, context.getId(), hasher);
     this.owners =
         new RowReceiver(
             context, context.getRouter().listSinkSenders(plan.view(), context.getId()), this);
@@ -94,7 +99,12 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     this.checkedWriter = new CheckedResultWriter(writer);
     this.filter =
         new SnapshotFilter(
-            context, writer, disk, owners, this::addReadyFrame, this::handleReadFailure);
+            context,
+            new TopicScan.Resources(
+                writer, disk, context.openMemoryAccount(MemoryArea.SINKS), hasher),
+            owners,
+            this::addReadyFrame,
+            this::handleScanFailure);
   }
 
   @Override
@@ -114,7 +124,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   public void handleFrame(int edge, RowFrame frame) {
     if (frame.isNotice()) {
       if (frame.scanOffsets().length > 0) {
-        filter.announceSnapshot(edge, frame.scanOffsets());
+        filter.announceSnapshot(edge, frame);
       }
       return;
     }
@@ -148,7 +158,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
             positionCheckCount > 0 || owners.hasUnansweredEdges());
     deadline = Math.min(deadline, Math.min(owners.step(nowNanos), maybeCheckLeaders(nowNanos)));
     if (state == SinkState.ENCODED) {
-      commitBatch(Objects.requireNonNull(encodedBatch));
+      commitBatch(Objects.requireNonNull(encoded));
     }
     if (state == SinkState.IDLE) {
       deadline =
@@ -204,35 +214,45 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     checkedWriter = new CheckedResultWriter(writer);
     checkedWriter.initialize(
         createWriteCallback(
-            position -> {
-              transitionTo(SinkState.IDLE);
-              scheduleLeaderCheck();
-              filter.resetEdges(position.offsets());
-              owners.subscribeAll();
-            }));
+            position ->
+                checkedWriter.findTruncation(
+                    filter.hasScans() ? scannedPosition : ResultPosition.NONE,
+                    createWriteCallback(retained -> subscribeToOwners(retained.isNone())))));
     return Clock.NEVER;
+  }
+
+  private void subscribeToOwners(boolean areScansValid) {
+    transitionTo(SinkState.IDLE);
+    scheduleLeaderCheck();
+    filter.resetEdges(checkedWriter.getPosition().offsets());
+    if (areScansValid) {
+      filter.resumeScans();
+    } else {
+      filter.discardScans();
+    }
+    owners.subscribeAll();
   }
 
   /** Takes a first frame only if the topic still has the rows that its owner counts as written. */
   private void checkConfirmedPosition(int edge, RowFrame frame) {
     positionCheckCount++;
-    checkedWriter.checkContains(
+    checkedWriter.findTruncation(
         frame.confirmedPosition(),
         createReadCallback(
-            isContained -> {
+            retained -> {
               positionCheckCount--;
               if (!owners.isCurrent(edge, frame)) {
                 return;
               }
-              if (isContained) {
+              if (retained.isNone()) {
                 filter.addFrame(edge, frame);
               } else {
-                requestAllRows(edge, frame.confirmedPosition());
+                requestAllRows(edge, frame.confirmedPosition(), retained);
               }
             }));
   }
 
-  private void requestAllRows(int edge, ResultPosition lostPosition) {
+  private void requestAllRows(int edge, ResultPosition lostPosition, ResultPosition retained) {
     LOGGER.warn(
         "Task {} found that Kafka has lost committed rows before offsets {} of its partitions. It"
             + " will compare all rows of {} with the topic, and write the missing ones again",
@@ -240,7 +260,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
         lostPosition.offsets(),
         context.getTopology().getTaskName(owners.getSender(edge)));
     lossCount++;
-    owners.subscribeToAllRows(edge);
+    owners.subscribeToAllRows(edge, retained);
   }
 
   /** Each commit checks the leaders too, so this matters only while no rows arrive. */
@@ -286,14 +306,15 @@ public final class SinkTask implements Task, RowReceiver.Listener {
             createWriteCallback(
                 transaction -> {
                   transitionTo(SinkState.ENCODED);
-                  encodedBatch = transaction.batch();
+                  encoded = transaction;
                   openFrames = frames.subList(0, transaction.frameCount());
                   readyFrames.subList(0, transaction.frameCount()).clear();
                 }));
     return Clock.NEVER;
   }
 
-  private void commitBatch(ResultBatch batch) {
+  private void commitBatch(ResultEncoder.Transaction transaction) {
+    ResultBatch batch = transaction.batch();
     if (batch.getRecordCount() == 0) {
       openFrames.forEach(this::confirmFrame);
       transitionTo(SinkState.IDLE);
@@ -301,6 +322,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
       return;
     }
     transitionTo(SinkState.COMMITTING);
+    long[] startOffsets = checkedWriter.getPosition().offsets();
     checkedWriter.commitBatch(
         batch,
         createWriteCallback(
@@ -308,8 +330,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
               scheduleLeaderCheck();
               writtenRowCount += batch.getRecordCount();
               transactionCount++;
+              Iterator<byte[]> entries = transaction.frameEntries().iterator();
               for (SinkFrame open : openFrames) {
-                filter.recordCommit(open.edge(), position.offsets());
+                filter.recordCommit(open.edge(), startOffsets, position.offsets(), entries.next());
                 if (open.frame().needsImmediateConfirmation()) {
                   confirmFrame(open);
                 } else {
@@ -374,6 +397,13 @@ public final class SinkTask implements Task, RowReceiver.Listener {
         });
   }
 
+  /** A scan outlives the subscriptions. If it fails meanwhile, the initialization resumes it. */
+  private void handleScanFailure(Exception failure) {
+    if (state.isSubscribed()) {
+      handleReadFailure(failure);
+    }
+  }
+
   private void handleReadFailure(Exception failure) {
     boolean isWriting = state == SinkState.ENCODING || state == SinkState.COMMITTING;
     handleFailure(failure, isWriting ? SinkState.DRAINING : SinkState.UNINITIALIZED);
@@ -388,6 +418,12 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     }
     if (failure instanceof UncheckedIOException) {
       filter.recordDiskFailure();
+    }
+    if (TopicScan.isFatalFailure(failure)) {
+      filter.discardScans();
+    }
+    if (state.isSubscribed()) {
+      scannedPosition = checkedWriter.getPosition();
     }
     LOGGER.warn(
         "Task {} will initialize its producer again: {}", context.getName(), failure.toString());
@@ -408,7 +444,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   /** A batch counts twice, because the writer copies it into Kafka's format. */
   private long computeUsedBytes() {
-    long byteCount = encodedBatch == null ? 0 : 2L * encodedBatch.getSizeBytes();
+    long byteCount = encoded == null ? 0 : 2L * encoded.batch().getSizeBytes();
     return byteCount + Arrays.stream(unconfirmedFrameBytes).sum();
   }
 
@@ -423,7 +459,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     state = state.transitionTo(nextState);
     if (state == SinkState.IDLE || state == SinkState.UNINITIALIZED) {
       openFrames = List.of();
-      encodedBatch = null;
+      encoded = null;
     }
   }
 }

@@ -1,14 +1,11 @@
 package dev.braid.core.sink;
 
-import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.RowFrame;
-import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.edge.RowReceiver;
-import dev.braid.core.sink.TopicScan.Range;
 import dev.braid.core.task.TaskContext;
-import dev.braid.state.store.DiskCache;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,38 +24,39 @@ import org.jspecify.annotations.Nullable;
  * subscription can repeat a row, and the sink needs no memory of rows otherwise. It holds a
  * snapshot's frames back until it has read the part of the topic that may contain those rows: from
  * the first frame's scan offsets to the end of the last earlier transaction with rows of that
- * owner.
+ * owner, without the frame's settled ranges.
  */
 final class SnapshotFilter {
   private static final class Edge {
     /** Every row of the owner that was written so far lies before these offsets. */
     long[] lastWriteOffsets;
 
-    /** The scan offsets of an announced snapshot for which no scan has started. */
-    long @Nullable [] announcedOffsets;
+    /** The notice of an announced snapshot for which no scan has started. */
+    @Nullable RowFrame announcement;
 
     @Nullable RowFrame heldFrame;
 
     /** Where the remaining rows of the snapshot may be, or null if none can repeat a record. */
-    @Nullable Range snapshotRange;
+    @Nullable OffsetRanges snapshotRanges;
 
-    @Nullable TopicScan scan;
+    final EdgeScans scans;
+    final RecentVersions recentVersions;
 
-    Edge(long[] lastWriteOffsets) {
+    Edge(long[] lastWriteOffsets, EdgeScans scans, PoolAccount memory) {
+      this.recentVersions = new RecentVersions(memory, lastWriteOffsets);
+      this.scans = scans;
       this.lastWriteOffsets = lastWriteOffsets;
     }
   }
 
   private final TaskContext context;
-  private final ResultWriter writer;
-  private final DiskCache disk;
-  private final PoolAccount memory;
+  private final TopicScan.Resources resources;
   private final RowReceiver owners;
   private final Consumer<SinkFrame> onReady;
   private final Consumer<Exception> onFailure;
   private final Edge[] edges;
 
-  /** The edges that have a held frame or announced offsets. */
+  /** The edges that have a held frame or an announcement. */
   private final BitSet waitingEdges = new BitSet();
 
   private final List<TopicScan> openScans = new ArrayList<>();
@@ -67,32 +65,46 @@ final class SnapshotFilter {
 
   SnapshotFilter(
       TaskContext context,
-      ResultWriter writer,
-      DiskCache disk,
+      TopicScan.Resources resources,
       RowReceiver owners,
       Consumer<SinkFrame> onReady,
       Consumer<Exception> onFailure) {
     this.context = context;
-    this.writer = writer;
-    this.disk = disk;
-    this.memory = context.openMemoryAccount(MemoryArea.SINKS);
+    this.resources = resources;
     this.owners = owners;
     this.onReady = onReady;
     this.onFailure = onFailure;
     this.edges = new Edge[owners.getEdgeCount()];
-    resetEdges(new long[0]);
+    Arrays.setAll(edges, edge -> new Edge(new long[0], new EdgeScans(), resources.memory()));
   }
 
   /**
-   * Forgets all snapshots and scans, since the partitions may have lost what a scan has found.
-   * Every row written so far, by any epoch, lies before {@code endOffsets}.
+   * Forgets all snapshots, but not their scans. Every row written so far, by any epoch, lies before
+   * {@code endOffsets}.
    */
   void resetEdges(long[] endOffsets) {
-    Arrays.setAll(edges, edge -> new Edge(endOffsets));
+    Arrays.stream(edges).forEach(edge -> edge.recentVersions.close());
+    Arrays.setAll(edges, edge -> new Edge(endOffsets, edges[edge].scans, resources.memory()));
     waitingEdges.clear();
   }
 
-  void recordCommit(int edge, long[] endOffsets) {
+  boolean hasScans() {
+    return !openScans.isEmpty();
+  }
+
+  /** Continues the scans that Kafka has interrupted. */
+  void resumeScans() {
+    openScans.forEach(TopicScan::resumeScan);
+  }
+
+  /** Forgets all scans, because the disk or the partitions may have lost what they have found. */
+  void discardScans() {
+    Arrays.stream(edges).forEach(edge -> edge.scans.clear());
+  }
+
+  /** {@code entries} describe the records that the transaction has for the edge. */
+  void recordCommit(int edge, long[] startOffsets, long[] endOffsets, byte[] entries) {
+    edges[edge].recentVersions.addCommit(startOffsets, endOffsets, entries);
     edges[edge].lastWriteOffsets = endOffsets;
   }
 
@@ -106,20 +118,23 @@ final class SnapshotFilter {
 
   /** Passes the frame on, at once or after a scan. */
   void addFrame(int edge, RowFrame frame) {
-    if (frame.sequence() == 1 || edges[edge].snapshotRange != null) {
-      edges[edge].announcedOffsets = null;
+    if (frame.sequence() > 1) {
+      edges[edge].recentVersions.forgetRanges(frame.settledRanges());
+    }
+    if (frame.sequence() == 1 || edges[edge].snapshotRanges != null) {
+      edges[edge].announcement = null;
       edges[edge].heldFrame = frame;
       waitingEdges.set(edge);
     } else {
-      onReady.accept(new SinkFrame(edge, frame, null));
+      onReady.accept(new SinkFrame(edge, frame, List.of()));
     }
   }
 
   /**
    * Scans ahead for a snapshot that an owner has announced, while that owner waits for its barrier.
    */
-  void announceSnapshot(int edge, long[] scanOffsets) {
-    edges[edge].announcedOffsets = scanOffsets;
+  void announceSnapshot(int edge, RowFrame notice) {
+    edges[edge].announcement = notice;
     waitingEdges.set(edge);
   }
 
@@ -134,11 +149,13 @@ final class SnapshotFilter {
       return Clock.NEVER;
     }
     boolean usesDisk = nowNanos >= diskRetryNanos;
-    Map<Integer, Range> neededRanges = new TreeMap<>();
+    Map<Integer, OffsetRanges> neededRanges = new TreeMap<>();
     for (int edge : waitingEdges.stream().filter(isInOpenTransaction.negate()).toArray()) {
-      Range needed = advanceEdge(edge, usesDisk);
+      OffsetRanges needed = advanceEdge(edge, usesDisk);
       waitingEdges.set(edge, needed != null);
-      if (needed != null) {
+      if (needed != null
+          && !needed.isEmpty()
+          && !(usesDisk && tryLoadRecentVersions(edges[edge], needed))) {
         neededRanges.put(edge, needed);
       }
     }
@@ -159,8 +176,8 @@ final class SnapshotFilter {
   void closeUnusedScans(List<SinkFrame> unencodedFrames) {
     for (int index = openScans.size() - 1; index >= 0; index--) {
       TopicScan scan = openScans.get(index);
-      if (Arrays.stream(edges).noneMatch(edge -> scan.equals(edge.scan))
-          && unencodedFrames.stream().noneMatch(frame -> scan.equals(frame.scan()))) {
+      if (!isUsedByEdge(scan)
+          && unencodedFrames.stream().noneMatch(frame -> frame.scans().contains(scan))) {
         openScans.remove(index).close();
       }
     }
@@ -171,56 +188,94 @@ final class SnapshotFilter {
   }
 
   /**
-   * Passes the edge's held frame on if it can. Returns the range that the edge waits for, or null.
+   * Passes the edge's held frame on if it can. Returns the ranges for which the edge needs a new
+   * scan, which are empty if it waits for a running one, or null if it does not wait.
    */
-  private @Nullable Range advanceEdge(int index, boolean usesDisk) {
+  private @Nullable OffsetRanges advanceEdge(int index, boolean usesDisk) {
     Edge edge = edges[index];
     RowFrame frame = edge.heldFrame;
     if (frame == null || !owners.isCurrent(index, frame)) {
       edge.heldFrame = null;
-      return (edge.announcedOffsets == null || !usesDisk)
-          ? null
-          : new Range(edge.announcedOffsets, edge.lastWriteOffsets);
+      RowFrame notice = edge.announcement;
+      OffsetRanges unscanned =
+          notice == null || !usesDisk
+              ? OffsetRanges.NONE
+              : edge.scans.selectScans(notice, computeSnapshotRanges(edge, notice));
+      return unscanned.isEmpty() ? null : unscanned;
     }
     if (frame.sequence() == 1) {
       boolean hasRows = frame.rows().hasRemaining() || !frame.isSnapshotComplete();
-      Range range = new Range(frame.scanOffsets(), edge.lastWriteOffsets);
-      edge.snapshotRange = hasRows && !range.isEmpty() ? range : null;
+      OffsetRanges ranges = computeSnapshotRanges(edge, frame);
+      edge.snapshotRanges = hasRows && !ranges.isEmpty() ? ranges : null;
     }
-    if (edge.snapshotRange == null) {
-      edge.scan = null;
-    } else if (edge.scan == null || !edge.scan.coversFrame(frame, edge.snapshotRange)) {
-      return edge.snapshotRange;
+    OffsetRanges unscanned =
+        edge.scans.selectScans(
+            frame, Objects.requireNonNullElse(edge.snapshotRanges, OffsetRanges.NONE));
+    List<TopicScan> scans = edge.scans.listScans();
+    if (!unscanned.isEmpty() || !scans.stream().allMatch(TopicScan::isComplete)) {
+      return unscanned;
     }
     edge.heldFrame = null;
-    onReady.accept(new SinkFrame(index, frame, edge.scan));
+    onReady.accept(new SinkFrame(index, frame, scans));
     if (frame.isSnapshotComplete()) {
-      edge.snapshotRange = null;
-      edge.scan = null;
+      edge.snapshotRanges = null;
+      edge.scans.clear();
     }
     return null;
   }
 
-  private boolean isScanning() {
-    return Arrays.stream(edges).anyMatch(edge -> edge.scan != null && edge.scan.isRunning());
+  private static OffsetRanges computeSnapshotRanges(Edge edge, RowFrame frame) {
+    return OffsetRanges.ofRange(frame.scanOffsets(), edge.lastWriteOffsets)
+        .subtractRanges(frame.settledRanges());
   }
 
-  private void startScan(Map<Integer, Range> rangesByEdge, boolean usesDisk) {
+  /** Returns false unless the sink remembers all of the owner's records in {@code needed}. */
+  private boolean tryLoadRecentVersions(Edge edge, OffsetRanges needed) {
+    OffsetRanges known = edge.recentVersions.listKnownRanges(edge.lastWriteOffsets);
+    if (!known.containsRanges(needed) || !edge.scans.canAddScan(known)) {
+      return false;
+    }
+    TopicScan scan = new TopicScan(context, resources, known, new BitSet(), List.of(), onFailure);
+    edge.scans.addScan(scan);
+    openScans.add(scan);
+    scan.loadEntries(edge.recentVersions.listEntries());
+    return true;
+  }
+
+  private boolean isScanning() {
+    return openScans.stream().anyMatch(scan -> scan.isRunning() && isUsedByEdge(scan));
+  }
+
+  private boolean isUsedByEdge(TopicScan scan) {
+    return Arrays.stream(edges).anyMatch(edge -> edge.scans.containsScan(scan));
+  }
+
+  /** Starts one scan for as many of the edges as can share it. The others wait for the next. */
+  private void startScan(Map<Integer, OffsetRanges> rangesByEdge, boolean usesDisk) {
     BitSet ownerIndexes = new BitSet();
-    List<RowFrame> selectedFrames = new ArrayList<>();
-    for (int edge : rangesByEdge.keySet()) {
-      ownerIndexes.set(owners.getSender(edge).index());
-      if (!usesDisk) {
-        selectedFrames.add(Objects.requireNonNull(edges[edge].heldFrame));
+    List<Edge> sharingEdges = new ArrayList<>();
+    OffsetRanges ranges = OffsetRanges.NONE;
+    for (Map.Entry<Integer, OffsetRanges> needed : rangesByEdge.entrySet()) {
+      Edge edge = edges[needed.getKey()];
+      OffsetRanges combined = ranges.addRanges(needed.getValue());
+      if (edge.scans.canAddScan(combined)
+          && sharingEdges.stream().allMatch(other -> other.scans.canAddScan(combined))) {
+        ranges = combined;
+        sharingEdges.add(edge);
+        ownerIndexes.set(owners.getSender(needed.getKey()).index());
       }
     }
-    Range range = rangesByEdge.values().stream().reduce(Range::extendTo).orElseThrow();
-    TopicScan scan = new TopicScan(context, disk, memory, range, ownerIndexes, selectedFrames);
-    for (int edge : rangesByEdge.keySet()) {
-      edges[edge].announcedOffsets = null;
-      edges[edge].scan = scan;
+    List<RowFrame> selectedFrames =
+        usesDisk
+            ? List.of()
+            : sharingEdges.stream().map(edge -> Objects.requireNonNull(edge.heldFrame)).toList();
+    TopicScan scan =
+        new TopicScan(context, resources, ranges, ownerIndexes, selectedFrames, onFailure);
+    for (Edge edge : sharingEdges) {
+      edge.announcement = null;
+      edge.scans.addScan(scan);
     }
     openScans.add(scan);
-    scan.startScan(writer, onFailure);
+    scan.startScan();
   }
 }

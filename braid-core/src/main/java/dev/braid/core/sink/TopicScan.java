@@ -3,49 +3,46 @@ package dev.braid.core.sink;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.RowFrame;
-import dev.braid.core.connector.ResultPosition;
+import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.store.DiskCache;
 import dev.braid.state.table.KeyHash;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Reads a range of a sink task's partitions, and holds the versions of some owners' keys in it. */
+/**
+ * Reads ranges of a sink task's partitions, and holds the versions of some owners' keys in them.
+ */
 final class TopicScan {
-  /** The offsets {@code [fromOffsets, toOffsets)} of each partition. */
-  record Range(long[] fromOffsets, long[] toOffsets) {
-    boolean isEmpty() {
-      return ResultPosition.isAtMost(toOffsets, fromOffsets);
-    }
-
-    boolean containsRange(Range other) {
-      return ResultPosition.isAtMost(fromOffsets, other.fromOffsets)
-          && ResultPosition.isAtMost(other.toOffsets, toOffsets);
-    }
-
-    Range extendTo(Range other) {
-      Range extended = new Range(fromOffsets.clone(), toOffsets.clone());
-      Arrays.setAll(
-          extended.fromOffsets, index -> Math.min(fromOffsets[index], other.fromOffsets[index]));
-      Arrays.setAll(
-          extended.toOffsets, index -> Math.max(toOffsets[index], other.toOffsets[index]));
-      return extended;
-    }
-  }
+  /** What all scans of one sink task share. */
+  record Resources(ResultWriter writer, DiskCache disk, PoolAccount memory, VersionHasher hasher) {}
 
   private enum State {
     RUNNING,
+    /** Kafka has failed a request, which {@link TopicScan#resumeScan} repeats. */
+    PAUSED,
     COMPLETE,
+    FAILED,
     CLOSED
   }
+
+  /**
+   * A request reads about one record of each partition for this many bytes of a frame's size limit.
+   */
+  private static final int FRAME_BYTES_PER_RECORD = 4;
+
+  private static final int MIN_REQUEST_RECORD_COUNT = 1024;
 
   /** The memory for versions, as a multiple of the size limit of a frame. */
   private static final int BUFFER_SIZE_FACTOR = 12;
@@ -58,12 +55,16 @@ final class TopicScan {
   private final TaskContext context;
   private final KeyRouter router;
   private final PoolAccount memory;
-  private final Range range;
+  private final ResultWriter writer;
+  private final OffsetRanges ranges;
+  private final Consumer<Exception> onFailure;
   private final BitSet ownerIndexes;
   private final List<RowFrame> selectedFrames;
   private final TemporaryFiles files;
   private final WrittenVersions versions;
   private State state = State.RUNNING;
+  private OffsetRanges unreadRanges;
+  private long requestOffsetCount;
   private long reservedBytes;
 
   /**
@@ -74,38 +75,37 @@ final class TopicScan {
    */
   TopicScan(
       TaskContext context,
-      DiskCache disk,
-      PoolAccount memory,
-      Range range,
+      Resources resources,
+      OffsetRanges ranges,
       BitSet ownerIndexes,
-      List<RowFrame> selectedFrames) {
-    long seed = context.getServices().random().nextLong();
+      List<RowFrame> selectedFrames,
+      Consumer<Exception> onFailure) {
+    long scanId = context.getServices().random().nextLong();
     String taskPrefix = context.getTopology().getStoragePrefix(context.getId());
     this.context = context;
     this.router = context.getRouter();
-    this.memory = memory;
-    this.range = range;
+    this.memory = resources.memory();
+    this.writer = resources.writer();
+    this.ranges = ranges;
+    this.unreadRanges = ranges;
+    this.requestOffsetCount = getRequestRecordCount();
+    this.onFailure = onFailure;
     this.ownerIndexes = ownerIndexes;
     this.selectedFrames = selectedFrames;
     this.files =
-        new TemporaryFiles(disk, taskPrefix + "written-versions/" + Long.toHexString(seed) + "-");
+        new TemporaryFiles(
+            resources.disk(), taskPrefix + "written-versions/" + Long.toHexString(scanId) + "-");
     this.versions =
         new WrittenVersions(
-            files, selectedFrames.isEmpty() ? reserveBuffer() : Integer.MAX_VALUE, seed);
+            files,
+            selectedFrames.isEmpty() ? reserveBuffer() : Integer.MAX_VALUE,
+            resources.hasher());
   }
 
   /** Starts to read. The task gets a step when the scan is complete. */
-  void startScan(ResultWriter writer, Consumer<Exception> onFailure) {
-    Runnable readRecords =
-        () ->
-            writer.scanRecords(
-                range.fromOffsets(),
-                range.toOffsets(),
-                this::visitRecord,
-                createCallback(
-                    recordCount -> prepareLookups(!versions.isOnDisk(), onFailure), onFailure));
+  void startScan() {
     if (selectedFrames.isEmpty()) {
-      readRecords.run();
+      readNextRange();
       return;
     }
     JobPlan plan = context.getTopology().plan();
@@ -113,22 +113,62 @@ final class TopicScan {
     context
         .getServices()
         .background()
+        .submit(() -> addSelectedKeys(layout), createCallback(keyCount -> readNextRange()));
+  }
+
+  /** Like {@link #startScan}, but takes the ranges' records from {@link RecentVersions}. */
+  void loadEntries(List<byte[]> commits) {
+    unreadRanges = OffsetRanges.NONE;
+    context
+        .getServices()
+        .background()
         .submit(
-            () -> addSelectedKeys(layout),
-            createCallback(keyCount -> readRecords.run(), onFailure));
+            () -> {
+              for (byte[] entries : commits) {
+                for (int offset = 0; offset < entries.length; offset += VersionEntry.BYTES) {
+                  versions.addEntry(VersionEntry.readFrom(entries, offset));
+                }
+              }
+              return !versions.isOnDisk();
+            },
+            createCallback(this::prepareLookups));
+  }
+
+  /** Returns whether {@code failure} invalidates what a scan has read, or would recur. */
+  static boolean isFatalFailure(Exception failure) {
+    return failure instanceof UncheckedIOException || failure instanceof PermanentFailureException;
+  }
+
+  /** Continues after a failed request. The partitions must still hold what the scan has read. */
+  void resumeScan() {
+    if (state == State.PAUSED) {
+      state = State.RUNNING;
+      readNextRange();
+    }
   }
 
   boolean isRunning() {
     return state == State.RUNNING;
   }
 
-  /**
-   * Returns whether the scan has read every record in {@code needed} of the keys of {@code frame}.
-   */
-  boolean coversFrame(RowFrame frame, Range needed) {
-    return state == State.COMPLETE
-        && range.containsRange(needed)
+  boolean isComplete() {
+    return state == State.COMPLETE;
+  }
+
+  /** Returns whether the scan has, or will have, every key of its owners in its ranges. */
+  boolean coversAllKeys() {
+    return state != State.FAILED && selectedFrames.isEmpty();
+  }
+
+  /** Returns whether the scan has, or will have, the keys of {@code frame} in {@code needed}. */
+  boolean coversFrame(RowFrame frame, OffsetRanges needed) {
+    return state != State.FAILED
+        && ranges.containsRanges(needed)
         && (selectedFrames.isEmpty() || selectedFrames.contains(frame));
+  }
+
+  OffsetRanges getRanges() {
+    return ranges;
   }
 
   WrittenVersions getVersions() {
@@ -150,6 +190,42 @@ final class TopicScan {
               },
               Callback.of(deleted -> {}, failure -> {}));
     }
+  }
+
+  /** A failed request is repeated from its start, which leaves each key's last record the same. */
+  private void readNextRange() {
+    if (unreadRanges.isEmpty()) {
+      prepareLookups(!versions.isOnDisk());
+      return;
+    }
+    long[] fromOffsets = unreadRanges.getFirstStartOffsets();
+    long[] toOffsets = unreadRanges.getFirstEndOffsets();
+    Arrays.setAll(toOffsets, index -> limitEndOffset(fromOffsets[index], toOffsets[index]));
+    writer.scanRecords(
+        fromOffsets,
+        toOffsets,
+        this::visitRecord,
+        createCallback(
+            recordCount -> {
+              unreadRanges = unreadRanges.subtractRanges(OffsetRanges.ofPrefix(toOffsets));
+              // After compaction or retention, most offsets may have no record.
+              requestOffsetCount =
+                  2 * recordCount < getRequestRecordCount()
+                      ? Math.min(Integer.MAX_VALUE, 2 * requestOffsetCount)
+                      : getRequestRecordCount();
+              readNextRange();
+            }));
+  }
+
+  private int getRequestRecordCount() {
+    return Math.max(
+        MIN_REQUEST_RECORD_COUNT, context.getSettings().maxFrameBytes() / FRAME_BYTES_PER_RECORD);
+  }
+
+  /** An offset of an earlier generation denotes the start of the topic. */
+  private long limitEndOffset(long fromOffset, long toOffset) {
+    long topicStartOffset = JobOffsets.fromKafkaOffset(JobOffsets.getGeneration(toOffset), 0);
+    return Math.min(toOffset, Math.max(fromOffset, topicStartOffset) + requestOffsetCount);
   }
 
   /** Returns the number of entries for which it has reserved memory. */
@@ -196,7 +272,7 @@ final class TopicScan {
     }
   }
 
-  private void prepareLookups(boolean isPrepared, Consumer<Exception> onFailure) {
+  private void prepareLookups(boolean isPrepared) {
     if (isPrepared) {
       state = State.COMPLETE;
       setReservedBytes(versions.getBufferBytes());
@@ -205,12 +281,10 @@ final class TopicScan {
     context
         .getServices()
         .background()
-        .submit(
-            versions::prepareLookups,
-            createCallback(result -> prepareLookups(result, onFailure), onFailure));
+        .submit(versions::prepareLookups, createCallback(this::prepareLookups));
   }
 
-  private <T> Callback<T> createCallback(Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+  private <T> Callback<T> createCallback(Consumer<T> onSuccess) {
     return context.createCallback(
         result -> {
           if (isRunning()) {
@@ -219,6 +293,7 @@ final class TopicScan {
         },
         failure -> {
           if (isRunning()) {
+            state = isFatalFailure(failure) || unreadRanges.isEmpty() ? State.FAILED : State.PAUSED;
             onFailure.accept(failure);
           }
         });

@@ -1,8 +1,5 @@
 package dev.braid.core.sink;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import dev.braid.state.table.KeyHash;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +20,7 @@ final class WrittenVersions {
 
   private final TemporaryFiles disk;
   private final int maxBufferEntryCount;
-  private final Hasher64 seededHasher;
+  private final VersionHasher hasher;
   private VersionBuffer buffer = new VersionBuffer();
 
   /** In the order of the topic, so no run has a higher level than the one before it. */
@@ -32,21 +29,25 @@ final class WrittenVersions {
   private @Nullable VersionRunMerge merge;
   private int firstMergedIndex;
 
-  /** {@code seed} must be random, so that no input can be chosen to make two keys collide. */
-  WrittenVersions(TemporaryFiles disk, int maxBufferEntryCount, long seed) {
+  WrittenVersions(TemporaryFiles disk, int maxBufferEntryCount, VersionHasher hasher) {
     this.disk = disk;
     this.maxBufferEntryCount = maxBufferEntryCount;
-    this.seededHasher = Hashing.polymurHash2_0(0, seed);
+    this.hasher = hasher;
   }
 
   /** Adds a record that follows all records of its key that were added before. */
   void addRecord(byte[] key, int offset, int length, long valueHash) {
+    addEntry(hasher.createEntry(key, offset, length, valueHash));
+  }
+
+  /** Like {@link #addRecord}, for an entry from the same hasher. */
+  void addEntry(VersionEntry entry) {
     disk.checkOpen();
     if (buffer.getEntryCount() >= maxBufferEntryCount) {
       flushBuffer();
       mergeRuns(findRunsOfOneLevel());
     }
-    buffer.mergeEntry(createEntry(key, offset, length, valueHash));
+    buffer.mergeEntry(entry);
   }
 
   /**
@@ -73,13 +74,8 @@ final class WrittenVersions {
   }
 
   @Nullable VersionEntry findEntry(byte[] key, int offset, int length) {
-    VersionEntry hashedKey = createEntry(key, offset, length, 0);
+    VersionEntry hashedKey = hasher.createEntry(key, offset, length, 0);
     return runs.isEmpty() ? buffer.findEntry(hashedKey) : runs.get(0).findEntry(hashedKey);
-  }
-
-  private VersionEntry createEntry(byte[] key, int offset, int length, long valueHash) {
-    long nonZeroHash = seededHasher.hashBytesToLong(key, offset, length) | 1;
-    return new VersionEntry(KeyHash.hashKey(key, offset, length), nonZeroHash, valueHash);
   }
 
   private void flushBuffer() {

@@ -28,6 +28,15 @@ final class Backfill {
   private static final long NONE = Long.MAX_VALUE;
   private static final int MAX_CONCURRENT_PIECE_COUNT = 3;
 
+  /** The task that the backfill works for. */
+  interface Listener {
+    /** Throws if {@code batch} has other records than the job has read at its offsets before. */
+    void checkBatch(RecordBatch batch);
+
+    /** Unsubscribes a receiver that cannot be served before {@code resumeOffset}. */
+    void handleLoss(int receiver, Diagnosis.Kind kind, long resumeOffset, String cause);
+  }
+
   private static final class Piece {
     final long fromOffset;
     long toOffset;
@@ -51,7 +60,7 @@ final class Backfill {
   private final OutputBuffer buffer;
   private final BackfillHotSets hotSets;
   private final BackfillReader reader;
-  private final LeaderEpochHistory leaderEpochs;
+  private final Listener listener;
   private final ChunkBudget budget;
   private final PoolAccount memory;
   private final DecodingLimits limits;
@@ -88,13 +97,13 @@ final class Backfill {
       DeltaSender sender,
       OutputBuffer buffer,
       HotSetHistory history,
-      LeaderEpochHistory leaderEpochs,
+      Listener listener,
       ChunkBudget budget) {
     this.budget = budget;
     this.gaps = new PartitionGaps(context.getTopology(), context.getId().index());
     this.memory = context.openMemoryAccount(MemoryArea.BACKFILL);
     this.limits = DecodingLimits.of(context, MemoryArea.BACKFILL);
-    this.leaderEpochs = leaderEpochs;
+    this.listener = listener;
     this.context = context;
     this.receivers = receivers;
     this.sender = sender;
@@ -105,6 +114,11 @@ final class Backfill {
             input, context.getSettings(), limits.maxInputBytes(), context::requestStep);
     this.liveStartOffset = sender.getEndOffset();
     this.refillNanos = context.getNanos() + context.getSettings().refillDelayNanos();
+  }
+
+  /** Makes the backfill read only what a receiver waits for. */
+  void disableRefill() {
+    refillNanos = Clock.NEVER;
   }
 
   /** Returns the number of records that were read again while a receiver waited for them. */
@@ -301,7 +315,7 @@ final class Backfill {
       onReadFailure.accept(failure);
       return false;
     }
-    records.forEach(leaderEpochs::checkBatch);
+    records.forEach(listener::checkBatch);
     if (records.isEmpty()) {
       return false;
     }
@@ -325,7 +339,7 @@ final class Backfill {
         receiver >= 0;
         receiver = receivers.findNextBehind(receiver + 1)) {
       if (findMissingOffset(receiver) == lostOffset) {
-        sender.refuseReplay(
+        listener.handleLoss(
             receiver, loss.kind(), resumeOffset, String.valueOf(failure.getMessage()));
       }
     }

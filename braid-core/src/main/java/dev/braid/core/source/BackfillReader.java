@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads ranges of a partition that mostly ascend, and keeps one Kafka reader open across them. */
 final class BackfillReader {
+  /** A backfill that waits keeps no record of this size, and fetches it again if necessary. */
+  private static final int LARGE_RECORD_BYTES = 16 << 10;
+
   /** One fetch of compressed records can expand to gigabytes. */
   private final long maxPieceBytes;
 
@@ -56,6 +59,10 @@ final class BackfillReader {
         throw failure;
       }
     }
+    if (reader != null && lastBatch != null && isLargeRecord(lastBatch)) {
+      lastBatch = null;
+      reader.releaseBatch();
+    }
     return batches;
   }
 
@@ -91,6 +98,10 @@ final class BackfillReader {
       }
       throw failure;
     }
+  }
+
+  private static boolean isLargeRecord(RecordBatch batch) {
+    return batch.recordCount() == 1 && batch.valueLengths()[0] >= LARGE_RECORD_BYTES;
   }
 
   /** Returns the heap that the batches of the last {@link #pollPiece} take. */

@@ -8,6 +8,7 @@ import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.PartitionRules;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.record.DeltaConsumer;
@@ -36,6 +37,7 @@ final class BatchBuilder implements DeltaConsumer {
 
   private final ByteWriter sectionBytes = new ByteWriter();
   private final long[] sampledTimestamps;
+  private final EarlierGroups earlierGroups = new EarlierGroups();
 
   /**
    * Of one final class, since a second one would deoptimize the loop of every source of the JVM.
@@ -51,6 +53,7 @@ final class BatchBuilder implements DeltaConsumer {
   private long recordCount;
   private int sizeBytes;
   private int maxBatchBytes = DEFAULT_MAX_BATCH_BYTES;
+  private int maxOverrunBytes = Integer.MAX_VALUE;
   private int maxRecordBytes;
   private HotSet hotSet;
   private int candidate;
@@ -88,6 +91,9 @@ final class BatchBuilder implements DeltaConsumer {
   void seek(PartitionObserver newObserver, HotSetHistory newHistory, long offset) {
     observer = newObserver;
     history = newHistory;
+    for (Combiner combiner : combiners) {
+      combiner.forgetSentMarkers();
+    }
     fromOffset = offset;
     position = offset;
   }
@@ -97,8 +103,14 @@ final class BatchBuilder implements DeltaConsumer {
     rules = newRules;
   }
 
-  void setMaxBatchBytes(int byteCount) {
-    maxBatchBytes = byteCount;
+  /** Lets the builder find the records that a source of earlier views counts as well. */
+  void setWholeJob(JobTopology wholeJob, TaskId source) {
+    earlierGroups.setJob(wholeJob, source);
+  }
+
+  void setLimits(DecodingLimits limits) {
+    maxBatchBytes = limits.maxBatchBytes();
+    maxOverrunBytes = limits.maxOverrunBytes();
   }
 
   /** Returns the size of the tables and buffers, which keep their capacity from batch to batch. */
@@ -165,6 +177,7 @@ final class BatchBuilder implements DeltaConsumer {
     int stopIndex = evaluateRecords(records, records.findIndex(position), endIndex);
     for (int view = 0; view < groups.length; view++) {
       combineGroup(view);
+      combiners[view].markSplitKeys(block);
     }
     position = stopIndex < endIndex ? records.offsets()[stopIndex] : stopOffset;
     if (position == blockEnd) {
@@ -192,7 +205,10 @@ final class BatchBuilder implements DeltaConsumer {
                 this);
         if (rejection != null || evaluator.isUnmatched()) {
           long kafkaOffset = JobOffsets.toKafkaOffset(offsets[index]);
-          observer.getRejections().addOutcome(kafkaOffset, rejection, evaluator);
+          observer
+              .getRejections()
+              .addOutcome(
+                  kafkaOffset, rejection, evaluator, earlierGroups.evaluateRecord(records, index));
         }
       }
     } catch (PermanentFailureException failure) {
@@ -210,7 +226,7 @@ final class BatchBuilder implements DeltaConsumer {
   public void acceptDelta(
       int view, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
     if (usesPanes(view)) {
-      sizeBytes += isInGap ? 0 : combiners[view].addPaneDelta(key, offset, length, delta, blobs);
+      addSizeBytes(isInGap ? 0 : combiners[view].addPaneDelta(key, offset, length, delta, blobs));
     } else if (groups[view].addDelta(key, offset, length, delta, blobs, sampleBit)) {
       combineGroup(view);
     }
@@ -226,9 +242,19 @@ final class BatchBuilder implements DeltaConsumer {
     group.hashKeys();
     observer.observeSample(view, group, hotSet);
     if (!isInGap) {
-      sizeBytes += combiners[view].addDeltas(group, hotSet, candidate);
+      addSizeBytes(combiners[view].addDeltas(group, hotSet, candidate));
     }
     group.clear();
+  }
+
+  private void addSizeBytes(int byteCount) {
+    sizeBytes += byteCount;
+    if (sizeBytes - maxBatchBytes > maxOverrunBytes) {
+      throw new PermanentFailureException(
+          ("the updates of one record of partition %d exceed %d bytes, summed over all windows of"
+                  + " the job's views; the limit grows with the worker's heap")
+              .formatted(partition, maxOverrunBytes));
+    }
   }
 
   /** Returns everything added since the last batch. */

@@ -19,7 +19,7 @@ final class BatchCutter {
     List<DeltaBatch> batches = new ArrayList<>();
     long outputBytes = 0;
     int recordsIndex = 0;
-    builder.setMaxBatchBytes(limits.maxBatchBytes());
+    builder.setLimits(limits);
     for (long cut : cuts.toLongArray()) {
       while (builder.getPosition() < cut && outputBytes <= limits.maxOutputBytes()) {
         while (builder.getPosition() >= records.get(recordsIndex).toOffset()) {

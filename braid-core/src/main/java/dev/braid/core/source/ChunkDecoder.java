@@ -2,6 +2,7 @@ package dev.braid.core.source;
 
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
 import java.util.List;
@@ -37,7 +38,11 @@ public final class ChunkDecoder {
         topology,
         partition,
         new DecodingLimits(
-            maxBatchDeltas, BatchBuilder.DEFAULT_MAX_BATCH_BYTES, Long.MAX_VALUE, Long.MAX_VALUE));
+            maxBatchDeltas,
+            BatchBuilder.DEFAULT_MAX_BATCH_BYTES,
+            Integer.MAX_VALUE,
+            Long.MAX_VALUE,
+            Long.MAX_VALUE));
   }
 
   ChunkDecoder(JobTopology topology, int partition, DecodingLimits limits) {
@@ -70,6 +75,11 @@ public final class ChunkDecoder {
     long previousRecordCount = builder.getRecordCount();
     List<DeltaBatch> batches = BatchCutter.buildBatches(builder, records, cuts, limits);
     return new Chunk(batches, observer, builder.getRecordCount() - previousRecordCount);
+  }
+
+  /** See {@link BatchBuilder#setWholeJob}. */
+  void setWholeJob(JobTopology wholeJob, TaskId source) {
+    builder.setWholeJob(wholeJob, source);
   }
 
   long getMemoryBytes() {

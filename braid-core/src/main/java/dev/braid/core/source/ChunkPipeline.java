@@ -179,6 +179,7 @@ final class ChunkPipeline {
         idleDecoders.isEmpty()
             ? new ChunkDecoder(context.getTopology(), context.getId().index(), limits)
             : removeIdleDecoder();
+    decoder.setWholeJob(context.getPlacement().getTopology(), context.getId());
     chunks.add(chunk);
     setMemoryBytes(chunk, limits.getWorkingBytes());
     context.computeInBackground(

@@ -2,6 +2,7 @@ package dev.braid.core.source;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.Marker;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -40,6 +41,7 @@ final class Combiner {
   private final ByteWriter entries = new ByteWriter(0);
 
   private final IntArrayList entryStarts = new IntArrayList();
+  private final BatchMarkers markers = new BatchMarkers();
 
   /** Takes the deltas in place of {@link #table} if the view {@link #usesPanes}. */
   private final @Nullable PaneTable panes;
@@ -120,6 +122,9 @@ final class Combiner {
       int owner = router.getOwnerIndex(key, offset, length);
       boolean isHot = rowHashes[index] != group.hashes[index];
       linkNextRow(isHot ? findCandidate(owner, candidate) : firstOwner + owner);
+      if (isHot) {
+        markers.addSplitRow(row, owner, group.hashes[index]);
+      }
       sizeBytes = length + ENCODED_WORD_BYTES * width;
     }
     layout.merge(table.getWords(), table.getValueOffset(row), group.words, index * width);
@@ -137,6 +142,16 @@ final class Combiner {
     long previousBytes = estimateWindowBytes(target);
     target.addDelta(key, offset, length, delta, blobs);
     return (int) (estimateWindowBytes(target) - previousBytes);
+  }
+
+  /** Adds the markers for the deltas since the last call, which all belong to {@code block}. */
+  void markSplitKeys(long block) {
+    markers.markChangedRows(table, block);
+  }
+
+  /** Must be called if the next deltas do not directly follow the previous ones. */
+  void forgetSentMarkers() {
+    markers.forgetSentMarkers();
   }
 
   private long estimateWindowBytes(PaneTable source) {
@@ -165,6 +180,7 @@ final class Combiner {
     if (panes != null) {
       panes.drainWindows(view, this::writeWindow);
     }
+    markers.drainMarkers(this::writeMarker);
     entryStarts.add(entries.size());
     int[] starts = entryStarts.elements();
     int[] sortedReceivers = firstRows.keySet().toIntArray();
@@ -187,6 +203,12 @@ final class Combiner {
     linkNextRow(firstOwner + router.getOwnerIndex(key, offset, length));
     entryStarts.add(entries.size());
     EntryCodec.writeEntry(entries, key, offset, length, delta, 0, width, blobs);
+  }
+
+  private void writeMarker(Marker marker, int owner) {
+    linkNextRow(firstOwner + owner);
+    entryStarts.add(entries.size());
+    marker.writeEntry(entries, layout);
   }
 
   private void writeEntry(int row) {

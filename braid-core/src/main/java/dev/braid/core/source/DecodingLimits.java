@@ -11,11 +11,17 @@ import java.util.stream.IntStream;
  * The bounds of a batch and of one background job, which is a chunk or a piece of a backfill. They
  * decide only where batches end, so workers may differ in them.
  *
+ * @param maxOverrunBytes a batch cannot end inside a record, so its task fails if one record takes
+ *     it this far beyond {@code maxBatchBytes}
  * @param maxInputBytes a job takes no further records once those that it has occupy this much
  * @param maxOutputBytes a job starts no further batch once those that it has occupy this much
  */
 record DecodingLimits(
-    int maxBatchDeltas, int maxBatchBytes, long maxInputBytes, long maxOutputBytes) {
+    int maxBatchDeltas,
+    int maxBatchBytes,
+    int maxOverrunBytes,
+    long maxInputBytes,
+    long maxOutputBytes) {
   /** A job's records take at most this fraction of its area, so that a few jobs fit. */
   private static final int INPUT_DIVISOR = 6;
 
@@ -25,6 +31,9 @@ record DecodingLimits(
   private static final int PANE_BATCH_DIVISOR = 8;
 
   private static final int MAX_PANE_BATCH_BYTES = 8 << 20;
+
+  private static final int MIN_OVERRUN_BYTES = 4 << 20;
+  private static final int MAX_OVERRUN_BYTES = 512 << 20;
 
   /** The hash tables for a batch with the default number of deltas. */
   private static final int COMBINER_TABLE_BYTES = 2 << 20;
@@ -47,6 +56,10 @@ record DecodingLimits(
     return new DecodingLimits(
         settings.maxBatchDeltas(),
         (int) Math.max(BatchBuilder.DEFAULT_MAX_BATCH_BYTES, usesPanes ? paneBatchBytes : 0),
+        (int)
+            Math.min(
+                MAX_OVERRUN_BYTES,
+                Math.max(MIN_OVERRUN_BYTES, memory.getLimitBytes(MemoryArea.DECODING))),
         inputBytes,
         Math.min(inputBytes / 2, (long) OUTPUT_FRAME_COUNT * settings.maxFrameBytes()));
   }

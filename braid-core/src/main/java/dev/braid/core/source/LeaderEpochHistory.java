@@ -9,6 +9,10 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.RecordBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The Kafka leader epoch of each offset that a source has read and may still replay. It reveals a
@@ -29,7 +33,11 @@ final class LeaderEpochHistory {
 
   /** Creates a history that knows no offset. */
   LeaderEpochHistory(String topic, int partition) {
-    this.partitionName = "partition " + partition + " of topic '" + topic + "'";
+    this("partition " + partition + " of topic '" + topic + "'");
+  }
+
+  private LeaderEpochHistory(String partitionName) {
+    this.partitionName = partitionName;
   }
 
   void restoreFrom(ByteReader metadata) {
@@ -76,21 +84,43 @@ final class LeaderEpochHistory {
     if (batch.toOffset() <= endOffset) {
       return;
     }
-    if (leaderEpochs.isEmpty() || leaderEpochs.topInt() != batch.leaderEpoch()) {
-      if (leaderEpochs.size() == MAX_RANGE_COUNT) {
-        discardOldestRange();
-      }
-      startOffsets.add(batch.fromOffset());
-      leaderEpochs.add(batch.leaderEpoch());
-    }
+    appendRange(batch.fromOffset(), batch.leaderEpoch());
     endOffset = batch.toOffset();
+  }
+
+  /** Checks and records offsets that were read in any order. */
+  void insertRange(long fromOffset, long toOffset, int leaderEpoch) {
+    if (leaderEpoch == UNKNOWN_LEADER_EPOCH) {
+      return;
+    }
+    checkRange(fromOffset, toOffset, leaderEpoch);
+    NavigableMap<Long, Integer> ranges = new TreeMap<>(Map.of(0L, UNKNOWN_LEADER_EPOCH));
+    for (int range = 0; range < startOffsets.size(); range++) {
+      ranges.put(startOffsets.getLong(range), leaderEpochs.getInt(range));
+    }
+    ranges.put(endOffset, UNKNOWN_LEADER_EPOCH);
+    ranges.put(toOffset, findEpochBefore(toOffset + 1));
+    Set<Long> replacedStarts = ranges.subMap(fromOffset, false, toOffset, false).keySet();
+    replacedStarts.forEach(rangeEnd -> checkCursor(rangeEnd, leaderEpoch));
+    replacedStarts.clear();
+    ranges.put(fromOffset, leaderEpoch);
+    long newEndOffset = Math.max(endOffset, toOffset);
+    clear();
+    ranges.headMap(newEndOffset).forEach(this::appendRange);
+    endOffset = newEndOffset;
+  }
+
+  LeaderEpochHistory copyHistory() {
+    LeaderEpochHistory copy = new LeaderEpochHistory(partitionName);
+    copy.startOffsets.addAll(startOffsets);
+    copy.leaderEpochs.addAll(leaderEpochs);
+    copy.endOffset = endOffset;
+    return copy;
   }
 
   /** Throws if {@code batch} has other records than were read at its offsets before. */
   void checkBatch(RecordBatch batch) {
-    if (batch.fromOffset() < endOffset) {
-      checkCursor(Math.min(batch.toOffset(), endOffset), batch.leaderEpoch());
-    }
+    checkRange(batch.fromOffset(), batch.toOffset(), batch.leaderEpoch());
   }
 
   /** Throws if {@code cursor - 1} was read in another epoch than {@code leaderEpoch}. */
@@ -113,6 +143,21 @@ final class LeaderEpochHistory {
     while (startOffsets.size() > 1 && startOffsets.getLong(1) < offset) {
       discardOldestRange();
     }
+  }
+
+  /** Makes the epochs from {@code offset} on unknown. A backfill still checks the earlier ones. */
+  void discardFrom(long offset) {
+    while (!startOffsets.isEmpty() && startOffsets.topLong() >= offset) {
+      startOffsets.popLong();
+      leaderEpochs.popInt();
+    }
+    if (startOffsets.isEmpty()) {
+      clear();
+      return;
+    }
+    endOffset = Math.min(endOffset, offset);
+    startOffsets.add(endOffset);
+    leaderEpochs.add(UNKNOWN_LEADER_EPOCH);
   }
 
   /** Forgets all offsets, so that none of those read so far is checked again. */
@@ -138,6 +183,22 @@ final class LeaderEpochHistory {
       possibleEpoch = Math.max(possibleEpoch, leaderEpochs.getInt(range));
     }
     return possibleEpoch;
+  }
+
+  private void checkRange(long fromOffset, long toOffset, int leaderEpoch) {
+    if (fromOffset < endOffset) {
+      checkCursor(Math.min(toOffset, endOffset), leaderEpoch);
+    }
+  }
+
+  private void appendRange(long fromOffset, int leaderEpoch) {
+    if (leaderEpochs.isEmpty() || leaderEpochs.topInt() != leaderEpoch) {
+      if (leaderEpochs.size() == MAX_RANGE_COUNT) {
+        discardOldestRange();
+      }
+      startOffsets.add(fromOffset);
+      leaderEpochs.add(leaderEpoch);
+    }
   }
 
   private void discardOldestRange() {

@@ -114,6 +114,7 @@ final class LiveReader {
 
   /** Sends the open batch if it is due, and returns the time of the next call. */
   long step(long nowNanos) {
+    window.discardBatchesBefore(getPosition());
     chunks.maybeReleaseDecoders(nowNanos);
     if (builder != null && window.getMemory().exceedsFraction(BUILDER_MEMORY_FRACTION)) {
       flushBatch(nowNanos);
@@ -155,8 +156,9 @@ final class LiveReader {
           new BatchBuilder(
               context.getTopology(), context.getId().index(), observer, sender.getEndOffset());
       builder.setRules(rules);
-      builder.setMaxBatchBytes(limits.maxBatchBytes());
+      builder.setLimits(limits);
     }
+    builder.setWholeJob(context.getPlacement().getTopology(), context.getId());
     return builder;
   }
 

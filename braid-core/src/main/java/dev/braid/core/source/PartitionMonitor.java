@@ -97,6 +97,16 @@ final class PartitionMonitor {
     return pendingGapChecks.isEmpty() || hasReadBeyondGap;
   }
 
+  /**
+   * Returns whether the partition reaches {@code offset}, and has passed every truncation check.
+   */
+  boolean isIntactThrough(long offset) {
+    return offsets != null
+        && offset <= offsets.endOffset()
+        && !hasPendingGapCheck()
+        && areReadRecordsInPartition();
+  }
+
   @Nullable PartitionOffsets getOffsets() {
     return offsets;
   }

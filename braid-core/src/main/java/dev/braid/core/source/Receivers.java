@@ -46,6 +46,7 @@ final class Receivers {
   private final int[] heardMillis;
 
   private int subscribedAggregateCount;
+  private long sentOffset;
 
   Receivers(TaskContext context, LeaderEpochHistory leaderEpochs) {
     this.context = context;
@@ -95,6 +96,18 @@ final class Receivers {
     subscribedAggregateCount -= index.isAggregate(receiver) ? 1 : 0;
     subscribers.unsubscribe(receiver);
     behindReceivers.clear(receiver);
+  }
+
+  void unsubscribeTask(TaskId task) {
+    int receiver = index.getReceiver(task);
+    if (isSubscribed(receiver)) {
+      unsubscribe(receiver);
+    }
+  }
+
+  /** Returns the highest offset to which a receiver was advanced, or zero. */
+  long getSentOffset() {
+    return sentOffset;
   }
 
   boolean isSubscribed(int receiver) {
@@ -224,6 +237,7 @@ final class Receivers {
     leaderEpochs.checkCursor(fromOffset, cursorLeaderEpochs[receiver]);
     if (toOffset > fromOffset) {
       cursorLeaderEpochs[receiver] = leaderEpochs.findEpochBefore(toOffset);
+      sentOffset = Math.max(sentOffset, toOffset);
     }
     cursors[receiver] = toOffset;
     return fromOffset;

@@ -9,8 +9,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The batches that a source has polled from its reader and has not passed yet. All but the last,
- * which the reader accounts for, count toward the source's memory.
+ * The batches that a source has polled from its reader and has not passed yet. The reader accounts
+ * for a single one. From a read-ahead until the window is empty, all count toward the source's
+ * memory.
  */
 final class RecordWindow {
   private record Entry(RecordBatch batch, long memoryBytes) {}
@@ -20,6 +21,7 @@ final class RecordWindow {
   private final PoolAccount memory;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>(1);
   private long endOffset;
+  private boolean isReadingAhead;
 
   /** {@code reader} starts at {@code offset}. */
   RecordWindow(
@@ -39,11 +41,19 @@ final class RecordWindow {
    * available.
    */
   @Nullable RecordBatch advanceTo(long position) {
+    discardBatchesBefore(position);
+    return entries.isEmpty() ? pollBatch() : entries.getFirst().batch();
+  }
+
+  void discardBatchesBefore(long position) {
     while (!entries.isEmpty() && entries.getFirst().batch().toOffset() <= position) {
       long memoryBytes = entries.removeFirst().memoryBytes();
-      memory.addBytes(entries.isEmpty() ? 0 : -memoryBytes);
+      memory.addBytes(isReadingAhead ? -memoryBytes : 0);
+      if (entries.isEmpty()) {
+        isReadingAhead = false;
+        reader.releaseBatch();
+      }
     }
-    return entries.isEmpty() ? pollBatch() : entries.getFirst().batch();
   }
 
   /** Appends the reader's next batch and returns it, or returns null if none is available. */
@@ -52,9 +62,13 @@ final class RecordWindow {
     if (batch != null) {
       leaderEpochs.appendBatch(batch);
       Entry previous = entries.peekLast();
-      memory.addBytes(previous == null ? 0 : previous.memoryBytes());
-      entries.add(
-          new Entry(batch, batch.computeMemoryBytes(previous == null ? null : previous.batch())));
+      Entry entry =
+          new Entry(batch, batch.computeMemoryBytes(previous == null ? null : previous.batch()));
+      if (previous != null) {
+        memory.addBytes(entry.memoryBytes() + (isReadingAhead ? 0 : previous.memoryBytes()));
+        isReadingAhead = true;
+      }
+      entries.add(entry);
       endOffset = batch.toOffset();
     }
     return batch;

@@ -19,25 +19,40 @@ final class RejectionHistory {
 
   private final int partition;
   private final RejectionCounts counts;
+
+  /** The records among {@link #counts} that a source of earlier views counts too. */
+  private final RejectionCounts sharedCounts;
+
   private final ArrayDeque<RejectedRecord> recentRejections = new ArrayDeque<>();
 
   RejectionHistory(int partition, int viewCount) {
-    this(partition, new RejectionCounts(viewCount, 0));
+    this(partition, new RejectionCounts(viewCount, 0), new RejectionCounts(0, 0));
   }
 
-  private RejectionHistory(int partition, RejectionCounts counts) {
+  private RejectionHistory(int partition, RejectionCounts counts, RejectionCounts sharedCounts) {
     this.partition = partition;
     this.counts = counts;
+    this.sharedCounts = sharedCounts;
   }
 
   static RejectionHistory readFrom(
       ByteReader reader, int metadataVersion, int partition, int viewCount) {
-    RejectionHistory history =
-        new RejectionHistory(
-            partition,
-            metadataVersion >= VIEW_COUNTS_VERSION
-                ? RejectionCounts.readFrom(reader, viewCount)
-                : new RejectionCounts(viewCount, reader.readVarLong()));
+    RejectionHistory history;
+    if (metadataVersion >= VIEW_COUNTS_VERSION) {
+      history =
+          new RejectionHistory(
+              partition,
+              RejectionCounts.readFrom(reader, viewCount),
+              RejectionCounts.readFrom(reader, 0));
+    } else {
+      // The overlap is unknown. Taking all records as shared counts none of them twice.
+      long rejectedCount = reader.readVarLong();
+      history =
+          new RejectionHistory(
+              partition,
+              new RejectionCounts(viewCount, rejectedCount),
+              new RejectionCounts(0, rejectedCount));
+    }
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       history.addRecentRejection(
           new RejectedRecord(partition, reader.readVarLong(), reader.readString()));
@@ -47,6 +62,7 @@ final class RejectionHistory {
 
   void writeTo(ByteWriter metadata) {
     counts.writeTo(metadata);
+    sharedCounts.writeTo(metadata);
     metadata.writeVarLong(recentRejections.size());
     for (RejectedRecord rejection : recentRejections) {
       metadata.writeVarLong(rejection.offset());
@@ -59,19 +75,30 @@ final class RejectionHistory {
   }
 
   /** Adds the record at {@code offset}, for which {@code evaluator} has returned {@code reason}. */
-  void addOutcome(long offset, @Nullable String reason, RecordEvaluator evaluator) {
+  void addOutcome(
+      long offset,
+      @Nullable String reason,
+      RecordEvaluator evaluator,
+      EarlierGroups.Outcome earlierOutcome) {
     if (reason != null) {
       counts.addRejection(evaluator.getRejectingViews());
       addRecentRejection(new RejectedRecord(partition, offset, reason));
+      if (earlierOutcome.isRejected()) {
+        sharedCounts.addRejection(/* rejectingViews= */ 0);
+      }
     }
     if (evaluator.isUnmatched()) {
       counts.addUnmatchedRecord();
+      if (earlierOutcome.isUnmatched()) {
+        sharedCounts.addUnmatchedRecord();
+      }
     }
   }
 
   /** Adds the history of the offsets that directly follow these. */
   void appendHistory(RejectionHistory next) {
     counts.addCounts(next.counts);
+    sharedCounts.addCounts(next.sharedCounts);
     next.recentRejections.forEach(this::addRecentRejection);
   }
 
@@ -79,6 +106,12 @@ final class RejectionHistory {
   void collectStatistics(TaskStatistics statistics, int firstView) {
     statistics.values().put(TaskMetric.REJECTED_RECORDS, counts.getRejectedCount());
     statistics.values().put(TaskMetric.UNMATCHED_RECORDS, counts.getUnmatchedCount());
+    if (firstView > 0) {
+      statistics.values().put(TaskMetric.SHARED_REJECTED_RECORDS, sharedCounts.getRejectedCount());
+      statistics
+          .values()
+          .put(TaskMetric.SHARED_UNMATCHED_RECORDS, sharedCounts.getUnmatchedCount());
+    }
     for (int view = 0; view < counts.getViewCount(); view++) {
       statistics.rejectedCountsByView().put(firstView + view, counts.getRejectedCount(view));
     }

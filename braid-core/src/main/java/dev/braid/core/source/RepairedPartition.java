@@ -85,6 +85,13 @@ public final class RepairedPartition implements InputPartition {
     }
 
     @Override
+    public void releaseBatch() {
+      if (kafkaReader != null) {
+        kafkaReader.releaseBatch();
+      }
+    }
+
+    @Override
     public @Nullable InputStall findStall() {
       return kafkaReader == null ? null : kafkaReader.findStall();
     }

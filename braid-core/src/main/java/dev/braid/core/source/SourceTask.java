@@ -11,6 +11,7 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
@@ -34,7 +35,7 @@ import java.util.function.IntConsumer;
  * to derive them again: its position, the hot sets that a replay may need (R8), and its emit limit
  * (R7).
  */
-public final class SourceTask implements Task, Checkpointer.Subject {
+public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Listener {
   /**
    * Between two steps the loop may do other work for 10 ms or more. A source that has caught up
    * must be able to read all that arrives meanwhile, or its lag would delay every key (P3). See
@@ -64,6 +65,9 @@ public final class SourceTask implements Task, Checkpointer.Subject {
 
   /** At least every offset that an earlier epoch has sent. */
   private long initialHead = SourceProgress.UNKNOWN_HEAD;
+
+  /** How far a {@link ReplayTask} of this epoch has sent before this task's start. */
+  private long replayedOffset;
 
   private boolean isCurrent;
   private boolean isStopping;
@@ -113,10 +117,8 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     this.gaps = new PartitionGaps(topology, partition);
     // The history also covers the records that were polled ahead of the position.
     long lastCheckedOffset = leaderEpochs.createCheck().offset() - 1;
-    if (gaps.skipOmitted(position) > position
-        || gaps.skipOmitted(lastCheckedOffset) > lastCheckedOffset) {
-      leaderEpochs.clear();
-    }
+    gaps.findOmittedStart(position).ifPresent(leaderEpochs::discardFrom);
+    gaps.findOmittedStart(lastCheckedOffset).ifPresent(leaderEpochs::discardFrom);
 
     this.emitLimit = new EmitLimit(context.getSettings(), position, context.getNanos());
     this.ruleSwitch = new RuleSwitch(context, onSwitchProposal);
@@ -134,14 +136,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         new DeltaSender(context, receivers, buffer, this::describeProgress, trimOffset, position);
     this.backfill =
         new Backfill(
-            context,
-            input,
-            receivers,
-            sender,
-            buffer,
-            observer.getHistory(),
-            leaderEpochs,
-            chunkBudget);
+            context, input, receivers, sender, buffer, observer.getHistory(), this, chunkBudget);
     this.reader =
         new LiveReader(
             context,
@@ -213,7 +208,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
 
   @Override
   public boolean isPublishing() {
-    return initialHead != SourceProgress.UNKNOWN_HEAD && reader.getPosition() >= initialHead;
+    return hasHead() && reader.getPosition() >= initialHead;
   }
 
   @Override
@@ -326,6 +321,39 @@ public final class SourceTask implements Task, Checkpointer.Subject {
     emitLimit.confirmLimit(reader.getPosition());
   }
 
+  @Override
+  public void checkBatch(RecordBatch batch) {
+    leaderEpochs.checkBatch(batch);
+  }
+
+  @Override
+  public void handleLoss(int receiver, Diagnosis.Kind kind, long resumeOffset, String cause) {
+    sender.refuseReplay(receiver, kind, resumeOffset, cause);
+  }
+
+  public void setReplayedOffset(long replayedOffset) {
+    this.replayedOffset = replayedOffset;
+  }
+
+  public boolean hasHead() {
+    return initialHead != SourceProgress.UNKNOWN_HEAD;
+  }
+
+  /** Returns whether reading up to {@code cursor} takes longer than an ordinary replay. */
+  public boolean isFarBehind(long cursor) {
+    return cursor - reader.getPosition() > context.getSettings().replayBudget();
+  }
+
+  public ReplayBasis createReplayBasis() {
+    long lastBlock =
+        Math.floorDiv(sender.getEndOffset() - 1, context.getTopology().hotKeyPolicy().blockSize());
+    return new ReplayBasis(
+        describeProgress(),
+        sender.getTrimOffset(),
+        observer.getHistory().copyThrough(lastBlock),
+        leaderEpochs.copyHistory());
+  }
+
   private boolean isAheadOfRetained() {
     return reader.getPosition() > retained.position() || getTrimBlock() > retained.trimBlock();
   }
@@ -382,6 +410,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
   private void handleOffsets(PartitionOffsets offsets) {
     if (initialHead == SourceProgress.UNKNOWN_HEAD) {
       initialHead = Math.min(offsets.stableOffset(), inheritedLimit);
+      initialHead = Math.max(initialHead, replayedOffset);
       initialHead = gaps.skipOmitted(initialHead);
       sender.requestNotices();
     }
@@ -408,6 +437,7 @@ public final class SourceTask implements Task, Checkpointer.Subject {
         context.getTopology().countSources(),
         isCurrent,
         getStableOffset() - reader.getPosition() > context.getSettings().backlogThresholdOffsets(),
+        /* replayNumber= */ 0,
         clocks.describeTimes(mark));
   }
 

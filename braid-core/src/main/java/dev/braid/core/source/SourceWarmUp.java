@@ -1,11 +1,13 @@
 package dev.braid.core.source;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import dev.braid.core.job.JobTopology;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,20 +16,30 @@ import org.jspecify.annotations.Nullable;
  * worker would otherwise do during the pause of a handover (journal/planned-moves.md).
  */
 public final class SourceWarmUp {
+  /** The target's own tasks share the loop, so a step is short however slow the records are. */
+  private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final long MAX_TOTAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int OFFSETS_PER_CLOCK_READ = 32;
+
+  private final Clock clock;
   private final RecordReader reader;
   private final BatchBuilder builder;
   private final long endOffset;
   private @Nullable RecordBatch records;
   private boolean hasFailed;
+  private long usedNanos;
 
   /** Starts to read the last {@code offsetCount} offsets. {@code onAvailable} asks for a step. */
   public SourceWarmUp(
+      Clock clock,
       JobTopology topology,
       int partition,
       InputPartition input,
       PartitionOffsets offsets,
       long offsetCount,
       Runnable onAvailable) {
+    this.clock = clock;
     endOffset = offsets.stableOffset();
     long startOffset = Math.max(offsets.startOffset(), endOffset - offsetCount);
     PartitionObserver observer = new PartitionObserver(topology, partition, startOffset);
@@ -36,10 +48,10 @@ public final class SourceWarmUp {
   }
 
   public boolean isFinished() {
-    return hasFailed || builder.getPosition() >= endOffset;
+    return hasFailed || usedNanos >= MAX_TOTAL_NANOS || builder.getPosition() >= endOffset;
   }
 
-  /** Processes at most one block of records, and returns whether to call again at once. */
+  /** Processes some records, and returns whether to call again at once. */
   public boolean processRecords() {
     if (records == null || builder.getPosition() >= records.toOffset()) {
       try {
@@ -53,8 +65,14 @@ public final class SourceWarmUp {
     if (records == null) {
       return false;
     }
-    builder.addRecords(records, endOffset);
-    builder.finishBatch();
+    long startNanos = clock.getNanos();
+    long stopOffset = Math.min(endOffset, records.toOffset());
+    do {
+      builder.addRecords(
+          records, Math.min(stopOffset, builder.getPosition() + OFFSETS_PER_CLOCK_READ));
+      builder.finishBatch();
+    } while (builder.getPosition() < stopOffset && clock.getNanos() - startNanos < MAX_STEP_NANOS);
+    usedNanos += clock.getNanos() - startNanos;
     return true;
   }
 

@@ -6,7 +6,9 @@ import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.NoticeBatch;
 import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskStatistics;
+import java.util.List;
 
 /**
  * One epoch of a task, after its checkpoint was restored. It is a single-threaded state machine. An
@@ -61,8 +63,18 @@ public interface Task {
     return FinalCheckpoint.COMPLETE;
   }
 
+  /** Returns whether the cluster state is to record that this task has checkpoints (R13). */
+  default boolean needsCheckpointRecord() {
+    return false;
+  }
+
   /** Adds the task's measurements to the collections of {@code statistics}. */
   void collectStatistics(TaskStatistics statistics);
+
+  /** Returns the losses of expired rows that an owner has found and that are not accepted yet. */
+  default List<ResultLoss> listResultLosses() {
+    return List.of();
+  }
 
   /** Adds what the task knows to the diagnosis of the failure that ends it. */
   default Diagnosis completeDiagnosis(Diagnosis diagnosis) {

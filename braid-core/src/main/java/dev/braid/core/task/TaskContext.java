@@ -128,6 +128,11 @@ public final class TaskContext {
     return baseSubscriptionId;
   }
 
+  /** Returns the epoch that has opened the subscription with {@code subscriptionId}. */
+  public static int getSubscriberEpoch(long subscriptionId) {
+    return (int) ((subscriptionId >>> 32) / 2);
+  }
+
   public MessageHeader createHeader(MessageType type) {
     return new MessageHeader(type, getTopology().id(), id);
   }

@@ -1,6 +1,8 @@
 package dev.braid.core.warmup;
 
 import dev.braid.base.memory.MemoryBudget;
+import dev.braid.base.runtime.BackgroundExecutor;
+import dev.braid.base.runtime.Callback;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.host.HostAssignment;
@@ -28,18 +30,22 @@ import dev.braid.state.store.DiskCache;
 import dev.braid.state.store.LogStructuredStores;
 import dev.braid.state.store.StoreResources;
 import dev.braid.state.store.StoreSettings;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Callable;
 
 /**
  * Runs a small copy of a job on the latest records of one partition, and restarts all its tasks in
  * each of several rounds. The copy has its own host, store, network and lease, so no other task or
- * client can observe it.
+ * client can observe it. All its work runs in {@link #step}, so it stops as soon as its caller
+ * does.
  */
-public final class WarmUpJob {
-  private static final int ROUND_COUNT = 24;
+public final class WarmUpJob implements WarmUp {
+  static final int ROUND_COUNT = 8;
   private static final long MAX_OFFSETS_PER_ROUND = 16_384;
   private static final Endpoint ENDPOINT = new Endpoint("warm-up", 0);
   private static final Parallelism PARALLELISM = new Parallelism(2, 2, 2);
@@ -89,6 +95,7 @@ public final class WarmUpJob {
   }
 
   private final WarmUpEnvironment environment;
+  private final Queue<Runnable> pendingActions = new ArrayDeque<>();
   private final JobTopology topology;
   private final long startOffset;
   private final long offsetCount;
@@ -112,8 +119,9 @@ public final class WarmUpJob {
             offsets.startOffset(), offsets.stableOffset() - ROUND_COUNT * MAX_OFFSETS_PER_ROUND);
     this.offsetCount = offsets.stableOffset() - startOffset;
     this.topology = copyTopology(job.selectGroup(0), startOffset);
-    this.connectors = new WarmUpConnectors(input, environment.loop(), startOffset);
-    this.store = new MemoryObjectStore(environment.loop());
+    this.connectors = new WarmUpConnectors(input, pendingActions::add, startOffset);
+    this.store = new MemoryObjectStore(pendingActions::add);
+    BackgroundExecutor background = new QueuedExecutor();
     this.resources =
         new StoreResources(
             StoreSettings.forMemoryBudget(environment.memoryBytes()), DiskCache.NONE);
@@ -125,12 +133,8 @@ public final class WarmUpJob {
                 environment.random(),
                 this::sendPacket,
                 new LogStructuredStores(
-                    store,
-                    environment.clock(),
-                    environment.random(),
-                    environment.background(),
-                    resources),
-                environment.background(),
+                    store, environment.clock(), environment.random(), background, resources),
+                background,
                 connectors,
                 new StateRecorder(),
                 new MemoryBudget(area -> environment.memoryBytes()),
@@ -144,14 +148,18 @@ public final class WarmUpJob {
     return completedRoundCount;
   }
 
+  @Override
   public boolean isFinished() {
     return completedRoundCount == ROUND_COUNT
         || states.containsValue(TaskState.FAILED)
         || store.getWrittenByteCount() > environment.memoryBytes();
   }
 
-  /** Does a bounded amount of work, and returns the time of the next call. */
-  public long step() {
+  @Override
+  public long step(long nowNanos) {
+    for (int remaining = pendingActions.size(); remaining > 0; remaining--) {
+      pendingActions.remove().run();
+    }
     long deadlineNanos = host.step();
     if (phase == Phase.LOADING) {
       assignTasks(Phase.CATCHING_UP);
@@ -165,12 +173,13 @@ public final class WarmUpJob {
         && states.values().stream().allMatch(TaskState.STOPPED::equals)) {
       completedRoundCount++;
       startRound();
-    } else {
+    } else if (pendingActions.isEmpty()) {
       return deadlineNanos;
     }
-    return environment.clock().getNanos();
+    return nowNanos;
   }
 
+  @Override
   public void close() {
     host.close();
   }
@@ -207,7 +216,7 @@ public final class WarmUpJob {
   }
 
   private void sendPacket(Endpoint destination, byte[] packet) {
-    environment.loop().accept(() -> host.handlePacket(packet));
+    pendingActions.add(() -> host.handlePacket(packet));
   }
 
   private static JobTopology copyTopology(JobTopology job, long startOffset) {
@@ -220,6 +229,13 @@ public final class WarmUpJob {
         job.hotKeyPolicy(),
         new InputTopic(job.input().topicId(), List.of(startOffset)),
         Collections.nCopies(job.results().size(), new ResultTopic("", List.of(0L), 1)));
+  }
+
+  private final class QueuedExecutor implements BackgroundExecutor {
+    @Override
+    public <T> void submit(Callable<T> work, Callback<T> callback) {
+      pendingActions.add(() -> BackgroundExecutor.runWork(work, callback).run());
+    }
   }
 
   private final class StateRecorder implements HostListener {

@@ -35,6 +35,10 @@ final class SessionTasks {
   /** The keys of the tasks whose successor is this session. */
   private final Set<Long> preloadKeys = new TreeSet<>();
 
+  /** The sessions that a coordinator has declared fenced, ahead of the stored state. */
+  private final Set<Integer> fencedSessionIds = new TreeSet<>();
+
+  private final EarlySuccessorTable earlySuccessors = new EarlySuccessorTable();
   private long lastSequence;
 
   private static final class LocalTask {
@@ -76,6 +80,16 @@ final class SessionTasks {
     }
   }
 
+  EarlySuccessorTable getEarlySuccessors() {
+    return earlySuccessors;
+  }
+
+  /** Takes note that a session is fenced, and returns whether that is new. */
+  boolean recordFence(int fencedSessionId, ClusterState state) {
+    fencedSessionIds.removeIf(id -> state.findSession(id) == null);
+    return fencedSessionIds.add(fencedSessionId);
+  }
+
   /** Returns what each event loop is to run in {@code state}, and withdraws all other tasks. */
   List<List<TaskAssignment>> assignTasks(
       ClusterState state, int loopCount, boolean isClusterStopping) {
@@ -84,7 +98,7 @@ final class SessionTasks {
       JobState job = state.findJob(task.placement.jobId());
       if (job == null) {
         removeTask(task);
-      } else if (!job.isRunning()) {
+      } else if (!job.isRunning() || job.getPlacement(task.placement.task()).isForcedToStop()) {
         withdrawTask(task);
       } else if (!task.isWithdrawn) {
         TaskPlacement current = job.getPlacement(task.placement.task());
@@ -101,7 +115,7 @@ final class SessionTasks {
                     current.jobId(),
                     current.task(),
                     current.epoch(),
-                    current.isFenced(),
+                    fencedSessionIds.containsAll(current.unfencedSessions()),
                     current.isHandingOver(),
                     isClusterStopping || job.needsFinalCheckpoint()));
       }
@@ -112,6 +126,7 @@ final class SessionTasks {
   /** Returns what each event loop is to preload in {@code state}. */
   List<List<PreloadAssignment>> assignPreloads(ClusterState state, int loopCount) {
     List<List<PreloadAssignment>> loops = createLoopLists(loopCount);
+    earlySuccessors.addPreloads(state, loops);
     preloadKeys.removeIf(key -> state.findPlacement(key) == null);
     for (long key : preloadKeys) {
       TaskPlacement placement = Objects.requireNonNull(state.findPlacement(key));

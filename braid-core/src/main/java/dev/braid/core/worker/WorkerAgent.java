@@ -3,21 +3,23 @@ package dev.braid.core.worker;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage;
-import dev.braid.core.control.ControlMessage.BrokenLinks;
+import dev.braid.core.control.ControlMessage.EarlySuccessor;
 import dev.braid.core.control.ControlMessage.Grant;
 import dev.braid.core.control.ControlMessage.Heartbeat;
 import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PreloadedTasks;
+import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
-import dev.braid.core.control.ControlMessage.UnreachableServices;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.control.Envelope;
-import dev.braid.core.control.ExternalService;
 import dev.braid.core.control.MessageCodec;
 import dev.braid.core.control.Messenger;
 import dev.braid.core.control.RestoreShare;
+import dev.braid.core.health.HealthMonitor;
+import dev.braid.core.health.HealthProber;
+import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
@@ -28,6 +30,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.MajorityLease;
 import dev.braid.core.lease.SendTime;
+import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.NodeInfo;
@@ -56,7 +59,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerAgent {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerAgent.class);
-  private static final int MAX_BROKEN_LINK_COUNT = 64;
 
   /** Tasks resume after this time, in case whoever meant to stop the cluster was interrupted. */
   private static final long SHUTDOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -65,10 +67,10 @@ public final class WorkerAgent {
   private final StoreResources storeResources;
   private final AssignmentListener listener;
   private final Messenger messenger;
-  private final ServiceMonitor services;
+  private final HealthMonitor health;
   private final List<String> configuredAddresses;
   private final Set<String> coordinatorAddresses;
-  private final Set<String> brokenLinks = new TreeSet<>();
+
   private final Map<Integer, Integer> partitionCounts = new TreeMap<>();
   private final Set<Long> preloadedTaskKeys = new TreeSet<>();
   private volatile WorkerRegistration registration;
@@ -89,7 +91,7 @@ public final class WorkerAgent {
       int loopCount,
       List<String> coordinatorAddresses,
       StoreResources storeResources,
-      ServiceProber prober,
+      HealthProber prober,
       AssignmentListener listener) {
     JobDefinition.initializeCodec();
     this.environment = environment;
@@ -98,7 +100,12 @@ public final class WorkerAgent {
     this.configuredAddresses = List.copyOf(coordinatorAddresses);
     this.coordinatorAddresses = new LinkedHashSet<>(coordinatorAddresses);
     messenger = new Messenger(environment.transport(), node.address());
-    services = new ServiceMonitor(environment.clock(), prober);
+    health =
+        new HealthMonitor(
+            environment.clock(),
+            prober,
+            node.address(),
+            environment.settings().heartbeatIntervalNanos());
     registration = createRegistration(environment, node, loopCount, false);
   }
 
@@ -111,6 +118,13 @@ public final class WorkerAgent {
   public boolean isReady() {
     Session current = session;
     return current != null && current.lease().isValid();
+  }
+
+  /**
+   * Returns whether the worker has no tasks because it misses other workers. Safe on any thread.
+   */
+  public boolean isCutOff() {
+    return health.isCutOff();
   }
 
   /** Handles a coordinator's message, or throws {@link FormatException}. */
@@ -126,6 +140,10 @@ public final class WorkerAgent {
       maybeRequestState(sender, notice.stateVersion());
     } else if (envelope.message() instanceof StateUpdate update) {
       update.changes().forEach(change -> handleChange(sender, change));
+    } else if (envelope.message() instanceof SessionEnded ended) {
+      handleFenceNotice(ended);
+    } else if (envelope.message() instanceof EarlySuccessor request) {
+      handleEarlySuccessor(request);
     }
   }
 
@@ -143,6 +161,14 @@ public final class WorkerAgent {
     partitionCounts.merge(jobId, partitionCount, Math::max);
   }
 
+  /** Sends this worker's load to the coordinators, if it has a session. */
+  public void reportLoad(LoadMeasurement measurement) {
+    Session current = session;
+    if (current != null) {
+      broadcastMessage(new ControlMessage.LoadReport(current.id(), measurement));
+    }
+  }
+
   /** Passes {@code proposal} on at once, since its source may be waiting at that offset. */
   public void handleSwitchProposal(SwitchProposal proposal) {
     broadcastMessage(new ControlMessage.RuleSwitchRequest(proposal));
@@ -151,13 +177,6 @@ public final class WorkerAgent {
   /** Passes on, with the next heartbeat, that a task is preloaded here. */
   public void handlePreload(int jobId, TaskId task) {
     preloadedTaskKeys.add(TaskPlacement.packKey(jobId, task));
-  }
-
-  /** Call at least once a second while packets to {@code peerAddress} cannot be delivered. */
-  public void handleBrokenLink(String peerAddress) {
-    if (brokenLinks.size() < MAX_BROKEN_LINK_COUNT) {
-      brokenLinks.add(peerAddress);
-    }
   }
 
   /**
@@ -188,6 +207,21 @@ public final class WorkerAgent {
             state.getClusterId(), registration.node().address(), createCrashReport(task, cause)));
   }
 
+  /**
+   * Returns the message that fences the current session, or null without a session. It may be sent
+   * only after this process has exited (R12).
+   */
+  public byte @Nullable [] encodeExitReport() {
+    Session current = session;
+    return current == null
+        ? null
+        : messenger.encodeMessage(new SessionEnded(current.id(), registration.nonce()));
+  }
+
+  public List<String> listCoordinatorAddresses() {
+    return List.copyOf(coordinatorAddresses);
+  }
+
   private ControlMessage createCrashReport(TaskAssignment task, String cause) {
     Session current = session;
     return new ControlMessage.CrashReport(
@@ -206,12 +240,19 @@ public final class WorkerAgent {
     }
     Session current = session;
     if (current != null) {
+      hasNewAssignments |=
+          current
+              .tasks()
+              .getEarlySuccessors()
+              .removeExpiredRequests(environment.clock().getNanos());
       maybePublishAssignments(current);
       maybeSendReports(current);
     }
     long now = environment.clock().getNanos();
     if (now >= nextHeartbeatNanos) {
       nextHeartbeatNanos = now + environment.settings().heartbeatIntervalNanos();
+      WorkerHealth measuredHealth =
+          health.runRound(state, current == null ? WorkerSession.NONE : current.id());
       if (current == null) {
         broadcastMessage(new JoinRequest(registration));
       } else {
@@ -221,7 +262,8 @@ public final class WorkerAgent {
                 current.id(),
                 sendTime,
                 sentReportSequence,
-                storeResources.getPendingRestoreBytes()));
+                storeResources.getPendingRestoreBytes(),
+                measuredHealth));
         sendObservations(current);
       }
     }
@@ -241,6 +283,25 @@ public final class WorkerAgent {
       messenger.sendMessage(sender, current.tasks().collectReports(grant.receivedReportSequence()));
     }
     maybeRequestState(sender, grant.stateVersion());
+  }
+
+  private void handleFenceNotice(SessionEnded ended) {
+    Session current = session;
+    if (current != null && ended.appliesTo(state)) {
+      hasNewAssignments |= current.tasks().recordFence(ended.session(), state);
+    }
+  }
+
+  private void handleEarlySuccessor(EarlySuccessor request) {
+    Session current = session;
+    if (current != null && request.session() == current.id()) {
+      long lifetimeNanos = environment.settings().getEarlySuccessorLifetimeNanos();
+      current
+          .tasks()
+          .getEarlySuccessors()
+          .addRequest(request, environment.clock().getNanos() + lifetimeNanos);
+      hasNewAssignments = true;
+    }
   }
 
   /** Asks for missing changes, one coordinator at a time, since the reply may be a snapshot. */
@@ -306,6 +367,8 @@ public final class WorkerAgent {
         revoked.id(),
         registration.node().id());
     revoked.lease().endLease();
+    health.handleRevocation();
+    broadcastMessage(new SessionEnded(revoked.id(), registration.nonce()));
     session = null;
     HostAssignment empty =
         new HostAssignment(revoked.lease(), state.listRunningJobs(), List.of(), List.of());
@@ -323,7 +386,7 @@ public final class WorkerAgent {
     }
     hasNewAssignments = false;
     List<JobPlacement> jobs = state.listRunningJobs();
-    services.handleJobs(jobs);
+
     List<List<TaskAssignment>> loops =
         current
             .tasks()
@@ -352,14 +415,6 @@ public final class WorkerAgent {
       broadcastMessage(new PreloadedTasks(current.id(), List.copyOf(preloadedTaskKeys)));
     }
     preloadedTaskKeys.clear();
-    List<ExternalService> unreachable = services.probeServices(environment.clock().getNanos());
-    if (!unreachable.isEmpty()) {
-      broadcastMessage(new UnreachableServices(current.id(), unreachable));
-    }
-    if (!brokenLinks.isEmpty()) {
-      broadcastMessage(new BrokenLinks(current.id(), List.copyOf(brokenLinks)));
-      brokenLinks.clear();
-    }
   }
 
   private void broadcastMessage(ControlMessage message) {

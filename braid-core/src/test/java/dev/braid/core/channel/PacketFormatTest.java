@@ -24,7 +24,8 @@ class PacketFormatTest {
   @Test
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
-        .isEqualTo("0303613a3102010780060628051204010000060800090a0a06016b020081d8040500080f0506");
+        .isEqualTo(
+            "0303613a310201078006072805120401000200060800090a0a06016b020081d8040500080f0506");
   }
 
   @Test
@@ -36,7 +37,7 @@ class PacketFormatTest {
     assertThat(messages).extracting(Message::target).containsExactly(FIRST_TARGET, SECOND_TARGET);
     assertThat(messages).extracting(Message::origin).containsOnly(ORIGIN);
     assertThat(SourceProgress.decode(messages.get(1).header().fields()))
-        .isEqualTo(new SourceProgress(20, 5, 18, 4, true, false, Map.of()));
+        .isEqualTo(new SourceProgress(20, 5, 18, 4, true, false, 2, Map.of()));
     assertThat(DeltaFrame.readFrom(messages.get(1).payload()).toOffset()).isEqualTo(20);
   }
 
@@ -98,7 +99,7 @@ class PacketFormatTest {
             MessageType.DELTA_FRAME,
             7,
             TaskId.ofSource(3),
-            new SourceProgress(20, 5, 18, 4, true, false, Map.of()).encode());
+            new SourceProgress(20, 5, 18, 4, true, false, 2, Map.of()).encode());
     Outbox outbox = new Outbox(ORIGIN);
     outbox.addMessage(
         DESTINATION,

@@ -6,15 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.DecoderFuzzer;
+import dev.braid.core.health.ExternalService;
+import dev.braid.core.health.WorkerHealth;
+import dev.braid.core.health.WorkerThread;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.SampleTopologies;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.SendTime;
+import dev.braid.core.load.LoadMeasurement;
+import dev.braid.core.load.TaskLoad;
 import dev.braid.core.placement.ClusterHeader;
 import dev.braid.core.placement.CoordinatorRecord;
 import dev.braid.core.placement.CrashRecord;
@@ -57,7 +63,8 @@ class MessageCodecTest {
                     7,
                     List.of(5, 9),
                     null,
-                    new CrashRecord(2, 1, 1_800_000_000_000L, "cause")),
+                    new CrashRecord(2, 1, 1_800_000_000_000L, "cause"),
+                    true),
                 new TaskPlacement(
                     2,
                     task,
@@ -66,15 +73,48 @@ class MessageCodecTest {
                     7,
                     List.of(),
                     new Successor(9, 4, Successor.Phase.HANDOVER),
-                    null)));
+                    null,
+                    false)));
     ControlMessage.Heartbeat heartbeat =
-        new ControlMessage.Heartbeat(9, new SendTime(1, -2), 3, 1L << 40);
+        new ControlMessage.Heartbeat(
+            9,
+            new SendTime(1, -2),
+            3,
+            1L << 40,
+            new WorkerHealth(
+                WorkerHealth.Admission.QUARANTINED,
+                WorkerThread.createMap(thread -> thread.name().hashCode() >>> 16),
+                5,
+                6,
+                7,
+                List.of(new WorkerHealth.SilentPeer(8, 900, true)),
+                List.of(
+                    new WorkerHealth.SilentService(ExternalService.OBJECT_STORE, 0),
+                    new WorkerHealth.SilentService(
+                        new ExternalService(ExternalService.Kind.KAFKA, "k:9092"), 2000))));
     return List.of(
         heartbeat,
         new ControlMessage.Grant(
-            heartbeat, 2, List.of(0, 4, 1), 5, 6, new RestoreShare(7, Long.MAX_VALUE)),
+            new ControlMessage.Heartbeat(9, heartbeat.sendTime(), 3, 4, WorkerHealth.NORMAL),
+            2,
+            List.of(0, 4, 1),
+            5,
+            6,
+            new RestoreShare(7, Long.MAX_VALUE)),
         new ControlMessage.JoinRequest(registration),
+        new ControlMessage.SessionEnded(9, -5),
+        new ControlMessage.EarlySuccessor(9, 1L << 40, 3, 7),
         new ControlMessage.VersionNotice(5),
+        new ControlMessage.LoadReport(
+            9,
+            new LoadMeasurement(
+                4000,
+                8,
+                0.5,
+                0.01,
+                1.25,
+                0.125,
+                List.of(new TaskLoad(1L << 32, 3, 0.25, 0.75, 1L << 33)))),
         new ControlMessage.StateRequest(4),
         new ControlMessage.StateUpdate(List.of(change)),
         new ControlMessage.TaskReports(
@@ -93,17 +133,13 @@ class MessageCodecTest {
                     Diagnosis.EXTERNAL,
                     FinalCheckpoint.PENDING,
                     2,
-                    true))),
+                    true,
+                    true,
+                    List.of(new ResultLoss(1, 7, -5, 1L << 41))))),
         new ControlMessage.PartitionCount(1, 12),
         new ControlMessage.RuleSwitchRequest(new SwitchProposal(1, task, 3, 1L << 50)),
         new ControlMessage.PreloadedTasks(9, List.of(1L << 40, 3L)),
         new ControlMessage.CrashReport(9, 1, task, 3, "cause"),
-        new ControlMessage.BrokenLinks(9, List.of("host:3")),
-        new ControlMessage.UnreachableServices(
-            9,
-            List.of(
-                ExternalService.OBJECT_STORE,
-                new ExternalService(ExternalService.Kind.KAFKA, "k:9092"))),
         new ControlMessage.StoredChange(change, "tag"),
         new ControlMessage.PeerStatus(1, 2, 3, 4, true, List.of(5), List.of(6, 7)));
   }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.core.coordinator.ClusterStatus.WorkerState;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
 class PlannedMoveTest {
@@ -147,6 +150,143 @@ class PlannedMoveTest {
                 .toList());
     cluster.runFor(62_000);
     assertThat(listAggregates(cluster)).allMatch(TaskStatus::isPreloaded);
+  }
+
+  @Test
+  void failedPartialTaskBlocksOnlyTheMovesOfItsOwners() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    TestWorker worker = cluster.workers.get(0);
+    for (TestWorker.Epoch epoch : List.copyOf(worker.epochs)) {
+      TaskId task = epoch.assignment.task();
+      if (task.kind() == TaskKind.AGGREGATE
+          || (task.kind() == TaskKind.PARTIAL && task.stage() == 0)) {
+        worker.endEpoch(epoch, TaskState.FAILED, "cause");
+      }
+    }
+    cluster.runFor(100);
+
+    cluster.drainWorker("worker-1");
+    cluster.runFor(10_000);
+
+    assertThat(cluster.workers.get(1).epochs)
+        .map(epoch -> epoch.assignment.task())
+        .hasSize(2)
+        .allMatch(task -> task.kind() == TaskKind.AGGREGATE && task.stage() == 0);
+  }
+
+  @Test
+  void thirdOfTheWorkersReturnsAndEachGetsItsFormerTasks() {
+    TestCluster cluster = startCluster(6, 3, CoordinatorSettings.DEFAULT);
+    runWithLoad(cluster, 6000, task -> 0.15);
+    List<TaskId> formerTasks = listTaskIds(cluster.workers.get(0));
+
+    List.of(0, 3).forEach(index -> cluster.killProcess(cluster.workers.get(index)));
+    runWithLoad(cluster, 6000, task -> 0.15);
+    List.of(0, 3).forEach(cluster::startWorker);
+    runWithLoad(cluster, 75_000, task -> 0.15);
+
+    assertThat(cluster.countTasksPerWorker()).containsOnly(5, 6);
+    assertThat(listTaskIds(cluster.workers.get(0))).isSubsetOf(formerTasks);
+  }
+
+  @Test
+  void taskThatWasHeldOnAnImpairedWorkerRestartsElsewhere() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    TestWorker impaired = cluster.workers.get(1);
+    var heldEpoch = impaired.epochs.get(0);
+    impaired.endEpoch(heldEpoch, TaskState.HELD, "cause");
+    impaired.prober.delayMillis = 200;
+    cluster.runFor(15_000);
+
+    impaired.endEpoch(heldEpoch, TaskState.STOPPED, "cause");
+    cluster.runFor(5000);
+
+    assertThat(impaired.epochs).isEmpty();
+    assertThat(cluster.listTasks()).allMatch(task -> task.epoch() <= 2);
+  }
+
+  @Test
+  void impairedWorkerIsEmptiedDespiteStalledHandoversAndHeldDependencies() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    TestWorker other = cluster.workers.get(0);
+    List.copyOf(other.epochs).forEach(epoch -> other.endEpoch(epoch, TaskState.HELD, "cause"));
+    TestWorker impaired = cluster.workers.get(1);
+    impaired.completesHandovers = false;
+
+    impaired.prober.delayMillis = 200;
+    cluster.runUntil(() -> cluster.listTasks().stream().anyMatch(TaskStatus::isMoving), 30_000);
+
+    assertThat(cluster.runUntil(impaired.epochs::isEmpty, 10_000)).isLessThan(3000);
+  }
+
+  @Test
+  void stalledHandoversEndAfterTheirTimeout() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    cluster.workers.get(1).completesHandovers = false;
+
+    cluster.drainWorker("worker-1");
+
+    cluster.assertHoldsFor(25_000, () -> cluster.workers.get(1).epochs.size() == 8);
+    cluster.runUntil(
+        () -> cluster.workers.get(1).epochs.isEmpty() && cluster.isJobRunning(), 75_000);
+  }
+
+  @Test
+  void stalledPreloadsDelayNoOtherMove() {
+    TestCluster cluster = TestCluster.startWithJob(3, 2);
+    cluster.startWorker(2).completesPreloads = false;
+    cluster.runUntil(() -> cluster.listTasks().stream().anyMatch(TaskStatus::isMoving), 65_000);
+
+    cluster.startWorker(3);
+
+    cluster.runUntil(() -> cluster.workers.get(3).epochs.size() == 8, 75_000);
+  }
+
+  @Test
+  void lastingOverloadMovesASourceOnceAndABurstMovesNothing() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    ToDoubleFunction<TaskId> overload = createOverload(cluster);
+
+    runWithLoad(cluster, 24_000, overload);
+    runWithLoad(cluster, 3000, task -> 0.01);
+    runWithLoad(cluster, 24_000, overload);
+    assertThat(cluster.listEpochs()).containsOnly(1);
+    runWithLoad(cluster, 400_000, overload);
+
+    assertThat(cluster.listTasks())
+        .filteredOn(task -> task.epoch() > 1)
+        .singleElement()
+        .matches(task -> task.epoch() == 2 && task.task().kind() == TaskKind.SOURCE);
+  }
+
+  @Test
+  void overloadMovesNothingWithoutHeadroomOrWithoutRebalancing() {
+    TestCluster saturated = TestCluster.startWithJob(3, 4);
+    TestCluster fixed = startCluster(4, 4, CoordinatorSettings.DEFAULT.withRebalancing(false));
+
+    runWithLoad(saturated, 60_000, task -> 0.22);
+    runWithLoad(fixed, 60_000, createOverload(fixed));
+
+    assertThat(saturated.listEpochs()).containsOnly(1);
+    assertThat(fixed.listEpochs()).containsOnly(1);
+  }
+
+  /** Returns loads that take the event loop of the first worker's source to 85%. */
+  private static ToDoubleFunction<TaskId> createOverload(TestCluster cluster) {
+    List<TaskId> busyTasks = listTaskIds(cluster.workers.get(0));
+    return task -> !busyTasks.contains(task) ? 0.01 : task.kind() == TaskKind.SOURCE ? 0.4 : 0.15;
+  }
+
+  private static List<TaskId> listTaskIds(TestWorker worker) {
+    return worker.epochs.stream().map(epoch -> epoch.assignment.task()).toList();
+  }
+
+  private static void runWithLoad(
+      TestCluster cluster, long millis, ToDoubleFunction<TaskId> getCores) {
+    for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 3000) {
+      cluster.workers.forEach(worker -> worker.reportLoad(getCores));
+      cluster.runFor(3000);
+    }
   }
 
   private static TestCluster startCluster(

@@ -30,6 +30,19 @@ class RestoreBudgetTest {
     assertThat(budget.updateShare(1, 100).bytesPerSecond()).isEqualTo(900);
   }
 
+  /** A preload reports a sixteenth of its bytes. Alone, the restore would take 1,000 s. */
+  @Test
+  void preloadOfTheSameSizeDelaysTheEndOfARestoreByLessThanATenth() {
+    RestoreBudget budget = new RestoreBudget(SETTINGS);
+    long preloadBytes = 900_000;
+    int elapsedSeconds = 0;
+    for (long restoreBytes = 900_000; restoreBytes > 0; elapsedSeconds++) {
+      restoreBytes -= budget.updateShare(1, restoreBytes).bytesPerSecond();
+      preloadBytes -= budget.updateShare(2, Math.max(0, preloadBytes / 16)).bytesPerSecond();
+    }
+    assertThat(elapsedSeconds).isBetween(1000, 1100);
+  }
+
   @Test
   void withoutABudgetWorkersKeepTheirOwnLimits() {
     RestoreBudget budget = new RestoreBudget(SETTINGS.withRestoreBudget(false));

@@ -2,7 +2,12 @@ package dev.braid.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.control.ControlMessage;
+import dev.braid.core.control.Envelope;
+import dev.braid.core.control.MessageCodec;
+import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.StateDraft;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +37,25 @@ class SecondClusterTest {
     assertThat(cluster.coordinators).allMatch(process -> process.fatalError == null);
     assertThat(cluster.getCoordinator().getClusterState().getCoordinators())
         .allMatch(holder -> holder.generation() == 0);
+  }
+
+  @Test
+  void changeThatAnotherClusterHasWrittenToACopyOfTheStoreIsIgnored() {
+    TestCoordinator receiver = cluster.coordinators.get(0);
+    ClusterState state = receiver.coordinator.getClusterState();
+    StateDraft draft = new StateDraft(state);
+    draft.revokeSessions(state.listActiveSessions());
+    byte[] message =
+        MessageCodec.encodeEnvelope(
+            new Envelope(
+                state.getClusterId(),
+                OTHER_ADDRESSES.get(1),
+                new ControlMessage.StoredChange(draft.createChange(), "tag")));
+
+    receiver.submitAction(0, () -> receiver.handleMessage(message));
+
+    cluster.assertHoldsFor(
+        3000, () -> receiver.coordinator.getClusterState().getVersion() == state.getVersion());
   }
 
   @Test

@@ -11,6 +11,9 @@ final class TestNetwork {
   /** The probability with which a message is lost, and with which it is repeated or held up. */
   double faultProbability;
 
+  /** Selects the pairs of workers whose tasks exchange packets. If it is null, none do. */
+  BiPredicate<TestWorker, TestWorker> exchangesPackets;
+
   private final TestCluster cluster;
   private final Map<String, List<TestProcess>> processes = new HashMap<>();
   private final List<BiPredicate<TestProcess, TestProcess>> cuts = new ArrayList<>();
@@ -40,9 +43,21 @@ final class TestNetwork {
     faultProbability = 0;
   }
 
+  boolean isConnected(TestProcess sender, TestProcess receiver) {
+    return cuts.stream().noneMatch(cut -> cut.test(sender, receiver));
+  }
+
+  TestWorker getNewestWorker(String address) {
+    return processes.get(address).stream()
+        .filter(TestWorker.class::isInstance)
+        .map(TestWorker.class::cast)
+        .reduce((older, newer) -> newer)
+        .orElseThrow();
+  }
+
   void sendMessage(TestProcess sender, String address, byte[] message) {
     for (TestProcess receiver : processes.getOrDefault(address, List.of())) {
-      if (!receiver.isAlive || cuts.stream().anyMatch(cut -> cut.test(sender, receiver))) {
+      if (!receiver.isAlive || !isConnected(sender, receiver)) {
         continue;
       }
       if (!drawFault()) {

@@ -8,8 +8,12 @@ import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.Lease;
+import dev.braid.core.load.LoadMeasurement;
+import dev.braid.core.load.TaskLoad;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.worker.WorkerAgent;
 import dev.braid.state.store.DiskCache;
@@ -22,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 
 /** A process that runs a {@link WorkerAgent}, whose tasks only report their states. */
 final class TestWorker extends TestProcess {
@@ -31,14 +36,23 @@ final class TestWorker extends TestProcess {
   private static final long STOP_DELAY_NANOS = TestScheduler.toNanos(200);
 
   final WorkerAgent agent;
+  final TestProber prober = new TestProber(this);
 
   /** The epochs that have started here and have not ended. */
   final List<Epoch> epochs = new ArrayList<>();
+
+  /** As in a real host, these report their stop once they are withdrawn. */
+  private final List<Epoch> failedEpochs = new ArrayList<>();
+
+  private final List<Epoch> heldEpochs = new ArrayList<>();
 
   /** What each event loop preloads, and whether those preloads complete. */
   final Map<Integer, List<PreloadAssignment>> preloads = new TreeMap<>();
 
   boolean completesPreloads = true;
+
+  /** Whether a task stops when it is asked to hand over, and not only when it is withdrawn. */
+  boolean completesHandovers = true;
 
   private final Set<List<Object>> startedEpochs = new HashSet<>();
 
@@ -68,7 +82,7 @@ final class TestWorker extends TestProcess {
             LOOP_COUNT,
             coordinatorAddresses,
             new StoreResources(StoreSettings.forMemoryBudget(1 << 20), DiskCache.NONE),
-            (service, onAnswer) -> onAnswer.run(),
+            prober,
             this::applyAssignment);
   }
 
@@ -87,9 +101,27 @@ final class TestWorker extends TestProcess {
     return agent.step();
   }
 
+  /** Reports that each task uses {@code getCores} of this worker's two cores. */
+  void reportLoad(ToDoubleFunction<TaskId> getCores) {
+    List<TaskLoad> tasks = new ArrayList<>();
+    for (Epoch epoch : epochs) {
+      TaskAssignment task = epoch.assignment;
+      double cores = getCores.applyAsDouble(task.task());
+      tasks.add(
+          new TaskLoad(
+              TaskPlacement.packKey(task.jobId(), task.task()), epoch.loop, cores, cores, 0));
+    }
+    submitAction(0, () -> agent.reportLoad(LoadMeasurement.ofTasks(1000, LOOP_COUNT, tasks)));
+  }
+
   /** Ends an epoch from inside the worker, as a crash of the task does. */
   void endEpoch(Epoch epoch, TaskState state, String cause) {
-    if (epochs.remove(epoch)) {
+    if (epochs.remove(epoch) || failedEpochs.remove(epoch) || heldEpochs.remove(epoch)) {
+      if (state == TaskState.HELD) {
+        heldEpochs.add(epoch);
+      } else if (state == TaskState.FAILED) {
+        failedEpochs.add(epoch);
+      }
       reportState(epoch.assignment, state, cause);
     }
   }
@@ -98,12 +130,17 @@ final class TestWorker extends TestProcess {
     preloads.put(loop, assignment.preloads());
     Map<List<Object>, TaskAssignment> assigned = new LinkedHashMap<>();
     assignment.tasks().forEach(task -> assigned.put(identifyEpoch(task), task));
+    for (Epoch epoch : List.copyOf(failedEpochs)) {
+      if (epoch.loop == loop && !assigned.containsKey(identifyEpoch(epoch.assignment))) {
+        endEpoch(epoch, TaskState.STOPPED, null);
+      }
+    }
     for (Epoch epoch : epochs) {
       if (epoch.loop != loop || epoch.isStopping) {
         continue;
       }
       TaskAssignment task = assigned.get(identifyEpoch(epoch.assignment));
-      if (task == null || task.isHandingOver()) {
+      if (task == null || (task.isHandingOver() && completesHandovers)) {
         epoch.isStopping = true;
         submitAction(STOP_DELAY_NANOS, () -> endEpoch(epoch, TaskState.STOPPED, null));
       } else if (!task.equals(epoch.assignment)) {
@@ -136,7 +173,9 @@ final class TestWorker extends TestProcess {
             Diagnosis.EXTERNAL,
             FinalCheckpoint.of(task.needsFinalCheckpoint() && state == TaskState.RUNNING, true),
             0,
-            false);
+            false,
+            false,
+            List.of());
     submitAction(0, () -> agent.handleTaskReport(report));
   }
 

@@ -102,17 +102,19 @@ class WorkerFailureTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4})
-  void rejoinedWorkerTakesTheTasksOfTheNextFailureWithoutDelay(int workerCount) {
+  void rejoinedWorkerTakesItsPartOfTheNextFailureWithoutDelay(int workerCount) {
     TestCluster cluster = TestCluster.startWithJob(3, workerCount);
     for (int round = 0; round < 8; round++) {
-      int victim = round % workerCount;
-      cluster.killProcess(cluster.workers.get(victim));
+      int failedIndex = round % workerCount;
+      int lostTaskCount = cluster.workers.get(failedIndex).epochs.size();
+      cluster.killProcess(cluster.workers.get(failedIndex));
       assertThat(cluster.awaitRunningJob(2000)).isLessThanOrEqualTo(1000);
       if (round > 0) {
+        int equalPart = lostTaskCount / (workerCount - 1);
         assertThat(cluster.workers.get((round - 1) % workerCount).epochs.size())
-            .isGreaterThanOrEqualTo(32 / workerCount);
+            .isBetween(equalPart, equalPart + 2);
       }
-      cluster.startWorker(victim);
+      cluster.startWorker(failedIndex);
       cluster.awaitWorkers();
       cluster.runFor(300);
     }
@@ -138,26 +140,5 @@ class WorkerFailureTest {
     assertThat(cluster.getCoordinator().getClusterState().listWorkerNodes()).hasSize(6);
 
     assertThat(cluster.awaitRunningJob(10_000)).isBetween(3000L, 5000L);
-  }
-
-  @Test
-  void workerWithTheMostBrokenLinksIsMovedOnceWithinTheBackoff() {
-    TestCluster cluster = TestCluster.startWithJob(3, 4);
-    List<TestWorker> workers = cluster.workers;
-    for (int second = 0; second < 10; second++) {
-      workers.get(0).agent.handleBrokenLink(workers.get(2).node.address());
-      workers.get(1).agent.handleBrokenLink(workers.get(2).node.address());
-      if (second > 2) {
-        workers.get(0).agent.handleBrokenLink(workers.get(3).node.address());
-      }
-      cluster.runFor(1000);
-    }
-    assertThat(cluster.isJobRunning()).isTrue();
-    assertThat(workers.get(2).epochs).isEmpty();
-    assertThat(cluster.listEpochs()).filteredOn(epoch -> epoch > 1).hasSize(8);
-
-    cluster.killProcess(workers.get(1));
-    cluster.awaitRunningJob(2000);
-    assertThat(workers.get(2).epochs).isEmpty();
   }
 }

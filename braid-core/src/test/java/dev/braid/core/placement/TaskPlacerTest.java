@@ -2,23 +2,49 @@ package dev.braid.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.load.LoadMeasurement;
+import dev.braid.core.load.TaskLoad;
 import dev.braid.core.plan.SamplePlans;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TaskPlacerTest {
+  private static final int SPEED = 1000;
+
+  private final Map<Integer, Double> foreignUtilizations = new HashMap<>();
+  private final Set<Integer> newSessionIds = new HashSet<>();
+  private final LoadTable loads =
+      new LoadTable(
+          new Clock() {
+            @Override
+            public long getNanos() {
+              return 0;
+            }
+
+            @Override
+            public long getWallMillis() {
+              return 0;
+            }
+          },
+          sessionId -> newSessionIds.contains(sessionId) ? 0 : Long.MAX_VALUE);
   private ClusterState state = ClusterState.EMPTY;
 
   @Test
@@ -100,6 +126,151 @@ class TaskPlacerTest {
         .allMatch(session -> (int) session > 300);
   }
 
+  @Test
+  void heaviestLostTaskGoesToTheLeastUtilizedWorkerAndNoneToAnOverloadedOne() {
+    addWorkers(4, 4, 2);
+    addJob(4, 8);
+    TaskPlacement hotSource = findSource(1);
+    reportLoad(1, SPEED, task -> task.equals(hotSource) ? 0.5 : 0.01);
+    reportLoad(2, SPEED, task -> 0.05);
+    reportLoad(3, SPEED, task -> 0.2);
+    reportLoad(4, SPEED, task -> 0.01);
+
+    revokeAndPlace(session -> session.id() == 1);
+
+    assertThat(state.findPlacement(hotSource.getKey()).session()).isEqualTo(4);
+    assertThat(countRestores()).containsOnlyKeys(2, 4);
+  }
+
+  @Test
+  void lostSourceGetsTheMachineWithTheMostSpareSpeedBeforeHeavierTasksDo() {
+    addWorkers(5, 1, 2);
+    addJob(5, 10);
+    TaskPlacement source = findSource(1);
+    foreignUtilizations.putAll(Map.of(2, 0.3, 3, 0.2, 5, 0.25));
+    reportLoad(1, SPEED, task -> task.equals(source) ? 0.01 : 0.2);
+    IntStream.rangeClosed(2, 5).forEach(id -> reportLoad(id, SPEED, task -> id == 4 ? 0.04 : 0.02));
+
+    revokeAndPlace(session -> session.id() == 1);
+
+    assertThat(state.findPlacement(source.getKey()).session()).isEqualTo(4);
+  }
+
+  @Test
+  void lostTasksSpreadOverManyWorkersAndANewJvmGetsAtMostOne() {
+    addWorkers(30, 3, 2);
+    addJob(30, 270);
+    IntStream.rangeClosed(1, 30).forEach(id -> reportLoad(id, SPEED, task -> 0.02 + id / 3000.0));
+    addWorkers(1, 1, 2);
+    newSessionIds.add(31);
+
+    revokeAndPlace(session -> session.id() == 1);
+
+    assertThat(countRestores().values()).hasSizeGreaterThan(9).allMatch(count -> count <= 2);
+    assertThat(countRestores().getOrDefault(31, 0L)).isLessThan(2);
+  }
+
+  @Test
+  void emptyWorkersGetNoLostSourceAndNoLargerPartOfALargeLoss() {
+    addWorkers(24, 3, 2);
+    addJob(24, 240);
+    addWorkers(6, 3, 2);
+    IntStream.rangeClosed(1, 24).forEach(id -> foreignUtilizations.put(id, 0.3));
+    IntStream.rangeClosed(1, 30).forEach(id -> reportLoad(id, SPEED, task -> 0.02));
+
+    revokeAndPlace(session -> session.id() <= 10);
+
+    assertThat(countRestores().values()).hasSize(20).allMatch(count -> count <= 12);
+    assertThat(countTasks(TaskKind.SOURCE, TaskPlacement::session).keySet())
+        .allMatch(session -> (int) session <= 24);
+  }
+
+  @Test
+  void fasterWorkerGetsMoreTasksOfANewJobButNoiseDoesNot() {
+    addWorkers(3, 1, 2);
+    reportLoad(1, SPEED, task -> 0);
+    reportLoad(2, SPEED * 9 / 10, task -> 0);
+    reportLoad(3, SPEED * 2, task -> 0);
+
+    addJob(4, 32);
+
+    assertThat(countTasks(TaskKind.AGGREGATE, TaskPlacement::session))
+        .isEqualTo(Map.of(1, 8L, 2, 8L, 3, 16L));
+  }
+
+  @Test
+  void lostPartialTaskStaysApartFromTheOthersWhateverTheLoad() {
+    addWorkers(16, 4, 2);
+    addJob(3, 8);
+    TaskPlacement partial = state.findJob(1).getPlacement(new TaskId(TaskKind.PARTIAL, 0, 0));
+    IntStream.rangeClosed(1, 16)
+        .forEach(
+            id ->
+                reportLoad(id, SPEED, task -> getRack(task).equals(getRack(partial)) ? 0.2 : 0.01));
+
+    revokeAndPlace(session -> session.id() == partial.session());
+
+    assertThat(countTasks(TaskKind.PARTIAL, this::getRack)).hasSize(4);
+  }
+
+  @Test
+  void sourceThatFitsNowhereStaysAndTheOtherTasksLeaveItsLoop() {
+    addWorkers(3, 3, 2);
+    addJob(3, 6);
+    TaskPlacement hotSource = findSource(1);
+    IntStream.rangeClosed(1, 3)
+        .forEach(id -> reportLoad(id, SPEED, task -> task.equals(hotSource) ? 0.8 : 0.03));
+
+    List<TaskPlacement> moves = createPlacer().relieveWorker(1, task -> true, 100);
+
+    assertThat(moves)
+        .map(move -> state.findPlacement(move.getKey()))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(
+            state.listPlacements().stream()
+                .filter(
+                    task ->
+                        !task.equals(hotSource) && getLoopName(task).equals(getLoopName(hotSource)))
+                .toList());
+  }
+
+  private TaskPlacer createPlacer() {
+    return new TaskPlacer(state, state.listActiveSessions(), loads);
+  }
+
+  private TaskPlacement findSource(int sessionId) {
+    return state.listPlacements().stream()
+        .filter(task -> task.session() == sessionId && task.task().kind() == TaskKind.SOURCE)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Map<Integer, Long> countRestores() {
+    return state.listPlacements().stream()
+        .filter(task -> task.epoch() > 1)
+        .collect(Collectors.groupingBy(TaskPlacement::session, Collectors.counting()));
+  }
+
+  private void reportLoad(int sessionId, int speed, ToDoubleFunction<TaskPlacement> getCores) {
+    List<TaskLoad> tasks =
+        state.listPlacements().stream()
+            .filter(task -> task.session() == sessionId)
+            .map(
+                task ->
+                    new TaskLoad(
+                        task.getKey(),
+                        task.loop(),
+                        getCores.applyAsDouble(task),
+                        getCores.applyAsDouble(task),
+                        0))
+            .toList();
+    loads.recordMeasurement(
+        sessionId,
+        new LoadMeasurement(
+            speed, 2, 1, 0, 0, foreignUtilizations.getOrDefault(sessionId, 0.0), tasks),
+        state);
+  }
+
   private void addWorkers(int workerCount, int rackCount, int loopCount) {
     StateDraft draft = new StateDraft(state);
     for (int index = 0; index < workerCount; index++) {
@@ -137,7 +308,7 @@ class TaskPlacerTest {
   private void placeTasks() {
     while (state.findJob(1).needsPlacement()) {
       StateDraft draft = new StateDraft(state);
-      new TaskPlacer(state, state.listActiveSessions()).placeTasks(2048).forEach(draft::putTask);
+      createPlacer().placeTasks(task -> !task.isAssigned(), 2048).forEach(draft::putTask);
       state = draft.getState();
     }
   }

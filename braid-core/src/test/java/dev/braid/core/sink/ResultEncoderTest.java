@@ -7,6 +7,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.RowFrame;
+import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
@@ -31,7 +32,8 @@ class ResultEncoderTest {
     int maxBytes = frames.stream().mapToInt(frame -> frame.frame().rows().getRemaining()).sum();
 
     ResultEncoder.Transaction transaction =
-        new ResultEncoder(TOPOLOGY, new TaskId(TaskKind.SINK, 0, 0)).encodeFrames(frames, maxBytes);
+        new ResultEncoder(TOPOLOGY, new TaskId(TaskKind.SINK, 0, 0), new VersionHasher(1))
+            .encodeFrames(frames, maxBytes);
 
     int frameCount = transaction.frameCount();
     int sizeBytes = transaction.batch().getSizeBytes();
@@ -53,7 +55,20 @@ class ResultEncoderTest {
     return new SinkFrame(
         edge,
         new RowFrame(
-            1, 2, false, true, false, false, 0, new long[0], ResultPosition.NONE, null, 0, rows),
-        null);
+            1,
+            2,
+            false,
+            true,
+            false,
+            false,
+            0,
+            new long[0],
+            ResultPosition.NONE,
+            OffsetRanges.NONE,
+            null,
+            0,
+            new long[0],
+            rows),
+        List.of());
   }
 }

@@ -31,7 +31,8 @@ class WrittenVersionsTest {
   })
   void findsTheLastValueOfEachKey(int bufferEntryCount, int keyCount, int recordCount) {
     Random random = new Random(recordCount);
-    WrittenVersions versions = new WrittenVersions(files, bufferEntryCount, random.nextLong());
+    WrittenVersions versions =
+        new WrittenVersions(files, bufferEntryCount, new VersionHasher(random.nextLong()));
     long[] expectedValueHashes = new long[keyCount];
     for (int record = 0; record < recordCount; record++) {
       int key = random.nextInt(keyCount);
@@ -88,7 +89,7 @@ class WrittenVersionsTest {
   }
 
   private WrittenVersions createVersionsOnDisk() {
-    WrittenVersions versions = new WrittenVersions(files, 4, 1);
+    WrittenVersions versions = new WrittenVersions(files, 4, new VersionHasher(1));
     for (int key = 0; key < 100; key++) {
       addRecord(versions, key, 1);
     }

@@ -3,13 +3,21 @@ package dev.braid.core.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.Marker;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.SampleRecords;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.SampleTopologies;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.routing.KeyRouter;
+import dev.braid.state.table.KeyHash;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -22,6 +30,12 @@ class BatchBuilderTest {
   private static final JobTopology TOPOLOGY =
       SampleTopologies.createTopology(Parallelism.ofAggregateCount(8), 4, 4);
   private static final RecordBatch RECORDS = createRecords();
+
+  private record SentEntry(long batchOffset, TaskId receiver, byte[] key, long[] words) {
+    boolean isMarker() {
+      return Marker.isMarker(words);
+    }
+  }
 
   @Test
   void routingDoesNotDependOnWhereBatchesEnd() {
@@ -40,11 +54,60 @@ class BatchBuilderTest {
         .hasSize(4);
   }
 
+  @Test
+  void ownerGetsOneMarkerInTheBatchWithAKeysFirstSplitEventOfEachBlock() {
+    byte[] hotKey = "hot".getBytes(StandardCharsets.UTF_8);
+    int blockSize = TOPOLOGY.hotKeyPolicy().blockSize();
+    List<SentEntry> entries = listEntries(() -> 1);
+    Map<Long, Long> firstOffsetsByBlock = new TreeMap<>();
+    entries.stream()
+        .filter(entry -> entry.receiver().kind() == TaskKind.PARTIAL)
+        .forEach(
+            entry ->
+                firstOffsetsByBlock.putIfAbsent(
+                    entry.batchOffset() / blockSize, entry.batchOffset()));
+    List<Marker> expected =
+        firstOffsetsByBlock.keySet().stream()
+            .map(block -> new Marker(KeyHash.hashKey(hotKey, 0, hotKey.length), block))
+            .toList();
+
+    assertThat(entries.stream().filter(SentEntry::isMarker))
+        .hasSize(RECORD_COUNT / blockSize)
+        .allMatch(entry -> entry.receiver().equals(new KeyRouter(TOPOLOGY).getOwner(0, hotKey)))
+        .map(SentEntry::batchOffset)
+        .containsExactlyElementsOf(firstOffsetsByBlock.values());
+    assertThat(decodeMarkers(entries)).isEqualTo(expected);
+    assertThat(decodeMarkers(listEntries(() -> RECORD_COUNT)))
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  private static List<Marker> decodeMarkers(List<SentEntry> entries) {
+    return entries.stream()
+        .filter(SentEntry::isMarker)
+        .map(entry -> Marker.decodeEntry(entry.key(), 0, entry.words()))
+        .toList();
+  }
+
   private static Map<String, Long> countEventsByReceiverAndKey(LongSupplier batchSizes) {
+    Map<String, Long> counts = new TreeMap<>();
+    for (SentEntry entry : listEntries(batchSizes)) {
+      if (!entry.isMarker()) {
+        counts.merge(
+            TOPOLOGY.getTaskName(entry.receiver())
+                + "/"
+                + new String(entry.key(), StandardCharsets.UTF_8),
+            entry.words()[RowLayout.VERSION],
+            Long::sum);
+      }
+    }
+    return counts;
+  }
+
+  private static List<SentEntry> listEntries(LongSupplier batchSizes) {
     PartitionObserver observer =
         new PartitionObserver(TOPOLOGY, 0, TOPOLOGY.input().startOffsets().get(0));
     BatchBuilder builder = new BatchBuilder(TOPOLOGY, 0, observer, 0);
-    Map<String, Long> counts = new TreeMap<>();
+    List<SentEntry> entries = new ArrayList<>();
     while (builder.getPosition() < RECORD_COUNT) {
       long endOffset = Math.min(RECORD_COUNT, builder.getPosition() + batchSizes.getAsLong());
       while (builder.getPosition() < endOffset) {
@@ -52,18 +115,20 @@ class BatchBuilderTest {
       }
       DeltaBatch batch = builder.finishBatch();
       for (int receiver : batch.receivers()) {
-        String taskName = TOPOLOGY.getTaskName(ReceiverIndex.of(TOPOLOGY).getTask(receiver));
+        TaskId task = ReceiverIndex.of(TOPOLOGY).getTask(receiver);
         EntryCodec.readEntries(
             batch.openSection(batch.findSection(receiver)),
             TOPOLOGY.plan().views().get(0).layout(),
-            (key, offset, length, delta, blobs) ->
-                counts.merge(
-                    taskName + "/" + new String(key, offset, length, StandardCharsets.UTF_8),
-                    delta[RowLayout.VERSION],
-                    Long::sum));
+            (key, offset, length, words, blobs) ->
+                entries.add(
+                    new SentEntry(
+                        batch.fromOffset(),
+                        task,
+                        Arrays.copyOfRange(key, offset, offset + length),
+                        words.clone())));
       }
     }
-    return counts;
+    return entries;
   }
 
   private static RecordBatch createRecords() {

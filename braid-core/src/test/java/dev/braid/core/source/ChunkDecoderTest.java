@@ -26,7 +26,11 @@ class ChunkDecoderTest {
   private static final int END_OFFSET = 20 * BLOCK_SIZE;
   private static final DecodingLimits LIMITS =
       new DecodingLimits(
-          1 << 20, BatchBuilder.DEFAULT_MAX_BATCH_BYTES, Long.MAX_VALUE, Long.MAX_VALUE);
+          1 << 20,
+          BatchBuilder.DEFAULT_MAX_BATCH_BYTES,
+          Integer.MAX_VALUE,
+          Long.MAX_VALUE,
+          Long.MAX_VALUE);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -59,7 +63,8 @@ class ChunkDecoderTest {
 
   @Test
   void chunkEndsWithTheBatchThatExceedsTheOutputLimit() {
-    DecodingLimits limits = new DecodingLimits(1 << 20, 500, Long.MAX_VALUE, 5000);
+    DecodingLimits limits =
+        new DecodingLimits(1 << 20, 500, Integer.MAX_VALUE, Long.MAX_VALUE, 5000);
     ChunkDecoder.Chunk chunk =
         new ChunkDecoder(TOPOLOGY, 0, limits)
             .decodeChunk(

@@ -34,7 +34,7 @@ class RejectionHistoryTest {
           evaluator.evaluateRecord(
               value, 0, value.length, (view, key, start, length, delta, blobs) -> {});
       RejectionHistory chunk = history.createEmptyCopy();
-      chunk.addOutcome(offset, reason, evaluator);
+      chunk.addOutcome(offset, reason, evaluator, new EarlierGroups.Outcome(offset == 0, false));
       history.appendHistory(chunk);
     }
     ByteWriter metadata = new ByteWriter();
@@ -43,6 +43,7 @@ class RejectionHistoryTest {
     TaskStatistics statistics = restoreStatistics(metadata.toByteArray(), 3);
 
     assertThat(statistics.values()).containsEntry(TaskMetric.REJECTED_RECORDS, 2L);
+    assertThat(statistics.values()).containsEntry(TaskMetric.SHARED_REJECTED_RECORDS, 1L);
     assertThat(statistics.rejectedCountsByView())
         .isEqualTo(Map.of(FIRST_VIEW, 1L, FIRST_VIEW + 1, 2L));
     assertThat(statistics.recentRejections())

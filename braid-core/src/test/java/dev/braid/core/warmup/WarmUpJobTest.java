@@ -2,7 +2,6 @@ package dev.braid.core.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.PermanentFailureException;
@@ -14,10 +13,7 @@ import dev.braid.core.connector.SampleRecords;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.SampleTopologies;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -30,7 +26,6 @@ class WarmUpJobTest {
   private static final JobTopology TOPOLOGY =
       SampleTopologies.createTopology(Parallelism.ofAggregateCount(8), 4, 4);
 
-  private final Queue<Runnable> inbox = new ArrayDeque<>();
   private long nowNanos;
   private long highestReadOffset;
   private int openReaderCount;
@@ -41,14 +36,15 @@ class WarmUpJobTest {
   void everyRoundRecoversAllTasksAndOnlyExistingRecordsAreRead(int recordCount) {
     WarmUpJob job = runJob(recordCount, 64 << 20);
 
-    assertThat(job.getCompletedRoundCount()).isEqualTo(24);
+    assertThat(job.getCompletedRoundCount()).isEqualTo(WarmUpJob.ROUND_COUNT);
     assertThat(highestReadOffset).isEqualTo(recordCount == 0 ? 0 : START_OFFSET + recordCount);
     assertThat(openReaderCount).isZero();
   }
 
   @Test
   void endsWhenItsCheckpointsExceedItsMemory() {
-    assertThat(runJob(200_000, 1 << 20).getCompletedRoundCount()).isBetween(1, 23);
+    assertThat(runJob(200_000, 4 << 20).getCompletedRoundCount())
+        .isBetween(1, WarmUpJob.ROUND_COUNT - 1);
   }
 
   @Test
@@ -62,27 +58,16 @@ class WarmUpJobTest {
     long endOffset = START_OFFSET + recordCount;
     WarmUpJob job =
         new WarmUpJob(
-            new WarmUpEnvironment(
-                inbox::add,
-                new ManualClock(),
-                new SplittableRandom(1),
-                new InlineExecutor(),
-                memoryBytes),
+            new WarmUpEnvironment(new ManualClock(), new SplittableRandom(1), memoryBytes),
             TOPOLOGY,
             new GeneratedPartition(),
             new PartitionOffsets(START_OFFSET, endOffset, endOffset, 2));
     while (!job.isFinished()) {
-      long deadlineNanos = job.step();
-      nowNanos =
-          inbox.isEmpty() && !job.isFinished()
-              ? Math.max(nowNanos + 1000, deadlineNanos)
-              : nowNanos + 1000;
+      long deadlineNanos = job.step(nowNanos);
+      nowNanos = !job.isFinished() ? Math.max(nowNanos + 1000, deadlineNanos) : nowNanos + 1000;
       assertThat(nowNanos)
           .as("time until the warm-up ends")
           .isLessThan(TimeUnit.SECONDS.toNanos(10));
-      while (!inbox.isEmpty()) {
-        inbox.remove().run();
-      }
     }
     job.close();
     return job;
@@ -141,20 +126,6 @@ class WarmUpJobTest {
     @Override
     public long getWallMillis() {
       return 1 + TimeUnit.NANOSECONDS.toMillis(nowNanos);
-    }
-  }
-
-  private final class InlineExecutor implements BackgroundExecutor {
-    @Override
-    public <T> void submit(Callable<T> work, Callback<T> callback) {
-      inbox.add(
-          () -> {
-            try {
-              callback.handleSuccess(work.call());
-            } catch (Exception failure) {
-              throw new AssertionError(failure);
-            }
-          });
     }
   }
 }

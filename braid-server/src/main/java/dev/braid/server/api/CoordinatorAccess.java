@@ -16,11 +16,15 @@ import java.util.function.Function;
  * leases and must not format replies.
  */
 public record CoordinatorAccess(Coordinator coordinator, EventLoop loop, Executor executor) {
-  /** Evaluates {@code query}, or fails with 503 while the coordinator is not ready. */
+  /**
+   * Evaluates {@code query}, or fails with 503 while the coordinator is not ready or is cut off.
+   */
   <T> CompletableFuture<T> submitQuery(Function<Coordinator, T> query) {
     return loop.submitQuery(
             () ->
-                coordinator.isReady() ? Optional.of(query.apply(coordinator)) : Optional.<T>empty())
+                coordinator.isReady() && !coordinator.isCutOff()
+                    ? Optional.of(query.apply(coordinator))
+                    : Optional.<T>empty())
         .thenApplyAsync(
             result ->
                 result.orElseThrow(

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Derives each job's {@link Delivery} from its tasks' statistics. It keeps the newest for the job
@@ -28,6 +29,7 @@ import java.util.function.Function;
 public final class DeliveryTracker {
   private record Entry(Delivery delivery, Map<TaskId, TaskStatistics> affectedTasks) {}
 
+  private static final int MAX_LOSSES_IN_MESSAGE = 8;
   private static final Entry NO_ENTRY = new Entry(Delivery.UNKNOWN, Map.of());
 
   private final Function<ResultTopic, Optional<String>> rowLosses;
@@ -72,6 +74,9 @@ public final class DeliveryTracker {
       rowLosses
           .apply(topic)
           .ifPresent(loss -> addOwnProblem(problems, Cause.RESULT_TOPIC_DELETES_ROWS, loss));
+    }
+    if (!job.resultLosses().isEmpty()) {
+      addOwnProblem(problems, Cause.EXPIRED_ROWS_LOST, describeResultLosses(job));
     }
     Delivery delivery =
         new Delivery(
@@ -121,6 +126,17 @@ public final class DeliveryTracker {
       }
     }
     return problems;
+  }
+
+  private static String describeResultLosses(JobSnapshot job) {
+    return "Kafka has lost committed records, which may include %s%s. Such rows cannot be written again. To accept that, run `braid repair %s --accept-loss`"
+        .formatted(
+            job.resultLosses().stream()
+                .limit(MAX_LOSSES_IN_MESSAGE)
+                .map(loss -> loss.describeRows(job.getTopology()))
+                .collect(Collectors.joining("; ")),
+            job.resultLosses().size() > MAX_LOSSES_IN_MESSAGE ? "; and more" : "",
+            job.getTopology().name());
   }
 
   private static Problem mergeProblems(Problem first, Problem second) {

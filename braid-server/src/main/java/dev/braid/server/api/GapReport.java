@@ -3,6 +3,7 @@ package dev.braid.server.api;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskId;
 import java.util.List;
 
@@ -28,12 +29,13 @@ record GapReport(
 
   static GapReport describeGap(JobTopology job, AcceptedGap gap) {
     List<TaskId> tasks = gap.tasks().isEmpty() ? List.of(gap.source()) : gap.tasks();
+    ResultLoss resultLoss = gap.resultLoss();
     return new GapReport(
-        gap.source().index(),
+        resultLoss == null ? gap.source().index() : resultLoss.partition(),
         JobOffsets.toKafkaOffset(gap.fromOffset()),
         JobOffsets.toKafkaOffset(gap.toOffset()),
         Labels.formatEnum(gap.cause()),
-        gap.describeLoss(),
+        gap.describeLoss(job),
         tasks.stream().limit(MAX_TASK_COUNT).map(job::getTaskName).toList(),
         Labels.formatTime(gap.acceptedWallMillis()));
   }

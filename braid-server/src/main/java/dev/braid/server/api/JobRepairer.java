@@ -55,8 +55,8 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
       throw HttpException.ofConflict("job '" + job.name() + "' has no failed task");
     }
     try {
-      ResultTopicTakeover takeover = new ResultTopicTakeover(topics, job, failures);
-      takeover.checkPermitted(takesOver);
+      ResultTopicTakeover takeover = new ResultTopicTakeover(access, topics, job, failures);
+      takeover.requestClaims(takesOver);
       Map<Integer, String> newTopicIds = new TreeMap<>();
       for (int sink : RepairPlanner.listSinksWithoutTopic(failures)) {
         newTopicIds.put(sink, prepareResultTopic(job, sink, clusterId));
@@ -140,10 +140,10 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
                     "%.200s would lose%s %s"
                         .formatted(
                             String.join(", ", GapReport.describeGap(job, gap).tasks()),
-                            gap.cause() == Diagnosis.Kind.EXPIRY_LOST
+                            gap.cause() == Diagnosis.Kind.EXPIRY_LOST || gap.resultLoss() != null
                                 ? ""
                                 : ", of partition " + gap.source().index() + ",",
-                            gap.describeLoss()))
+                            gap.describeLoss(job)))
             .collect(Collectors.joining("; "));
     return "an exact repair is not possible: %s%s. To accept that, run `braid repair %s --accept-loss`"
         .formatted(losses, gaps.size() > MAX_GAPS_IN_MESSAGE ? "; and more" : "", job.name());

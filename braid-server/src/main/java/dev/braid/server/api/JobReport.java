@@ -11,8 +11,11 @@ import dev.braid.core.job.TaskStatistics.RejectedRecord;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.KeyCodec;
 import dev.braid.server.api.RejectionLedger.PartitionRejections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The reply of {@code GET /v1/jobs/{job}}. docs/http.md defines the fields. */
@@ -91,11 +94,13 @@ record JobReport(
             .orElse(null),
         delivery.sinks(),
         statistics.sumOverSources(0, TaskMetric.RECORDS_READ),
-        countRejections(rejections, 0),
+        rejections.stream().mapToLong(entry -> entry.count() - entry.sharedCount()).sum(),
         statistics.sumOverSources(TaskMetric.REJECTED_RECORDS) != null,
-        listRejections(rejections, 0),
+        listRejections(rejections.stream()),
         ViewRejections.describeViews(job, rejections),
-        countUnmatchedRecords(rejections, 0),
+        rejections.stream()
+            .mapToLong(entry -> entry.unmatchedCount() - entry.sharedUnmatchedCount())
+            .sum(),
         ViewExpiry.sumCounts(expiry),
         expiry,
         IntStream.range(1, job.countGroups())
@@ -105,7 +110,7 @@ record JobReport(
                         Labels.listViewNames(job.selectGroup(group)),
                         statistics.sumOverSources(group, TaskMetric.LAG_OFFSETS),
                         countRejections(rejections, group),
-                        listRejections(rejections, group),
+                        listRejections(rejections.stream().filter(entry -> entry.group() == group)),
                         countUnmatchedRecords(rejections, group)))
             .toList(),
         statistics.listSources().stream()
@@ -138,13 +143,16 @@ record JobReport(
         .sum();
   }
 
-  private static List<RejectedRecord> listRejections(
-      List<PartitionRejections> rejections, int group) {
-    return rejections.stream()
-        .filter(entry -> entry.group() == group)
+  /** Lists a record that several groups have rejected once, with the reason of the first group. */
+  private static List<RejectedRecord> listRejections(Stream<PartitionRejections> rejections) {
+    Map<List<Number>, RejectedRecord> recordsByPosition = new LinkedHashMap<>();
+    rejections
         .flatMap(entry -> entry.recentRecords().stream())
-        .limit(MAX_LIST_LENGTH)
-        .toList();
+        .forEachOrdered(
+            record ->
+                recordsByPosition.putIfAbsent(
+                    List.of(record.partition(), record.offset()), record));
+    return recordsByPosition.values().stream().limit(MAX_LIST_LENGTH).toList();
   }
 
   private static HotKey describeHotKey(JobTopology job, TaskStatistics.HotKey hotKey) {

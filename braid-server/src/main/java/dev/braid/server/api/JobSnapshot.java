@@ -5,17 +5,27 @@ import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.Recovery;
 import dev.braid.core.coordinator.TaskStatus;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultLoss;
+import dev.braid.core.repair.RepairPlanner;
 import java.util.List;
 import java.util.Optional;
 
 /** What a coordinator knows of a job at one instant. */
-record JobSnapshot(JobStatus status, List<TaskStatus> tasks, List<Recovery> recoveries) {
+record JobSnapshot(
+    JobStatus status,
+    List<TaskStatus> tasks,
+    List<Recovery> recoveries,
+    List<ResultLoss> resultLosses) {
   static Optional<JobSnapshot> captureJob(Coordinator coordinator, String name) {
     return Optional.ofNullable(coordinator.findJob(name))
         .map(
             status ->
                 new JobSnapshot(
-                    status, coordinator.listTasks(name), coordinator.listRecoveries(name)));
+                    status,
+                    coordinator.listTasks(name),
+                    coordinator.listRecoveries(name),
+                    RepairPlanner.listResultLosses(
+                        status.topology(), coordinator.listFailures(name))));
   }
 
   JobTopology getTopology() {

@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** The routes that describe the node itself: the dashboard, the probes and the metrics. */
 public final class NodeRoutes {
@@ -25,14 +25,23 @@ public final class NodeRoutes {
   private NodeRoutes() {}
 
   public static void addRoutes(
-      Router router, String nodeId, BooleanSupplier isReady, NodeMetrics metrics) {
+      Router router, String nodeId, Supplier<Readiness> readiness, NodeMetrics metrics) {
     Response success = Response.ofText("ok\n");
     Response notReady = HttpException.ofUnavailable(nodeId + " is not ready").getResponse();
+    Response cutOff =
+        HttpException.ofUnavailable(nodeId + " is not ready: it cannot reach some workers")
+            .getResponse();
     DashboardFiles.addRoutes(router);
     router.addRoute(Routes.GET_HEALTH, request -> CompletableFuture.completedFuture(success));
     router.addRoute(
         Routes.GET_READINESS,
-        request -> CompletableFuture.completedFuture(isReady.getAsBoolean() ? success : notReady));
+        request ->
+            CompletableFuture.completedFuture(
+                switch (readiness.get()) {
+                  case READY -> success;
+                  case NOT_READY -> notReady;
+                  case CUT_OFF -> cutOff;
+                }));
     router.addRoute(
         Routes.GET_METRICS,
         request ->

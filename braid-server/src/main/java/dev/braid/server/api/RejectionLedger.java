@@ -15,12 +15,15 @@ import java.util.TreeMap;
  * recovering source reports no count, and the job's total must not fall meanwhile.
  */
 final class RejectionLedger {
+  /** The shared counts are those of the records that an earlier group counts too. */
   record PartitionRejections(
       int group,
       int partition,
       long count,
       Map<Integer, Long> countsByView,
       long unmatchedCount,
+      long sharedCount,
+      long sharedUnmatchedCount,
       List<RejectedRecord> recentRecords) {}
 
   private final Map<Integer, Map<Integer, PartitionRejections>> partitionsByJob = new HashMap<>();
@@ -37,6 +40,8 @@ final class RejectionLedger {
                     source.values().getOrDefault(TaskMetric.REJECTED_RECORDS, 0L),
                     source.rejectedCountsByView(),
                     source.values().getOrDefault(TaskMetric.UNMATCHED_RECORDS, 0L),
+                    source.values().getOrDefault(TaskMetric.SHARED_REJECTED_RECORDS, 0L),
+                    source.values().getOrDefault(TaskMetric.SHARED_UNMATCHED_RECORDS, 0L),
                     source.recentRejections()))
         .toList();
   }

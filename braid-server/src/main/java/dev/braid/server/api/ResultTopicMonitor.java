@@ -9,65 +9,70 @@ import dev.braid.core.job.Repairs;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.repair.RepairPlan;
-import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.PeriodicThread;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Checks the cleanup settings of running jobs' result topics, and has deleted rows written again
- * once the settings are corrected. It also adopts the topics of jobs that an earlier release has
+ * while the settings are correct. It also adopts the topics of jobs that an earlier release has
  * submitted: it corrects their settings once, and stores their owner.
  */
 public final class ResultTopicMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ResultTopicMonitor.class);
   private static final long INTERVAL_SECONDS = 2;
 
-  /** Settings that were correct are read again in one of this many rounds. */
+  /** A topic with correct settings is checked in one of this many rounds. */
   private static final int ROUNDS_PER_CHECK = 15;
 
-  /** Settings that lose rows, and how often the sink had been rebuilt when they were last seen. */
-  private record RowLoss(String message, int rebuildCount) {}
-
   private final CoordinatorAccess access;
+  private final Supplier<ClusterState> clusterState;
   private final TopicAdministrator topics;
-  private final ScheduledExecutorService thread;
-  private final Map<String, RowLoss> lossesByTopicId = new ConcurrentHashMap<>();
+  private final PeriodicThread thread;
+  private final Map<String, String> lossesByTopicId = new ConcurrentHashMap<>();
+  private final Set<String> adjustedTopicIds = new HashSet<>();
   private long roundCount;
 
-  public ResultTopicMonitor(String nodeId, CoordinatorAccess access, TopicAdministrator topics) {
+  public ResultTopicMonitor(
+      String nodeId,
+      CoordinatorAccess access,
+      Supplier<ClusterState> clusterState,
+      TopicAdministrator topics) {
+    this.clusterState = clusterState;
     this.access = access;
     this.topics = topics;
-    thread =
-        Executors.newSingleThreadScheduledExecutor(
-            FatalErrors.createThreadFactory(nodeId + "-result-topics"));
-    var unused =
-        thread.scheduleWithFixedDelay(
-            this::runRound, INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
+    thread = new PeriodicThread(nodeId + "-result-topics");
+    thread.repeatAction(Duration.ofSeconds(INTERVAL_SECONDS), this::runRound);
   }
 
   /**
    * Returns the explanation if the last check found that Kafka deletes the topic's current rows.
    */
   public Optional<String> findRowLoss(ResultTopic topic) {
-    return Optional.ofNullable(lossesByTopicId.get(topic.topicId())).map(RowLoss::message);
+    return Optional.ofNullable(lossesByTopicId.get(topic.topicId()));
   }
 
   @Override
   public void close() {
-    thread.shutdownNow();
+    thread.close();
   }
 
   /** Returns whether a job reads {@code topic}, which would stop if the topic were compacted. */
@@ -87,7 +92,6 @@ public final class ResultTopicMonitor implements AutoCloseable {
                   .map(ResultTopic::topicId)
                   .collect(Collectors.toSet()));
       for (JobStatus job : jobs) {
-        // A sink of a topic without an owner runs only if it has seen no other writer.
         if (job.runningTaskCount() == job.taskCount()) {
           checkJob(job.topology(), jobs, isCheckDue);
         }
@@ -103,18 +107,25 @@ public final class ResultTopicMonitor implements AutoCloseable {
     for (int sink = 0; sink < results.size(); sink++) {
       ResultTopic topic = results.get(sink);
       boolean isUnowned = topic.ownerStorage() == null;
-      if (!isUnowned && !isCheckDue && !lossesByTopicId.containsKey(topic.topicId())) {
+      boolean isAdoptionDue =
+          isUnowned && (isClaimHeld(job, sink) || !adjustedTopicIds.contains(topic.topicId()));
+      if (!isAdoptionDue && !isCheckDue && !lossesByTopicId.containsKey(topic.topicId())) {
         continue;
       }
       try {
-        if (checkSettings(job, sink)) {
+        Optional<List<Long>> logStartOffsets = checkTopic(job, sink);
+        if (logStartOffsets.isPresent()) {
+          results.set(sink, topic.withRewrittenOffsets(logStartOffsets.get()));
           for (int index = 0; index < topic.taskCount(); index++) {
             rebuildCounts.merge(new TaskId(TaskKind.SINK, sink, index).pack(), 1, Integer::sum);
           }
         }
-        if (isUnowned) {
+        if (isUnowned && !adjustedTopicIds.contains(topic.topicId())) {
           adjustSettings(job, sink, isJobInput(topic, jobs));
-          results.set(sink, topic.withOwnerStorage(topics.getStorage()));
+          adjustedTopicIds.add(topic.topicId());
+        }
+        if (isUnowned && isClaimHeld(job, sink)) {
+          results.set(sink, results.get(sink).withOwnerStorage(topics.getStorage()));
         }
       } catch (TopicException failure) {
         LOG.debug("A later round checks the result topics of job {} again", job.name(), failure);
@@ -132,32 +143,48 @@ public final class ResultTopicMonitor implements AutoCloseable {
   }
 
   /**
-   * Records whether the topic's settings lose rows, and returns whether its sink tasks must be
-   * rebuilt. That makes them compare every row with the topic. It is due once such settings are
-   * corrected, if Kafka has deleted records and no other coordinator has rebuilt the tasks already.
+   * Records whether the topic's settings lose rows. If they do not, but Kafka has deleted rows that
+   * were not written again yet, it returns the log start offsets. The sink tasks must then be
+   * rebuilt, which makes them compare every row with the topic.
    */
-  private boolean checkSettings(JobTopology job, int sinkIndex) throws TopicException {
+  private Optional<List<Long>> checkTopic(JobTopology job, int sinkIndex) throws TopicException {
     SinkPlan sink = job.plan().sinks().get(sinkIndex);
+    WindowPlan window = job.plan().views().get(sink.view()).window();
     String topicId = job.results().get(sinkIndex).topicId();
-    int rebuildCount = job.repairs().countRebuilds(new TaskId(TaskKind.SINK, sinkIndex, 0));
-    Optional<String> message =
-        topics.findRowLoss(sink, job.plan().views().get(sink.view()).window());
+    Optional<String> message = topics.findRowLoss(sink, window);
     if (message.isPresent()) {
-      lossesByTopicId.put(topicId, new RowLoss(message.get(), rebuildCount));
-      return false;
+      lossesByTopicId.put(topicId, message.get());
+      return Optional.empty();
     }
-    RowLoss earlierLoss = lossesByTopicId.get(topicId);
-    if (earlierLoss != null
-        && earlierLoss.rebuildCount() == rebuildCount
-        && topics.hasDeletedRecords(sink)) {
+    Optional<List<Long>> logStartOffsets =
+        topics.findDeletedRows(sink, window, topicId, listCheckedOffsets(job, sinkIndex));
+    if (logStartOffsets.isPresent()) {
       LOG.info(
           "Job {} will write the rows that Kafka has deleted from topic {} again",
           job.name(),
           sink.topic());
-      return true;
+    } else {
+      lossesByTopicId.remove(topicId);
     }
-    lossesByTopicId.remove(topicId);
-    return false;
+    return logStartOffsets;
+  }
+
+  /** Returns the offsets before which the sink's topic has no row that the job still needs. */
+  private static List<Long> listCheckedOffsets(JobTopology job, int sinkIndex) {
+    ResultTopic topic = job.results().get(sinkIndex);
+    if (!topic.rewrittenOffsets().isEmpty()) {
+      return topic.rewrittenOffsets();
+    }
+    // A topic that has replaced a deleted one keeps the start offsets of that one.
+    boolean isRecreated = job.repairs().countRebuilds(new TaskId(TaskKind.SINK, sinkIndex, 0)) > 0;
+    return isRecreated
+        ? Collections.nCopies(topic.startOffsets().size(), 0L)
+        : topic.startOffsets();
+  }
+
+  private boolean isClaimHeld(JobTopology job, int sinkIndex) {
+    JobState stored = clusterState.get().findJob(job.id());
+    return stored != null && stored.getDefinition().getClaim(sinkIndex).isHeld();
   }
 
   private void adjustSettings(JobTopology job, int sinkIndex, boolean isJobInput)

@@ -3,24 +3,47 @@ package dev.braid.server.api;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
+import dev.braid.connectors.kafka.claim.ClaimIds;
+import dev.braid.connectors.kafka.claim.ClaimProtocol;
+import dev.braid.connectors.kafka.claim.TransactionalIds;
+import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.server.http.HttpException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /** The part of a repair that makes this cluster's store the owner of a job's result topics. */
-record ResultTopicTakeover(TopicAdministrator topics, JobTopology job, List<TaskReport> failures) {
+record ResultTopicTakeover(
+    CoordinatorAccess access,
+    TopicAdministrator topics,
+    JobTopology job,
+    List<TaskReport> failures) {
   private static final Duration WATCH_DURATION = Duration.ofSeconds(3);
 
-  /** Refuses with 409 unless the operator asks for it and the other cluster has stopped writing. */
-  void checkPermitted(boolean isRequested) throws TopicException {
+  /**
+   * The values that change while another cluster uses a sink's topic.
+   *
+   * @param generation the claim's last generation that has had a holder
+   * @param endOffsets those of the stopped tasks' partitions
+   */
+  private record Activity(int generation, Optional<?> renewal, List<Long> endOffsets) {}
+
+  /**
+   * Lets the coordinators acquire the claims of the stopped sinks. Refuses with 409 unless the
+   * operator asks for it and the other cluster has stopped.
+   */
+  void requestClaims(boolean isRequested) throws TopicException {
     List<TaskId> stoppedTasks = listStoppedTasks();
     if (stoppedTasks.isEmpty()) {
       return;
@@ -30,20 +53,27 @@ record ResultTopicTakeover(TopicAdministrator topics, JobTopology job, List<Task
           "the result topics of job '%s' belong to another cluster. If that cluster is gone for good, run `braid repair %s --take-over`"
               .formatted(job.name(), job.name()));
     }
-    List<List<Long>> earlierOffsets = listEndOffsets();
+    Map<Integer, Activity> earlier = sampleActivity(stoppedTasks);
     waitForWrites();
-    List<List<Long>> laterOffsets = listEndOffsets();
-    for (TaskId task : stoppedTasks) {
-      List<Long> earlier = earlierOffsets.get(task.stage());
-      List<Long> later = laterOffsets.get(task.stage());
-      if (Arrays.stream(job.results().get(task.stage()).listPartitions(task.index()))
-          .filter(partition -> partition < Math.min(earlier.size(), later.size()))
-          .anyMatch(partition -> later.get(partition) > earlier.get(partition))) {
-        throw HttpException.ofConflict(
-            "another cluster still writes to result topic '%s'; stop it before this one takes over"
-                .formatted(job.plan().sinks().get(task.stage()).topic()));
-      }
-    }
+    sampleActivity(stoppedTasks)
+        .forEach(
+            (sinkIndex, later) -> {
+              if (!later.equals(earlier.get(sinkIndex))) {
+                throw HttpException.ofConflict(
+                    "another cluster still writes to result topic '%s'; stop it before this one takes over"
+                        .formatted(job.plan().sinks().get(sinkIndex).topic()));
+              }
+            });
+    earlier.forEach(
+        (sinkIndex, activity) -> {
+          TopicClaim stored = readClaim(sinkIndex);
+          TopicClaim requested = new TopicClaim(activity.generation(), TopicClaim.State.UNVERIFIED);
+          access
+              .<TopicClaim>runOperation(
+                  (coordinator, callback) ->
+                      coordinator.replaceClaim(job.id(), sinkIndex, stored, requested, callback))
+              .join();
+        });
   }
 
   /** Returns {@code plan} with this store as the owner of the topics that it takes or creates. */
@@ -71,12 +101,41 @@ record ResultTopicTakeover(TopicAdministrator topics, JobTopology job, List<Task
         .toList();
   }
 
-  private List<List<Long>> listEndOffsets() throws TopicException {
-    List<List<Long>> offsetsBySink = new ArrayList<>();
-    for (SinkPlan sink : job.plan().sinks()) {
-      offsetsBySink.add(topics.listEndOffsets(sink));
+  /** Returns the activity by sink index, and challenges the holders of the claims. */
+  private Map<Integer, Activity> sampleActivity(List<TaskId> stoppedTasks) throws TopicException {
+    Map<Integer, Activity> activities = new TreeMap<>();
+    for (int sinkIndex : stoppedTasks.stream().map(TaskId::stage).distinct().toList()) {
+      SinkPlan sink = job.plan().sinks().get(sinkIndex);
+      ResultTopic topic = job.results().get(sinkIndex);
+      List<Long> endOffsets = topics.listEndOffsets(sink);
+      ClaimIds ids = ClaimIds.ofSink(job, sinkIndex);
+      TopicClaim claim = readClaim(sinkIndex);
+      boolean answersItself = claim.isHeld() && !topic.hasOtherOwner(topics.getStorage());
+      try (TransactionalIds kafka = topics.openTransactionalIds(sink)) {
+        ClaimProtocol protocol = new ClaimProtocol(kafka);
+        int generation = protocol.findLastHeldGeneration(ids, claim.generation());
+        activities.put(
+            sinkIndex,
+            new Activity(
+                generation,
+                answersItself ? Optional.empty() : protocol.challengeHolder(ids, generation),
+                stoppedTasks.stream()
+                    .filter(task -> task.stage() == sinkIndex)
+                    .flatMapToInt(task -> Arrays.stream(topic.listPartitions(task.index())))
+                    .filter(partition -> partition < endOffsets.size())
+                    .mapToObj(endOffsets::get)
+                    .toList()));
+      }
     }
-    return offsetsBySink;
+    return activities;
+  }
+
+  private TopicClaim readClaim(int sinkIndex) {
+    JobState stored = access.submitQuery(Coordinator::getClusterState).join().findJob(job.id());
+    if (stored == null) {
+      throw HttpException.ofNotFound("job '" + job.name() + "' was deleted");
+    }
+    return stored.getDefinition().getClaim(sinkIndex);
   }
 
   private static void waitForWrites() {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -45,6 +46,10 @@ final class RowRoutes {
       Response.ofError(HttpResponseStatus.GONE, "the window has expired");
   private static final Response UNAVAILABLE =
       HttpException.ofUnavailable("the key is recovering, or its row is below min_version")
+          .getResponse();
+
+  private static final Response CUT_OFF =
+      HttpException.ofUnavailable("this worker cannot reach the other workers; ask another one")
           .getResponse();
 
   private record KeyPath(String owner, List<String> partials, @Nullable String sink) {}
@@ -76,13 +81,19 @@ final class RowRoutes {
   private final LocalTasks tasks;
   private final Supplier<ClusterState> clusterState;
   private final JobDirectory directory;
+  private final BooleanSupplier isCutOff;
   private final ReadLimiter limiter = new ReadLimiter(HttpServer.REQUEST_MEMORY_BYTES);
   private final List<IdentityHashMap<ViewPlan, ViewCodec>> codecsByLoop = new ArrayList<>();
 
-  RowRoutes(LocalTasks tasks, Supplier<ClusterState> clusterState, JobDirectory directory) {
+  RowRoutes(
+      LocalTasks tasks,
+      Supplier<ClusterState> clusterState,
+      JobDirectory directory,
+      BooleanSupplier isCutOff) {
     this.tasks = tasks;
     this.clusterState = clusterState;
     this.directory = directory;
+    this.isCutOff = isCutOff;
     for (int loop = 0; loop < tasks.getLoopCount(); loop++) {
       codecsByLoop.add(new IdentityHashMap<>());
     }
@@ -98,6 +109,9 @@ final class RowRoutes {
   }
 
   private CompletableFuture<Response> resolveView(Request request, ViewHandler handler) {
+    if (isCutOff.getAsBoolean()) {
+      return CompletableFuture.completedFuture(CUT_OFF);
+    }
     ViewRequest known = findView(request, 0);
     if (known != null) {
       return handler.handleRequest(known);

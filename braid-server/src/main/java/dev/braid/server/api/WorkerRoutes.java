@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -32,8 +33,10 @@ public final class WorkerRoutes {
     this.executor = executor;
   }
 
-  public void addRoutes(Router router) {
-    new RowRoutes(tasks, clusterState, new JobDirectory(client, clusterState)).addRoutes(router);
+  /** Reads fail at once while {@code isCutOff}, so that their clients can ask another worker. */
+  public void addRoutes(Router router, BooleanSupplier isCutOff) {
+    new RowRoutes(tasks, clusterState, new JobDirectory(client, clusterState), isCutOff)
+        .addRoutes(router);
     Forwarder.addCoordinatorRoutes(router, client, () -> clusterState.get().listCoordinatorNodes());
     router.addRoute(
         Routes.GET_LOCAL_STATISTICS, request -> getStatistics(request, UnaryOperator.identity()));

@@ -1,9 +1,12 @@
 package dev.braid.server.metrics;
 
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.ArrayList;
@@ -20,6 +23,7 @@ public final class SampleSet {
 
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
+  private final List<HistogramSnapshot> histograms = new ArrayList<>();
 
   public void addCounter(String name, String help, long value, String... labels) {
     counters
@@ -41,8 +45,21 @@ public final class SampleSet {
                 .build());
   }
 
+  void addHistogram(String name, String help, ClassicHistogramBuckets buckets, double sum) {
+    histograms.add(
+        HistogramSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(
+                HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(buckets)
+                    .sum(sum)
+                    .build())
+            .build());
+  }
+
   List<MetricSnapshot> listSnapshots() {
-    List<MetricSnapshot> snapshots = new ArrayList<>();
+    List<MetricSnapshot> snapshots = new ArrayList<>(histograms);
     counters.values().forEach(counter -> snapshots.add(counter.build()));
     gauges.values().forEach(gauge -> snapshots.add(gauge.build()));
     return snapshots;

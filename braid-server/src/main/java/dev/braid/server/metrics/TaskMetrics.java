@@ -66,6 +66,8 @@ public final class TaskMetrics {
     return metric.isCounter()
         && metric != TaskMetric.REJECTED_RECORDS
         && metric != TaskMetric.UNMATCHED_RECORDS
+        && metric != TaskMetric.SHARED_REJECTED_RECORDS
+        && metric != TaskMetric.SHARED_UNMATCHED_RECORDS
         && metric != TaskMetric.EXPIRED_EVENTS;
   }
 

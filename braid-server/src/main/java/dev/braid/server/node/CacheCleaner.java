@@ -2,18 +2,13 @@ package dev.braid.server.node;
 
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.core.placement.ClusterState;
-import dev.braid.core.placement.WorkerSession;
-import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.PeriodicThread;
+import dev.braid.server.runtime.SystemClock;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,30 +23,26 @@ final class CacheCleaner implements AutoCloseable {
   /** The storage prefixes of this worker's tasks at each of the last intervals. */
   private final ArrayDeque<List<String>> recentPrefixes = new ArrayDeque<>();
 
-  private final ScheduledExecutorService thread;
+  private final PeriodicThread thread;
 
   CacheCleaner(String nodeId, DirectoryDiskCache cache, Supplier<ClusterState> clusterState) {
-    thread =
-        Executors.newSingleThreadScheduledExecutor(
-            FatalErrors.createThreadFactory(nodeId + "-cache"));
-    var unused =
-        thread.scheduleWithFixedDelay(
-            () -> cleanCache(nodeId, cache, clusterState.get()),
-            INTERVAL_SECONDS,
-            INTERVAL_SECONDS,
-            TimeUnit.SECONDS);
+    CacheRetention retention = new CacheRetention(nodeId, SystemClock.INSTANCE.getNanos());
+    thread = new PeriodicThread(nodeId + "-cache");
+    thread.repeatAction(
+        Duration.ofSeconds(INTERVAL_SECONDS),
+        () -> cleanCache(retention, cache, clusterState.get()));
   }
 
   @Override
   public void close() {
-    thread.shutdownNow();
+    thread.close();
   }
 
-  private void cleanCache(String nodeId, DirectoryDiskCache cache, ClusterState state) {
+  private void cleanCache(CacheRetention retention, DirectoryDiskCache cache, ClusterState state) {
     if (state.getVersion() == ClusterState.EMPTY.getVersion()) {
       return;
     }
-    recentPrefixes.add(listLocalPrefixes(nodeId, state));
+    recentPrefixes.add(retention.listPrefixes(state, SystemClock.INSTANCE.getNanos()));
     if (recentPrefixes.size() < RETAINED_INTERVAL_COUNT) {
       return;
     }
@@ -61,25 +52,5 @@ final class CacheCleaner implements AutoCloseable {
       LOG.warn("Cannot delete an unused file of the disk cache: {}", failure.toString());
     }
     recentPrefixes.remove();
-  }
-
-  /** Lists the prefixes of the tasks that the worker runs or preloads. */
-  private static List<String> listLocalPrefixes(String nodeId, ClusterState state) {
-    Set<Integer> sessionIds =
-        state.getSessions().stream()
-            .filter(session -> session.registration().node().id().equals(nodeId))
-            .map(WorkerSession::id)
-            .collect(Collectors.toSet());
-    return state.listPlacements().stream()
-        .filter(
-            placement ->
-                sessionIds.contains(placement.session())
-                    || sessionIds.contains(placement.getSuccessorSession()))
-        .map(
-            placement ->
-                Objects.requireNonNull(state.findJob(placement.jobId()))
-                    .getTopology()
-                    .getStoragePrefix(placement.task()))
-        .toList();
   }
 }

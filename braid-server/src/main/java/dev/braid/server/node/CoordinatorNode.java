@@ -6,11 +6,16 @@ import dev.braid.core.placement.ClusterState;
 import dev.braid.server.api.CoordinatorAccess;
 import dev.braid.server.api.CoordinatorRoutes;
 import dev.braid.server.api.DeliveryTracker;
+import dev.braid.server.api.Readiness;
 import dev.braid.server.api.ResultTopicMonitor;
+import dev.braid.server.api.TopicClaimKeeper;
+import dev.braid.server.exit.ExitReportDecoder;
 import dev.braid.server.http.Router;
 import dev.braid.server.metrics.ClusterMetrics;
+import dev.braid.server.metrics.HeartbeatMetrics;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.security.MessageSigner;
 import dev.braid.server.transport.Handshake;
 import dev.braid.server.transport.Transport;
 import dev.braid.server.transport.TransportOwner;
@@ -29,7 +34,7 @@ public final class CoordinatorNode {
   /** Copies of the coordinator's fields after its last step, for other threads. */
   private volatile ClusterState clusterState = ClusterState.EMPTY;
 
-  private volatile boolean isReady;
+  private volatile Readiness readiness = Readiness.NOT_READY;
 
   private CoordinatorNode(
       NodeRuntime runtime, List<String> coordinatorAddresses, CoordinatorSettings settings) {
@@ -60,7 +65,13 @@ public final class CoordinatorNode {
 
   private Node startServing() {
     loop.setStateMachine(this::stepCoordinator);
+    MessageSigner signer = runtime.createSigner();
+    runtime.nodeAcceptor.setInitializer(
+        channel -> channel.pipeline().addFirst(new ExitReportDecoder(signer, this::offerMessage)));
     transport.acceptConnections(runtime.nodeAcceptor);
+    runtime.metrics.addSource(
+        () ->
+            loop.submitQuery(() -> new HeartbeatMetrics(coordinator.collectHeartbeatStatistics())));
     runtime.metrics.addSource(
         () ->
             loop.submitQuery(
@@ -68,7 +79,10 @@ public final class CoordinatorNode {
     Router router = new Router();
     CoordinatorAccess access = new CoordinatorAccess(coordinator, loop, runtime.httpExecutor);
     ResultTopicMonitor resultTopics =
-        runtime.addResource(new ResultTopicMonitor(runtime.info.id(), access, runtime.topics));
+        runtime.addResource(
+            new ResultTopicMonitor(runtime.info.id(), access, () -> clusterState, runtime.topics));
+    runtime.addResource(
+        new TopicClaimKeeper(runtime.info.id(), access, () -> clusterState, runtime.topics));
     DeliveryTracker deliveries = new DeliveryTracker(resultTopics::findRowLoss);
     runtime.metrics.addSource(
         () ->
@@ -84,13 +98,17 @@ public final class CoordinatorNode {
             runtime.startPool("submission", SUBMISSION_THREAD_COUNT))
         .addRoutes(router);
     return runtime.startServing(
-        router, List.of(runtime.startLoop("http-io")), () -> isReady, timeout -> {});
+        router, List.of(runtime.startLoop("http-io")), () -> readiness, timeout -> {});
+  }
+
+  private boolean offerMessage(byte[] message) {
+    return CoreWiring.offerMessage(loop, message, coordinator::handleMessage);
   }
 
   private long stepCoordinator() {
     long deadlineNanos = coordinator.step();
     clusterState = coordinator.getClusterState();
-    isReady = coordinator.isReady();
+    readiness = Readiness.of(coordinator.isReady(), coordinator.isCutOff());
     return deadlineNanos;
   }
 
@@ -102,7 +120,7 @@ public final class CoordinatorNode {
 
     @Override
     public boolean deliverPacket(int stream, byte[] packet) {
-      return CoreWiring.offerMessage(loop, packet, coordinator::handleMessage);
+      return offerMessage(packet);
     }
 
     /** A worker's listener takes task traffic only. */

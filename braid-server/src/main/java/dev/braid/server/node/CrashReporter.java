@@ -30,6 +30,7 @@ final class CrashReporter {
   private static final long FLUSH_DELAY_MILLIS = 100;
 
   private static final long POLL_INTERVAL_MILLIS = 10;
+  private static final int MAX_SEND_ATTEMPTS = 2;
 
   private final TaskAttribution attribution;
   private final EventLoop heartbeatLoop;
@@ -120,7 +121,11 @@ final class CrashReporter {
           job.getTopology().getTaskName(task.task()));
     }
     try {
-      isReportSent = sendOnNewConnections(agent.encodeCrashReport(task, cause));
+      byte[] message = agent.encodeCrashReport(task, cause);
+      // A full heap can also fail a connection, which drops the message.
+      for (int attempt = 0; attempt < MAX_SEND_ATTEMPTS && !isReportSent; attempt++) {
+        isReportSent = sendOnNewConnections(message);
+      }
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }

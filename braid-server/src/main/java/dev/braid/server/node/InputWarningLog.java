@@ -5,10 +5,9 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.server.api.LocalTasks;
-import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.PeriodicThread;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -22,22 +21,18 @@ final class InputWarningLog implements AutoCloseable {
   private final LocalTasks tasks;
   private final Supplier<ClusterState> clusterState;
   private final InputWarnings warnings = new InputWarnings();
-  private final ScheduledExecutorService thread;
+  private final PeriodicThread thread;
 
   InputWarningLog(String nodeId, LocalTasks tasks, Supplier<ClusterState> clusterState) {
     this.tasks = tasks;
     this.clusterState = clusterState;
-    thread =
-        Executors.newSingleThreadScheduledExecutor(
-            FatalErrors.createThreadFactory(nodeId + "-input-warnings"));
-    var unused =
-        thread.scheduleWithFixedDelay(
-            this::logWarnings, POLL_INTERVAL_SECONDS, POLL_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    thread = new PeriodicThread(nodeId + "-input-warnings");
+    thread.repeatAction(Duration.ofSeconds(POLL_INTERVAL_SECONDS), this::logWarnings);
   }
 
   @Override
   public void close() {
-    thread.shutdownNow();
+    thread.close();
   }
 
   private void logWarnings() {

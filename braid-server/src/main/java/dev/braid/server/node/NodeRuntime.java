@@ -7,6 +7,7 @@ import dev.braid.connectors.storage.ObjectStorePool;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.server.api.NodeClient;
 import dev.braid.server.api.NodeRoutes;
+import dev.braid.server.api.Readiness;
 import dev.braid.server.http.HttpServer;
 import dev.braid.server.http.Router;
 import dev.braid.server.metrics.NodeMetrics;
@@ -16,6 +17,7 @@ import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.runtime.Watchdog;
+import dev.braid.server.security.MessageSigner;
 import dev.braid.server.security.NodeTls;
 import dev.braid.server.security.SecuritySettings;
 import dev.braid.server.transport.Transport;
@@ -28,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,6 +138,10 @@ final class NodeRuntime {
     return new Transport(loop, resolver, owner, tls);
   }
 
+  MessageSigner createSigner() {
+    return new MessageSigner(options.security());
+  }
+
   /** Names the store, so that a node which was given another one cannot join with empty state. */
   String getControlScope() {
     return "control traffic for the storage " + formatStorage();
@@ -152,8 +159,12 @@ final class NodeRuntime {
 
   /** Adds the routes that every node has, serves them on {@code loops}, and returns the node. */
   Node startServing(
-      Router router, List<EventLoop> loops, BooleanSupplier isReady, Consumer<Duration> drain) {
-    NodeRoutes.addRoutes(router, info.id(), isReady, metrics);
+      Router router,
+      List<EventLoop> loops,
+      Supplier<Readiness> readiness,
+      Consumer<Duration> drain) {
+    NodeRoutes.addRoutes(router, info.id(), readiness, metrics);
+    BooleanSupplier isReady = () -> readiness.get() == Readiness.READY;
     metrics.addSampler(
         samples ->
             samples.addGauge(

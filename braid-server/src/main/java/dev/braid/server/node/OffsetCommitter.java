@@ -2,20 +2,20 @@ package dev.braid.server.node;
 
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
-import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.TopicClaim;
 import dev.braid.server.api.LocalTasks;
-import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.PeriodicThread;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -32,7 +32,7 @@ final class OffsetCommitter implements AutoCloseable {
   private final TopicAdministrator topics;
   private final LocalTasks tasks;
   private final Supplier<ClusterState> clusterState;
-  private final ScheduledExecutorService thread;
+  private final PeriodicThread thread;
 
   /** The jobs whose last commit has failed. Only the first failure in a row is logged. */
   private Set<Integer> failingJobIds = Set.of();
@@ -45,17 +45,13 @@ final class OffsetCommitter implements AutoCloseable {
     this.topics = topics;
     this.tasks = tasks;
     this.clusterState = clusterState;
-    thread =
-        Executors.newSingleThreadScheduledExecutor(
-            FatalErrors.createThreadFactory(nodeId + "-offsets"));
-    var unused =
-        thread.scheduleWithFixedDelay(
-            this::commitOffsets, INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
+    thread = new PeriodicThread(nodeId + "-offsets");
+    thread.repeatAction(Duration.ofSeconds(INTERVAL_SECONDS), this::commitOffsets);
   }
 
   @Override
   public void close() {
-    thread.shutdownNow();
+    thread.close();
   }
 
   private void commitOffsets() {
@@ -74,10 +70,13 @@ final class OffsetCommitter implements AutoCloseable {
       }
     }
     Set<Integer> failedJobIds = new HashSet<>();
-    for (JobPlacement placement : clusterState.get().listRunningJobs()) {
-      JobTopology job = placement.getTopology();
+    for (JobState stored : clusterState.get().getJobs()) {
+      JobTopology job = stored.getTopology();
       Map<Integer, Long> offsets = offsetsByJobId.get(job.id());
-      if (offsets != null && !isCopy(job) && !commitJobOffsets(job, offsets)) {
+      if (offsets != null
+          && stored.isRunning()
+          && !mayBeCopy(stored)
+          && !commitJobOffsets(job, offsets)) {
         failedJobIds.add(job.id());
       }
     }
@@ -85,8 +84,10 @@ final class OffsetCommitter implements AutoCloseable {
   }
 
   /** The consumer group of a job in a copied store is the original's. */
-  private boolean isCopy(JobTopology job) {
-    return job.results().stream().anyMatch(topic -> topic.hasOtherOwner(topics.getStorage()));
+  private boolean mayBeCopy(JobState job) {
+    return job.getTopology().results().stream()
+            .anyMatch(topic -> topic.hasOtherOwner(topics.getStorage()))
+        || !job.getDefinition().claims().stream().allMatch(TopicClaim::isHeld);
   }
 
   private boolean commitJobOffsets(JobTopology job, Map<Integer, Long> offsets) {

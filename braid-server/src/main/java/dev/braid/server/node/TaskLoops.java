@@ -78,7 +78,7 @@ record TaskLoops(List<HostLoop> hostLoops) implements LocalTasks {
         .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
 
-  private <T> CompletableFuture<List<T>> callAllHosts(Function<TaskHost, T> call) {
+  <T> CompletableFuture<List<T>> callAllHosts(Function<TaskHost, T> call) {
     return Futures.joinAll(
         hostLoops.stream()
             .map(target -> target.loop().submitQuery(() -> call.apply(target.host())))

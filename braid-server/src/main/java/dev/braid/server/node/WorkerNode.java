@@ -6,7 +6,6 @@ import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
-import dev.braid.core.control.ExternalService;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
 import dev.braid.core.host.HostListener;
@@ -18,12 +17,15 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
-import dev.braid.core.worker.ServiceProber;
 import dev.braid.core.worker.WorkerAgent;
+import dev.braid.server.api.Readiness;
 import dev.braid.server.api.SelfDrain;
 import dev.braid.server.api.WorkerRoutes;
+import dev.braid.server.exit.ExitWatcher;
 import dev.braid.server.http.Router;
 import dev.braid.server.metrics.SampleSet;
 import dev.braid.server.metrics.TaskMetrics;
@@ -32,6 +34,7 @@ import dev.braid.server.node.TaskLoops.HostLoop;
 import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.StolenTimeMeter;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.runtime.TaskAttribution;
 import dev.braid.server.transport.Handshake;
@@ -73,10 +76,13 @@ public final class WorkerNode {
   private final WorkerWarmUp warmUp;
   private final EventLoop heartbeatLoop;
   private final WorkerAgent agent;
+  private final LoadReporter loadReporter;
+  private final ExitWatcher exitWatcher;
   private final TaskAttribution attribution = new TaskAttribution(HEAP_BYTES / 4);
 
   private WorkerNode(WorkerOptions options, NodeResources resources) throws IOException {
     runtime = new NodeRuntime(options.node(), options.rack(), resources);
+    exitWatcher = resources.addResource(new ExitWatcher(runtime.info.id(), runtime.createSigner()));
     kafka =
         resources.addResource(
             new KafkaConnectors(options.node().kafka(), memory.getPool(MemoryArea.FETCHES)));
@@ -104,7 +110,8 @@ public final class WorkerNode {
     }
     taskLoops = new TaskLoops(List.copyOf(hostLoops));
     warmUp =
-        new WorkerWarmUp(runtime.startLoop("warm-up"), kafka, background, chunkBudget, taskLoops);
+        new WorkerWarmUp(
+            runtime.startLoop("warm-up"), kafka, runtime.objectStore.createReadWarmUp());
     // Opened last, so it closes first: the coordinators must not restart stopping tasks here.
     heartbeatLoop = runtime.startLoop("heartbeat");
     agent =
@@ -115,8 +122,20 @@ public final class WorkerNode {
             options.loopCount(),
             options.node().coordinatorAddresses(),
             storeResources,
-            this::probeService,
+            new WorkerProber(
+                runtime,
+                heartbeatLoop,
+                taskTransport,
+                taskLoops,
+                kafka,
+                new StolenTimeMeter(Path.of("/proc/stat"), runtime.httpExecutor)),
             this::applyAssignment);
+    loadReporter =
+        resources.addResource(
+            new LoadReporter(
+                runtime.info.id(),
+                taskLoops,
+                load -> heartbeatLoop.execute(() -> agent.reportLoad(load))));
     resources.addResource(
         new OffsetCommitter(runtime.info.id(), runtime.topics, taskLoops, agent::getClusterState));
     resources.addResource(new CacheCleaner(runtime.info.id(), diskCache, agent::getClusterState));
@@ -149,7 +168,8 @@ public final class WorkerNode {
                     trackedBackground,
                     storeResources),
                 trackedBackground,
-                new ResultTopicGuard(kafka.createConnectors(loop), runtime.formatStorage()),
+                new ResultTopicGuard(
+                    kafka.createConnectors(loop, this::getClaim), runtime.formatStorage()),
                 new ReportForwarder(),
                 memory,
                 chunkBudget,
@@ -161,7 +181,7 @@ public final class WorkerNode {
   }
 
   private Node startServing(NodeResources resources) {
-    runtime.objectStore.compileReads();
+
     taskTransport.acceptConnections(runtime.nodeAcceptor);
     heartbeatLoop.setStateMachine(agent::step);
     runtime.metrics.addSource(
@@ -171,7 +191,7 @@ public final class WorkerNode {
                 .thenApply(tasks -> samples -> addSamples(tasks, samples)));
     Router router = new Router();
     new WorkerRoutes(taskLoops, agent::getClusterState, runtime.client, runtime.httpExecutor)
-        .addRoutes(router);
+        .addRoutes(router, agent::isCutOff);
     WorkerRoutes.addShutdownRoute(router, () -> heartbeatLoop.submitQuery(agent::prepareShutdown));
     List<EventLoop> loops = taskLoops.hostLoops().stream().map(HostLoop::loop).toList();
     SelfDrain drain = new SelfDrain(runtime.info.id(), runtime.client, agent::getClusterState);
@@ -185,7 +205,7 @@ public final class WorkerNode {
     return runtime.startServing(
         router,
         loops,
-        agent::isReady,
+        () -> Readiness.of(agent.isReady(), agent.isCutOff()),
         timeout -> {
           // A drain would preload a faulty source, and so run it, on another worker.
           FatalErrors.waitForPendingHalt();
@@ -200,15 +220,23 @@ public final class WorkerNode {
     taskLoops.applyAssignment(loopIndex, assignment);
     warmUp.handleAssignment(assignment, agent.getClusterState());
     if (loopIndex == 0) {
+      updateExitReport();
       background.execute(() -> assignment.jobs().forEach(job -> kafka.warmUp(job.getTopology())));
     }
   }
 
-  private void probeService(ExternalService service, Runnable onAnswer) {
-    if (service.kind() == ExternalService.Kind.KAFKA) {
-      kafka.probeBrokers(service.address(), () -> heartbeatLoop.execute(onAnswer));
-    } else {
-      ServiceProber.probeStore(runtime.objectStore.bindToLoop(heartbeatLoop), onAnswer);
+  /** A deleted job's sink tasks are about to stop, so they get no producer. */
+  private TopicClaim getClaim(JobTopology topology, int sinkIndex) {
+    JobState job = agent.getClusterState().findJob(topology.id());
+    return job == null
+        ? TopicClaim.INITIAL.withState(TopicClaim.State.UNVERIFIED)
+        : job.getDefinition().getClaim(sinkIndex);
+  }
+
+  private void updateExitReport() {
+    byte[] report = agent.encodeExitReport();
+    if (report != null) {
+      exitWatcher.setReport(report, agent.listCoordinatorAddresses());
     }
   }
 
@@ -226,6 +254,7 @@ public final class WorkerNode {
             .map(JobPlacement::getTopology)
             .collect(Collectors.toMap(JobTopology::id, JobTopology::name));
     taskMetrics.addSamples(tasks, jobNames, samples);
+    loadReporter.addSamples(samples);
     ViewMetrics.addSamples(tasks, agent.getClusterState(), samples);
     samples.addGauge(
         "state_memory_bytes", "Heap that task state uses.", storeResources.getUsedMemoryBytes());
@@ -289,11 +318,6 @@ public final class WorkerNode {
     @Override
     public MemoryPool getQueuePool() {
       return memory.getPool(MemoryArea.PACKETS);
-    }
-
-    @Override
-    public void handleBrokenLink(String address) {
-      heartbeatLoop.execute(() -> agent.handleBrokenLink(address));
     }
   }
 

@@ -52,7 +52,7 @@ public final class BackgroundPool implements Executor, AutoCloseable {
     return new BackgroundExecutor() {
       @Override
       public <T> void submit(Callable<T> work, Callback<T> callback) {
-        executeForJob(jobId, () -> loop.execute(runWork(work, callback)));
+        executeForJob(jobId, () -> loop.execute(BackgroundExecutor.runWork(work, callback)));
       }
 
       @Override
@@ -66,16 +66,6 @@ public final class BackgroundPool implements Executor, AutoCloseable {
     if (!threads.isShutdown()) {
       queue.addWork(jobId, work);
       threads.execute(queue::runNextWork);
-    }
-  }
-
-  /** Runs {@code work} and returns the notification of its outcome. */
-  private static <T> Runnable runWork(Callable<T> work, Callback<T> callback) {
-    try {
-      T result = work.call();
-      return () -> callback.handleSuccess(result);
-    } catch (Exception failure) {
-      return () -> callback.handleFailure(failure);
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -54,6 +55,9 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   /** When the loop last stopped waiting for work, or {@link Clock#NEVER} while it waits. */
   private volatile long busySinceNanos = Clock.NEVER;
+
+  /** Only the loop's thread writes it. */
+  private final AtomicLong iterationCount = new AtomicLong();
 
   private EventLoop(String name, Clock clock) {
     this.clock = clock;
@@ -131,6 +135,10 @@ public final class EventLoop implements Executor, AutoCloseable {
     return sinceNanos == Clock.NEVER ? 0 : clock.getNanos() - sinceNanos;
   }
 
+  long getIterationCount() {
+    return iterationCount.get();
+  }
+
   Thread getThread() {
     return thread;
   }
@@ -163,6 +171,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   private void runUntilClosed() {
     long deadlineNanos = Clock.NEVER;
     while (!isClosed) {
+      iterationCount.lazySet(iterationCount.get() + 1);
       long nowNanos = clock.getNanos();
       boolean hasBacklog = !inbox.isEmpty();
       if (deadlineNanos <= nowNanos) {

@@ -26,11 +26,13 @@ public final class FatalErrors {
       (int) Math.min(32 << 20, Math.max(1_000_000, Runtime.getRuntime().maxMemory() / 1024));
 
   /**
-   * Each failed thread releases one, so that a full heap has room for the log line and the report.
-   * A thread that is still allocating may take the first.
+   * Each attempt of a failed thread releases one, so that a full heap has room for the log line and
+   * the report. A thread that is still allocating may take the first.
    */
   private static final AtomicReferenceArray<byte @Nullable []> HEAP_RESERVES =
-      new AtomicReferenceArray<>(3);
+      new AtomicReferenceArray<>(5);
+
+  private static final int MAX_REPORT_ATTEMPTS = 3;
 
   private static final long FAILURE_DELAY_MILLIS = 300;
   private static final long REPORT_TIMEOUT_MILLIS = 10_000;
@@ -95,13 +97,37 @@ public final class FatalErrors {
 
   /** Logs {@code failure} and ends the process, once no other failed thread is still reporting. */
   public static void haltProcess(Throwable failure) {
-    HEAP_RESERVES.set(FAILED_THREAD_COUNT.getAndIncrement() % HEAP_RESERVES.length(), null);
+    FAILED_THREAD_COUNT.incrementAndGet();
+    releaseHeapReserve();
     LockSupport.unpark(HALT_TIMER);
+    try {
+      for (int attempt = 0;
+          attempt < MAX_REPORT_ATTEMPTS && !tryReportFailure(failure);
+          attempt++) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(FAILURE_DELAY_MILLIS));
+        releaseHeapReserve();
+      }
+    } finally {
+      haltAfterDelay(FAILED_THREAD_COUNT.decrementAndGet() > 0 ? REPORT_TIMEOUT_MILLIS : 0);
+    }
+  }
+
+  private static void releaseHeapReserve() {
+    for (int index = 0; index < HEAP_RESERVES.length(); index++) {
+      if (HEAP_RESERVES.getAndSet(index, null) != null) {
+        return;
+      }
+    }
+  }
+
+  /** Returns false if the heap had no room for the log line or the report. */
+  private static boolean tryReportFailure(Throwable failure) {
     try {
       LOG.error("Thread {} failed, so the process ends", Thread.currentThread().getName(), failure);
       haltListener.accept(failure);
-    } finally {
-      haltAfterDelay(FAILED_THREAD_COUNT.decrementAndGet() > 0 ? REPORT_TIMEOUT_MILLIS : 0);
+      return true;
+    } catch (OutOfMemoryError fullHeap) {
+      return false;
     }
   }
 

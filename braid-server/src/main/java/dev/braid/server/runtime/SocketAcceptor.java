@@ -28,6 +28,7 @@ public final class SocketAcceptor {
 
   private final ServerSocketChannel channel = new NioServerSocketChannel();
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private Consumer<Channel> initializer = connection -> {};
 
   private SocketAcceptor() {}
 
@@ -51,11 +52,18 @@ public final class SocketAcceptor {
   }
 
   /**
+   * Lets {@code initializer} add the first handlers of each connection. Call it before accepting.
+   */
+  public void setInitializer(Consumer<Channel> initializer) {
+    this.initializer = initializer;
+  }
+
+  /**
    * Passes each new connection to {@code onAccept}, which registers it with a loop. While {@code
    * connectionLimit} are open, a new one is closed at once.
    */
   public void startAccepting(int connectionLimit, Consumer<Channel> onAccept) {
-    channel.pipeline().addLast(new AcceptHandler(connectionLimit, onAccept));
+    channel.pipeline().addLast(new AcceptHandler(connectionLimit, initializer.andThen(onAccept)));
     channel.eventLoop().execute(() -> channel.config().setAutoRead(true));
   }
 

@@ -5,6 +5,8 @@ import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskExecutors;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.util.Arrays;
@@ -17,7 +19,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -178,8 +182,21 @@ public final class TaskAttribution implements TaskExecutors {
     /** Includes garbage, except directly after the full collection that precedes an exhaustion. */
     long minHeldBytes;
 
+    final LongAdder backgroundNanos = new LongAdder();
+
+    /** Only the task's loop uses it. */
+    long loopNanos;
+
     TrackedTask(TaskAssignment assignment) {
       this.assignment = assignment;
+    }
+
+    @Override
+    public void collectStatistics(TaskStatistics statistics) {
+      statistics.values().put(TaskMetric.LOOP_MICROS, TimeUnit.NANOSECONDS.toMicros(loopNanos));
+      statistics
+          .values()
+          .put(TaskMetric.BACKGROUND_MICROS, TimeUnit.NANOSECONDS.toMicros(backgroundNanos.sum()));
     }
 
     /**
@@ -189,11 +206,15 @@ public final class TaskAttribution implements TaskExecutors {
     public void execute(Runnable action) {
       ThreadActivity activity = ownActivity.get();
       TrackedTask caller = activity.switchTask(this);
+      long startNanos = System.nanoTime();
       try {
         action.run();
       } catch (RuntimeException failure) {
         activity.switchTask(caller);
         throw failure;
+      } finally {
+        // A nested call is part of its caller's time.
+        loopNanos += caller == null ? System.nanoTime() - startNanos : 0;
       }
       activity.switchTask(caller);
     }
@@ -202,6 +223,7 @@ public final class TaskAttribution implements TaskExecutors {
     <T> T callWork(Callable<T> work) throws Exception {
       ThreadActivity activity = ownActivity.get();
       TrackedTask caller = activity.switchTask(this);
+      long startNanos = System.nanoTime();
       try {
         T result = work.call();
         activity.switchTask(caller);
@@ -209,6 +231,8 @@ public final class TaskAttribution implements TaskExecutors {
       } catch (Exception failure) {
         activity.switchTask(caller);
         throw failure;
+      } finally {
+        backgroundNanos.add(System.nanoTime() - startNanos);
       }
     }
   }

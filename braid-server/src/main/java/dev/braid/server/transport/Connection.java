@@ -3,7 +3,6 @@ package dev.braid.server.transport;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.channel.PacketSender;
 import dev.braid.server.runtime.FatalErrors;
-import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.security.NodeTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -13,6 +12,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -73,13 +73,13 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   boolean isSilent() {
-    return liveness.isSilent(SystemClock.INSTANCE.getNanos());
+    return liveness.isSilent(transport.getRunningNanos());
   }
 
   /** Writes {@code frames}, which take {@code sizeBytes} in all, with one system call. */
   void writeFrames(List<Frame> frames, int sizeBytes) {
     ByteBuf buffer = channel.alloc().ioBuffer(Frame.PING.getSizeBytes() + sizeBytes);
-    if (isEstablished && liveness.maybeStartPing(SystemClock.INSTANCE.getNanos())) {
+    if (isEstablished && liveness.maybeStartPing(transport.getRunningNanos())) {
       Frame.PING.writeTo(buffer);
     }
     frames.forEach(frame -> frame.writeTo(buffer));
@@ -90,10 +90,7 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     writeFrame(transport.getOwner().createHandshake().encodeFrame());
-    long timeoutMillis =
-        link != null && link.hasEverConnected()
-            ? REPEATED_HANDSHAKE_TIMEOUT_MILLIS
-            : FIRST_HANDSHAKE_TIMEOUT_MILLIS;
+    long timeoutMillis = link == null ? FIRST_HANDSHAKE_TIMEOUT_MILLIS : link.startHandshake();
     cancelOnClose(
         context
             .executor()
@@ -110,7 +107,7 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-    long nowNanos = SystemClock.INSTANCE.getNanos();
+    long nowNanos = transport.getRunningNanos();
     liveness.recordReceipt(nowNanos);
     if (!channel.isOpen()) {
       input.skipBytes(input.readableBytes());
@@ -130,9 +127,7 @@ final class Connection extends ByteToMessageDecoder {
         writePingReply();
       }
     } else {
-      if (frame != null) {
-        transport.receiveFrame(frame);
-      }
+      Objects.requireNonNull(link).handleInput(frame);
       if (liveness.recordPacketBytes(nowNanos)) {
         writePingReply();
       }
@@ -188,7 +183,7 @@ final class Connection extends ByteToMessageDecoder {
 
   /** Sends a ping if one is due, or closes the connection if its peer has long been silent. */
   void checkLiveness() {
-    long nowNanos = SystemClock.INSTANCE.getNanos();
+    long nowNanos = transport.getRunningNanos();
     if (liveness.isExpired(nowNanos)) {
       channel.close();
     } else if (isEstablished && liveness.maybeStartPing(nowNanos)) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 record Frame(int stream, byte[] payload) {
   static final int HANDSHAKE_STREAM = 0xFFFF;
   static final int PING_STREAM = 0xFFFE;
+  static final int ECHO_STREAM = 0xFFFD;
   static final Frame PING = new Frame(PING_STREAM, new byte[0]);
 
   /** Answers a ping. */
@@ -50,6 +51,11 @@ record Frame(int stream, byte[] payload) {
       throw new FormatException("a frame of " + length + " bytes has a wrong checksum");
     }
     return frame;
+  }
+
+  /** Returns whether the frame carries a packet, and does not belong to the transport itself. */
+  boolean isPacket() {
+    return stream < ECHO_STREAM;
   }
 
   int getSizeBytes() {

@@ -15,12 +15,25 @@ final class Liveness {
   static final long UNSOLICITED_REPLY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
   static final long CLOSE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  private static final long MAX_REPLY_TIMEOUT_NANOS = 4 * REPLY_TIMEOUT_NANOS;
+  static final long LATE_REPLY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** It is raised after a late reply, because a new connection does not help a slow peer. */
+  private long replyTimeoutNanos = REPLY_TIMEOUT_NANOS;
+
+  private long lateReplyNanos;
   private long receiveNanos;
   private long pingNanos;
   private boolean isAwaitingReply;
   private long unsolicitedReplyNanos = Clock.NEVER;
 
   void recordReceipt(long nowNanos) {
+    if (isSilent(nowNanos)) {
+      replyTimeoutNanos = Math.min(MAX_REPLY_TIMEOUT_NANOS, 2 * replyTimeoutNanos);
+      lateReplyNanos = nowNanos;
+    } else if (nowNanos - lateReplyNanos >= LATE_REPLY_MEMORY_NANOS) {
+      replyTimeoutNanos = REPLY_TIMEOUT_NANOS;
+    }
     receiveNanos = nowNanos;
     isAwaitingReply = false;
   }
@@ -50,7 +63,7 @@ final class Liveness {
   }
 
   boolean isSilent(long nowNanos) {
-    return isAwaitingReply && nowNanos - pingNanos >= REPLY_TIMEOUT_NANOS;
+    return isAwaitingReply && nowNanos - pingNanos >= replyTimeoutNanos;
   }
 
   boolean isExpired(long nowNanos) {

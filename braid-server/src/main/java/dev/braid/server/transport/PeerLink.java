@@ -1,8 +1,8 @@
 package dev.braid.server.transport;
 
 import dev.braid.base.bytes.FormatException;
+import dev.braid.core.health.HealthProber;
 import dev.braid.server.runtime.ByteBudget;
-import dev.braid.server.runtime.SystemClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The send queue and the connections of one peer. It sends on the newest connection that is not
  * silent, whichever side dialed it, and dials when it has packets and no such connection. All but
- * {@link #sendFrame} runs on the transport's loop.
+ * {@link #sendFrame} and {@link #collectTraffic} runs on the transport's loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class PeerLink {
@@ -26,13 +26,6 @@ final class PeerLink {
   private static final int WRITE_BATCH_BYTES = 128 << 10;
   private static final long MIN_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 200;
-  private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /**
-   * A network may need seconds for the first packets between many machines, to resolve addresses or
-   * to open tunnels. A report would get a healthy worker revoked.
-   */
-  private static final long FIRST_REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Transport transport;
   private final String address;
@@ -40,12 +33,15 @@ final class PeerLink {
   private final ByteBudget queueBudget;
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
   private final List<Connection> connections = new ArrayList<>();
+  private final EchoRequests echoes = new EchoRequests();
+  private final AtomicBoolean hasPackets = new AtomicBoolean();
+  private final AtomicBoolean hasReceipt = new AtomicBoolean();
 
   /** The attempt to connect that is in progress. */
   private @Nullable Connection dialedConnection;
 
   private boolean isBackingOff;
-  private boolean hasEverConnected;
+  private long handshakeTimeoutMillis = Connection.FIRST_HANDSHAKE_TIMEOUT_MILLIS;
 
   /** Whether a peer has named {@link #address} as its own, so that it is no alias of another. */
   private boolean isAdvertisedAddress;
@@ -53,23 +49,42 @@ final class PeerLink {
   /** Zero unless the last attempt to connect failed. */
   private long backoffMillis;
 
-  private long nextReportNanos;
-
   PeerLink(Transport transport, String address) {
     this.transport = transport;
     this.address = address;
     queueBudget = new ByteBudget(QUEUE_LIMIT_BYTES, transport.getOwner().getQueuePool());
-    nextReportNanos = SystemClock.INSTANCE.getNanos() + FIRST_REPORT_DELAY_NANOS;
   }
 
-  /** Queues {@code frame} from any thread, or drops it if the queue is full. */
+  /** Queues a packet's {@code frame} from any thread, or drops it if the queue is full. */
   void sendFrame(Frame frame) {
+    hasPackets.lazySet(true);
     if (queueBudget.tryReserve(computeCostBytes(frame))) {
       queue.add(frame);
     } else {
       transport.getCounters().droppedPackets().increment();
     }
     scheduleFlush();
+  }
+
+  void sendEcho(Runnable onReply) {
+    queueEcho(echoes.createRequest(onReply));
+  }
+
+  /** Handles bytes from the peer. {@code frame} is null unless they complete one. */
+  void handleInput(@Nullable Frame frame) {
+    hasReceipt.lazySet(true);
+    if (frame != null && frame.isPacket()) {
+      hasPackets.lazySet(true);
+      transport.receiveFrame(frame);
+    } else if (frame != null) {
+      echoes.handleFrame(frame, this::queueEcho);
+    }
+  }
+
+  void collectTraffic(HealthProber.TrafficListener listener) {
+    if (hasPackets.get() || hasReceipt.get()) {
+      listener.recordTraffic(address, hasPackets.getAndSet(false), hasReceipt.getAndSet(false));
+    }
   }
 
   /** One flush covers all frames that are queued before the loop gets to it. */
@@ -79,8 +94,15 @@ final class PeerLink {
     }
   }
 
-  boolean hasEverConnected() {
-    return hasEverConnected;
+  /**
+   * Returns the timeout of a dialed connection's handshake. It doubles with each attempt: the
+   * peer's machine has accepted the connection, so the peer is slow, and more handshakes would add
+   * to its load.
+   */
+  long startHandshake() {
+    long timeoutMillis = handshakeTimeoutMillis;
+    handshakeTimeoutMillis = Math.min(Connection.FIRST_HANDSHAKE_TIMEOUT_MILLIS, 2 * timeoutMillis);
+    return timeoutMillis;
   }
 
   /**
@@ -105,10 +127,7 @@ final class PeerLink {
   void addConnection(Connection connection) {
     connections.stream().filter(Connection::isSilent).forEach(this::scheduleClose);
     connections.add(connection);
-    if (!hasEverConnected) {
-      hasEverConnected = true;
-      nextReportNanos = SystemClock.INSTANCE.getNanos();
-    }
+    handshakeTimeoutMillis = Connection.REPEATED_HANDSHAKE_TIMEOUT_MILLIS;
     if (connection.equals(dialedConnection)) {
       dialedConnection = null;
     }
@@ -152,11 +171,8 @@ final class PeerLink {
       writeBatch(connection);
     } else if (!transport.getOwner().canDial(address)) {
       dropQueuedFrames();
-    } else {
-      reportIfBroken();
-      if (dialedConnection == null && !isBackingOff) {
-        dialPeer();
-      }
+    } else if (dialedConnection == null && !isBackingOff) {
+      dialPeer();
     }
   }
 
@@ -172,9 +188,11 @@ final class PeerLink {
       Frame frame = removeFrame();
       frames.add(frame);
       sizeBytes += frame.getSizeBytes();
-      transport.getCounters().sentBytes().add(frame.payload().length);
+      if (frame.isPacket()) {
+        transport.getCounters().sentPackets().increment();
+        transport.getCounters().sentBytes().add(frame.payload().length);
+      }
     }
-    transport.getCounters().sentPackets().add(frames.size());
     connection.writeFrames(frames, sizeBytes);
     if (!queue.isEmpty()) {
       scheduleFlush();
@@ -227,24 +245,27 @@ final class PeerLink {
     }
   }
 
-  private void reportIfBroken() {
-    long nowNanos = SystemClock.INSTANCE.getNanos();
-    if (backoffMillis > 0 && nowNanos >= nextReportNanos) {
-      nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-      transport.getOwner().handleBrokenLink(address);
-    }
+  /**
+   * An echo bypasses the queue's budget, because a dropped one would make overload look like a cut.
+   */
+  private void queueEcho(Frame echo) {
+    queue.add(echo);
+    scheduleFlush();
   }
 
   private void dropQueuedFrames() {
     while (!queue.isEmpty()) {
-      removeFrame();
-      transport.getCounters().droppedPackets().increment();
+      if (removeFrame().isPacket()) {
+        transport.getCounters().droppedPackets().increment();
+      }
     }
   }
 
   private Frame removeFrame() {
     Frame frame = queue.remove();
-    queueBudget.release(computeCostBytes(frame));
+    if (frame.isPacket()) {
+      queueBudget.release(computeCostBytes(frame));
+    }
     return frame;
   }
 

@@ -1,6 +1,7 @@
 package dev.braid.server.transport;
 
 import dev.braid.core.channel.PacketSender;
+import dev.braid.core.health.HealthProber;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.runtime.SystemClock;
@@ -34,6 +35,7 @@ public final class Transport {
   private final @Nullable NodeTls tls;
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private final TransportCounters counters = new TransportCounters();
+  private final RunningClock runningClock = new RunningClock();
   private long nextLogNanos;
 
   /** {@code resolver} runs the blocking lookups of host names. {@code tls} is null on loopback. */
@@ -66,8 +68,22 @@ public final class Transport {
     getLink(address).sendFrame(new Frame(stream, packet));
   }
 
+  /** Sends an echo request from any thread. {@code onReply} runs on the transport's loop. */
+  public void sendEcho(String address, Runnable onReply) {
+    loop.execute(() -> getLink(address).sendEcho(onReply));
+  }
+
+  /** Reports each peer's traffic since the previous call. One other thread may call it. */
+  public void collectTraffic(HealthProber.TrafficListener listener) {
+    links.values().forEach(link -> link.collectTraffic(listener));
+  }
+
   public TransportCounters getCounters() {
     return counters;
+  }
+
+  long getRunningNanos() {
+    return runningClock.advanceTo(SystemClock.INSTANCE.getNanos());
   }
 
   EventLoop getLoop() {

@@ -19,9 +19,6 @@ public interface TransportOwner {
   /** The peer's last connection has closed, or there is none and an attempt to connect failed. */
   default void handleDisconnect(String address) {}
 
-  /** Is repeated about twice a second while packets are sent to a peer that does not answer. */
-  default void handleBrokenLink(String address) {}
-
   /** Returns the memory that the send queues share, or null if only their own limits apply. */
   default @Nullable MemoryPool getQueuePool() {
     return null;

@@ -77,17 +77,11 @@ export function renderSinks({ sinks }) {
 }
 
 export function renderRejections(job) {
-  // Added views have their own sources, which read the same records again, so the counts overlap.
-  const groups = [job, ...job.added_views];
-  const counts = groups.map((group) => group.rejected_count).filter((count) => count > 0);
   getElement("rejected-count").textContent =
-    (job.rejected_count_is_current && counts.length <= 1 ? "" : "at least ") + formatInteger(Math.max(0, ...counts));
+    (job.rejected_count_is_current ? "" : "at least ") + formatInteger(job.rejected_count);
   const viewCounts = job.view_rejections.map((entry) => `${entry.view}: ${formatInteger(entry.rejected_count)}`);
-  setMessage(getElement("view-rejections"), counts.length === 0 ? "" : viewCounts.join(", "));
-  const uniqueRecords = new Map(
-    groups.flatMap((group) => group.rejected_records).map((record) => [JSON.stringify(record), record]),
-  );
-  const newestFirst = [...uniqueRecords.values()].sort((left, right) => right.offset - left.offset);
+  setMessage(getElement("view-rejections"), job.rejected_count === 0 ? "" : viewCounts.join(", "));
+  const newestFirst = [...job.rejected_records].sort((left, right) => right.offset - left.offset);
   renderIfChanged(getElement("rejected"), newestFirst, (records) =>
     records.length === 0
       ? createHint("Records that are not valid for the job's source appear here.")

@@ -83,7 +83,11 @@ class ForwarderTest {
         SocketAcceptor.bind(loop, new InetSocketAddress(NetUtil.LOCALHOST4, 0));
     String address = "127.0.0.1:" + acceptor.getBoundAddress().getPort();
     Router router = new Router();
-    NodeRoutes.addRoutes(router, "node", () -> condition == Condition.READY, new NodeMetrics(pool));
+    NodeRoutes.addRoutes(
+        router,
+        "node",
+        () -> Readiness.of(condition == Condition.READY, false),
+        new NodeMetrics(pool));
     router.addRoute(
         Routes.SUBMIT_JOB,
         request -> {

@@ -191,6 +191,7 @@ class OverviewCacheTest {
     return new JobSnapshot(
         new JobStatus(topology, JobStatus.State.RUNNING, tasks.size(), tasks.size()),
         tasks,
+        List.of(),
         List.of());
   }
 

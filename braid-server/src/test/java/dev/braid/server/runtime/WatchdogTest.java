@@ -5,9 +5,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WatchdogTest {
+  @Test
+  void loopThatWorksThroughALongBacklogIsNotReported() throws Exception {
+    CompletableFuture<Throwable> report = new CompletableFuture<>();
+    try (EventLoop loop = EventLoop.start("busy", SystemClock.INSTANCE);
+        Watchdog watchdog =
+            new Watchdog("watchdog", Duration.ofMillis(10), 200, report::complete)) {
+      for (int index = 0; index < 4000; index++) {
+        loop.execute(() -> LockSupport.parkNanos(1_000_000));
+      }
+      watchdog.watchLoop(loop);
+
+      loop.submitQuery(() -> true).get(2, TimeUnit.MINUTES);
+
+      assertThat(report).isNotDone();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0.25", "25, 0.5", "50, 1", "100, 1"})
+  void checkOfAStarvedThreadCountsLess(long cpuNanos, double expectedWeight) {
+    assertThat(Watchdog.computeCheckWeight(cpuNanos, 100)).isEqualTo(expectedWeight);
+  }
+
   @Test
   void hungLoopIsReportedWithItsStackTraceAndAClosedOneIsNot() throws Exception {
     CompletableFuture<Throwable> report = new CompletableFuture<>();

@@ -37,6 +37,32 @@ class LivenessTest {
   }
 
   @Test
+  void lateReplyDoublesTheTimeoutForAWhile() {
+    long lateNanos = PING_DELAY_NANOS + REPLY_TIMEOUT_NANOS;
+    liveness.maybeStartPing(PING_DELAY_NANOS);
+    liveness.recordReceipt(lateNanos);
+
+    liveness.maybeStartPing(2 * lateNanos);
+    assertThat(liveness.isSilent(2 * lateNanos + REPLY_TIMEOUT_NANOS)).isFalse();
+    assertThat(liveness.isSilent(2 * lateNanos + 2 * REPLY_TIMEOUT_NANOS)).isTrue();
+
+    long resetNanos = lateNanos + Liveness.LATE_REPLY_MEMORY_NANOS;
+    liveness.recordReceipt(2 * lateNanos + 1);
+    liveness.recordReceipt(resetNanos);
+    liveness.maybeStartPing(resetNanos + PING_DELAY_NANOS);
+    assertThat(liveness.isSilent(resetNanos + lateNanos)).isTrue();
+  }
+
+  @Test
+  void pauseOfTheOwnLoopIsNotThePeersSilence() {
+    RunningClock clock = new RunningClock();
+    liveness.recordReceipt(-PING_DELAY_NANOS);
+    assertThat(liveness.maybeStartPing(clock.advanceTo(0))).isTrue();
+
+    assertThat(liveness.isSilent(clock.advanceTo(10 * REPLY_TIMEOUT_NANOS))).isFalse();
+  }
+
+  @Test
   void receiverOfALongTransferRepliesBeforeTheSenderTimesOut() {
     assertThat(UNSOLICITED_REPLY_DELAY_NANOS).isLessThan(REPLY_TIMEOUT_NANOS);
     assertThat(liveness.recordPacketBytes(0)).isFalse();

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 final class TestPeer implements TransportOwner, AutoCloseable {
   final BlockingQueue<Frame> received = new LinkedBlockingQueue<>();
   final BlockingQueue<String> disconnects = new LinkedBlockingQueue<>();
-  final BlockingQueue<String> brokenLinks = new LinkedBlockingQueue<>();
+
   final Transport transport;
   final int port;
   final String address;
@@ -65,6 +65,15 @@ final class TestPeer implements TransportOwner, AutoCloseable {
     return event;
   }
 
+  /** Sends packets to {@code peer} until a failed attempt to connect has dropped one. */
+  void sendUntilDropped(TestPeer peer) throws InterruptedException {
+    long droppedCount = transport.getCounters().droppedPackets().sum();
+    while (transport.getCounters().droppedPackets().sum() == droppedCount) {
+      transport.sendPacket(peer.address, 1, new byte[1]);
+      Thread.sleep(20);
+    }
+  }
+
   @Override
   public Handshake createHandshake() {
     return new Handshake(scope, address);
@@ -78,11 +87,6 @@ final class TestPeer implements TransportOwner, AutoCloseable {
   @Override
   public void handleDisconnect(String peerAddress) {
     disconnects.add(peerAddress);
-  }
-
-  @Override
-  public void handleBrokenLink(String peerAddress) {
-    brokenLinks.add(peerAddress);
   }
 
   @Override

@@ -29,8 +29,7 @@ class TransportAuthenticationTest {
       throws Exception {
     try (TestPeer dialer = startPeer(first);
         TestPeer acceptor = startPeer(second)) {
-      assertThat(dialer.sendUntilEvent(acceptor, 1, dialer.brokenLinks))
-          .isEqualTo(acceptor.address);
+      dialer.sendUntilDropped(acceptor);
       assertThat(acceptor.received).isEmpty();
       assertThat(acceptor.transport.getCounters().openedConnections().sum()).isZero();
       assertThat(dialer.transport.getCounters().openedConnections().sum()).isZero();

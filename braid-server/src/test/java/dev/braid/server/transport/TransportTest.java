@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.PacketSender;
+import dev.braid.core.health.HealthProber;
 import dev.braid.server.security.NodeTls;
 import dev.braid.server.security.TestSecrets;
 import io.netty.util.NetUtil;
@@ -12,6 +13,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,6 +60,26 @@ class TransportTest {
   }
 
   @Test
+  void echoIsAnsweredAndCountsAsAReceiptButNotAsAPacket() throws InterruptedException {
+    List<List<Object>> traffic = new ArrayList<>();
+    HealthProber.TrafficListener listener =
+        (address, hasPackets, hasReceipt) -> traffic.add(List.of(address, hasPackets, hasReceipt));
+    CountDownLatch reply = new CountDownLatch(1);
+
+    sender.transport.sendEcho(receiver.address, reply::countDown);
+    reply.await();
+    sender.transport.collectTraffic(listener);
+    sender.transport.collectTraffic(listener);
+    receiver.sendUntilEvent(sender, 1, sender.received);
+    sender.transport.collectTraffic(listener);
+
+    assertThat(traffic)
+        .containsExactly(
+            List.of(receiver.address, false, true), List.of(receiver.address, true, true));
+    assertThat(receiver.received).isEmpty();
+  }
+
+  @Test
   void oneWayTrafficKeepsItsConnection() throws InterruptedException {
     long endNanos =
         System.nanoTime() + 2 * Liveness.PING_DELAY_NANOS + Liveness.REPLY_TIMEOUT_NANOS;
@@ -70,7 +92,7 @@ class TransportTest {
   }
 
   @Test
-  void slowFirstHandshakeLosesNoPacketAndIsNotReported() throws InterruptedException {
+  void slowFirstHandshakeLosesNoPacket() throws InterruptedException {
     receiver.pauseLoop();
     sender.transport.sendPacket(receiver.address, 7, new byte[1]);
     Thread.sleep(Connection.REPEATED_HANDSHAKE_TIMEOUT_MILLIS + 500);
@@ -78,7 +100,7 @@ class TransportTest {
     receiver.resumeLoop();
 
     assertThat(receiver.received.take().stream()).isEqualTo(7);
-    assertThat(sender.brokenLinks).isEmpty();
+    assertThat(sender.transport.getCounters().droppedPackets().sum()).isZero();
   }
 
   @Test
@@ -86,7 +108,7 @@ class TransportTest {
     sender.sendUntilEvent(receiver, 1, receiver.received);
     receiver.close();
     assertThat(sender.disconnects.take()).isEqualTo(receiver.address);
-    assertThat(sender.sendUntilEvent(receiver, 1, sender.brokenLinks)).isEqualTo(receiver.address);
+    sender.sendUntilDropped(receiver);
 
     try (TestPeer successor = new TestPeer("cluster", receiver.port, tls)) {
       assertThat(sender.sendUntilEvent(successor, 1, successor.received).payload()).hasSize(1);
@@ -100,17 +122,16 @@ class TransportTest {
     sender.disconnects.take();
 
     try (TestPeer other = new TestPeer("cluster", "localhost", receiver.port, tls)) {
-      assertThat(sender.sendUntilEvent(receiver, 1, sender.brokenLinks))
-          .isEqualTo(receiver.address);
+      sender.sendUntilDropped(receiver);
       assertThat(other.received).isEmpty();
     }
   }
 
   @Test
-  void silentPeerIsReportedButDoesNotWakeToADisconnect() throws InterruptedException {
+  void silentPeerIsDialedAgainButDoesNotWakeToADisconnect() throws InterruptedException {
     sender.sendUntilEvent(receiver, 1, receiver.received);
     receiver.pauseLoop();
-    assertThat(sender.sendUntilEvent(receiver, 1, sender.brokenLinks)).isEqualTo(receiver.address);
+    sender.sendUntilDropped(receiver);
 
     receiver.resumeLoop();
     while (sender.sendUntilEvent(receiver, 2, receiver.received).stream() != 2) {
@@ -138,7 +159,7 @@ class TransportTest {
   @Test
   void nodeOfAnotherClusterGetsNoPacket() throws Exception {
     try (TestPeer foreign = new TestPeer("other cluster", 0, tls)) {
-      assertThat(sender.sendUntilEvent(foreign, 1, sender.brokenLinks)).isEqualTo(foreign.address);
+      sender.sendUntilDropped(foreign);
       assertThat(foreign.received).isEmpty();
     }
   }

@@ -1,10 +1,14 @@
 package dev.braid.simulation.checker;
 
+import dev.braid.core.job.ResultLoss;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.WindowPlan;
+import dev.braid.core.record.WindowKey;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.DecodedRow;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.state.KeyTime;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,6 +32,11 @@ public final class ExactlyOnceChecker {
   /** The last rows before Kafka lost them. Those of expired windows cannot be written again. */
   private final Map<TopicKey, DecodedRow> forgottenResultRows = new HashMap<>();
 
+  private final Map<TopicKey, Integer> resultPartitions = new HashMap<>();
+
+  /** The keys whose {@link #forgottenResultRows} the operator knows to be lost. */
+  private final Set<TopicKey> keysWithKnownLoss = new HashSet<>();
+
   ExactlyOnceChecker(EventProducer producer, List<SinkPlan> sinks, LateSinks lateSinks) {
     this.lateSinks = lateSinks;
     this.producer = producer;
@@ -48,6 +57,7 @@ public final class ExactlyOnceChecker {
     }
     if (observation instanceof Observation.Result result) {
       lastResultRows.put(result.getTopicKey(), row);
+      resultPartitions.put(result.getTopicKey(), result.partition());
     } else if (observation instanceof Observation.Read read && read.isAvailable()) {
       lastReadRows.put(observation.key(), row);
       if (read.isExpired()) {
@@ -71,6 +81,26 @@ public final class ExactlyOnceChecker {
   /** Makes {@link #findOmission} ignore the reads so far. */
   public void forgetReads() {
     lastReadRows.clear();
+  }
+
+  /** Declares that the operator has accepted {@code loss}, of a view with {@code window}. */
+  public void permitResultLoss(ResultLoss loss, WindowPlan window) {
+    KeyTime windowEnd = WindowKey.createEndParser(window);
+    resultPartitions.forEach(
+        (topicKey, partition) -> {
+          if (topicKey.sink() == loss.sink()) {
+            byte[] key = topicKey.key().encodeKey();
+            long endMillis = windowEnd.getTime(key, 0, key.length);
+            if (loss.coversLoss(new ResultLoss(loss.sink(), partition, endMillis, endMillis))) {
+              keysWithKnownLoss.add(topicKey);
+            }
+          }
+        });
+  }
+
+  /** Declares that the result topics were deleted, which stops their sinks until a repair. */
+  public void permitLossOfAllResults() {
+    keysWithKnownLoss.addAll(resultPartitions.keySet());
   }
 
   /** Declares that the result topics are empty again. */
@@ -101,8 +131,12 @@ public final class ExactlyOnceChecker {
           continue;
         }
         missing = findMissingEvents(lastRow, acknowledged);
-        if (expiredKeys.contains(key)) {
-          missing = findMissingEvents(forgottenResultRows.get(new TopicKey(sink, key)), missing);
+        DecodedRow forgottenRow = forgottenResultRows.get(new TopicKey(sink, key));
+        if (expiredKeys.contains(key) && keysWithKnownLoss.contains(new TopicKey(sink, key))) {
+          missing = findMissingEvents(forgottenRow, missing);
+        } else if (forgottenRow != null && missing.isEmpty()) {
+          // A late event need not be counted, but it must stay once a row has included it.
+          missing = findMissingEvents(lastRow, selectRetainedEvents(key, forgottenRow));
         }
         if (sinks.get(sink).view() == key.getView() && !missing.isEmpty()) {
           return "results" + sink + " of " + key + " lack " + key.describeEvents(missing);
@@ -116,6 +150,12 @@ public final class ExactlyOnceChecker {
       }
     }
     return null;
+  }
+
+  private static BitSet selectRetainedEvents(KeyHistory key, DecodedRow row) {
+    BitSet events = (BitSet) row.events().clone();
+    events.andNot(key.getLostEvents());
+    return events;
   }
 
   private static BitSet findMissingEvents(@Nullable DecodedRow row, BitSet expected) {

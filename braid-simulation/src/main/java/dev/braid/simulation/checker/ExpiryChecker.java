@@ -40,8 +40,8 @@ public final class ExpiryChecker {
   private final Map<TaskValue, Long> reportedValues = new HashMap<>();
   private final BitSet viewsWithLostCount = new BitSet();
   private final BitSet viewsWithLostHorizon = new BitSet();
-  private final Set<TaskId> tasksWithLostState = new HashSet<>();
-  private final Set<TaskId> erasedTasks = new HashSet<>();
+  private final Set<TaskId> tasksRestartedWithoutState = new HashSet<>();
+  private final Set<TaskId> ownersRebuildingWithLoss = new HashSet<>();
 
   ExpiryChecker(
       SimulationContext context,
@@ -59,29 +59,24 @@ public final class ExpiryChecker {
     viewsWithLostCount.set(view);
   }
 
-  /** Declares that an owner of {@code view} may have lost every copy of its horizon. */
-  public void permitLostHorizon(int view) {
-    viewsWithLostHorizon.set(view);
+  /**
+   * Declares that the operator has accepted a loss in the rebuild of {@code owner}. Returns whether
+   * it may have lost every copy of its horizon already.
+   */
+  public boolean recordAcceptedLoss(JobTopology job, TaskId owner) {
+    ownersRebuildingWithLoss.add(owner);
+    return maybePermitLostHorizon(job, owner);
   }
 
-  /**
-   * Declares that {@code task} has lost its state. If it has no objects left, it looks new unless a
-   * source remembers its acknowledgement. So the loss of an owner's last backup can go unnoticed.
-   */
-  public void recordLostState(JobTopology job, TaskId task, boolean hasObjects) {
-    tasksWithLostState.add(task);
-    if (!hasObjects) {
-      erasedTasks.add(task);
-    }
-    for (TaskId owner : tasksWithLostState) {
-      List<TaskId> candidates =
-          owner.kind() == TaskKind.AGGREGATE ? new KeyRouter(job).listCandidates(owner) : List.of();
-      if (tasksWithLostState.containsAll(candidates)
-          && candidates.stream().anyMatch(erasedTasks::contains)) {
-        permitLostHorizon(owner.stage());
-        permitLostCount(owner.stage());
-      }
-    }
+  /** Ends a rebuild of {@code task}, whose accepted loss then excuses no later one. */
+  public void recordPublishing(TaskId task) {
+    ownersRebuildingWithLoss.remove(task);
+  }
+
+  /** Declares that an epoch of {@code task} after the first has started without a checkpoint. */
+  public void recordRestartWithoutState(JobTopology job, TaskId task) {
+    tasksRestartedWithoutState.add(task);
+    ownersRebuildingWithLoss.forEach(owner -> maybePermitLostHorizon(job, owner));
   }
 
   public boolean hasLateSink() {
@@ -169,6 +164,20 @@ public final class ExpiryChecker {
       }
     }
     return null;
+  }
+
+  private boolean maybePermitLostHorizon(JobTopology job, TaskId owner) {
+    boolean mayLackBackups =
+        new KeyRouter(job)
+            .listCandidates(owner).stream()
+                .allMatch(
+                    partial ->
+                        job.repairs().countRebuilds(partial) > 0
+                            || tasksRestartedWithoutState.contains(partial));
+    if (mayLackBackups) {
+      viewsWithLostHorizon.set(owner.stage());
+    }
+    return mayLackBackups;
   }
 
   private void checkExpiredRead(Observation.Read read) {

@@ -2,7 +2,11 @@ package dev.braid.simulation.checker;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.routing.KeyRouter;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -53,10 +57,17 @@ public final class FaultScope {
         == epoch;
   }
 
-  /** Ends the exemption of an owner once its next epoch publishes. */
-  void recordReport(TaskReport report, long nowNanos) {
+  /**
+   * Ends the exemption of an owner once its next epoch publishes all keys. Split keys wait for a
+   * partial task that a fault has hit.
+   */
+  void recordReport(JobTopology topology, TaskReport report, long nowNanos) {
     SinkHandover handover = sinkHandovers.get(report.task());
-    if (handover != null && report.epoch() > handover.epoch() && report.state().isPublishing()) {
+    if (handover == null || report.epoch() <= handover.epoch() || !report.state().isPublishing()) {
+      return;
+    }
+    if (report.state() == TaskState.RUNNING
+        || Collections.disjoint(tasks, new KeyRouter(topology).listCandidates(report.task()))) {
       sinkHandovers.put(
           report.task(),
           new SinkHandover(handover.epoch(), Math.min(handover.endNanos(), nowNanos)));

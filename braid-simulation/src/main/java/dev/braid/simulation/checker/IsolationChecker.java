@@ -19,8 +19,6 @@ import java.util.Map;
  * P3: an event whose path has no task in the {@link FaultScope} is published within 2 s of normal.
  */
 public final class IsolationChecker {
-  /** The promised 2 s, plus the 250 ms that a result topic may take without any fault. */
-  private static final long MAX_DELAY_NANOS = 2250 * MILLISECOND;
 
   private final SimulationContext context;
   private final FaultScope scope;
@@ -66,7 +64,7 @@ public final class IsolationChecker {
       }
       return;
     }
-    long dueNanos = read.requestNanos() - MAX_DELAY_NANOS;
+    long dueNanos = read.requestNanos() - DelayBounds.MAX_DELAY_NANOS;
     BitSet missing = read.row().findMissingEvents(selectOffPathEvents(read.key(), dueNanos));
     if (!missing.isEmpty()) {
       throw new Violation(
@@ -93,7 +91,7 @@ public final class IsolationChecker {
       InputEvent event = key.getEvents().get(index);
       long delayNanos = context.getNanos() - event.getReadableNanos();
       maxResultDelayNanos = Math.max(maxResultDelayNanos, delayNanos);
-      if (delayNanos > MAX_DELAY_NANOS) {
+      if (delayNanos > DelayBounds.MAX_DELAY_NANOS) {
         throw new Violation(
             IsolationChecker.class,
             result + " adds off-path " + event + " after " + delayNanos / MILLISECOND + " ms");

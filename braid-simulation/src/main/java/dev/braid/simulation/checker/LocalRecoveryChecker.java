@@ -66,14 +66,17 @@ public final class LocalRecoveryChecker {
         && scope.startSinkHandover(report.task(), report.epoch())) {
       handedOverEpochs.put(report.task(), report.epoch());
     }
-    scope.recordReport(report, nowNanos);
+    scope.recordReport(topology, report, nowNanos);
   }
 
-  /** A preloader's store has epoch 0. That is never active, so any write is a violation. */
+  /**
+   * A preloader's store has epoch 0 or the next one. Neither is active, so any write is a
+   * violation.
+   */
   public void recordPreload(JobTopology topology, WorkerLoop loop, PreloadAssignment preload) {
     assignedStores
         .computeIfAbsent(loop, ignored -> new HashSet<>())
-        .add(topology.getStoragePrefix(preload.task()) + 0);
+        .add(topology.getStoragePrefix(preload.task()) + preload.earlyEpoch());
   }
 
   /** Checks that {@code store} is that of an epoch that {@code loop} was assigned. */

@@ -76,6 +76,10 @@ public final class NeverWrongChecker {
     prefixGaps.remove(key);
   }
 
+  boolean isSplit(KeyHistory key) {
+    return splitKeys.contains(key);
+  }
+
   public int countSplitKeys() {
     return splitKeys.size();
   }

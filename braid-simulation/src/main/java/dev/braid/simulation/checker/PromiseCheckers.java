@@ -21,7 +21,10 @@ public final class PromiseCheckers {
   private final TaskFailureChecker taskFailure = new TaskFailureChecker();
   private final FinalCheckpointChecker finalCheckpoint = new FinalCheckpointChecker();
   private final FencingChecker fencing = new FencingChecker();
+  private final DelayBounds delayBounds;
+  private final RevocationChecker revocation;
   private @Nullable IsolationChecker isolation;
+  private @Nullable FreshnessChecker freshness;
 
   public PromiseCheckers(
       SimulationContext context,
@@ -29,6 +32,8 @@ public final class PromiseCheckers {
       List<SinkPlan> sinks,
       LongSupplier maxWallErrorMillis) {
     this.context = context;
+    delayBounds = new DelayBounds(context.scheduler());
+    revocation = new RevocationChecker(context.scheduler());
     exactlyOnce = new ExactlyOnceChecker(producer, sinks, lateSinks);
     expiry = new ExpiryChecker(context, producer, sinks, lateSinks);
     forwardOnly = new ForwardOnlyChecker(context.scheduler());
@@ -41,6 +46,19 @@ public final class PromiseCheckers {
     return isolation;
   }
 
+  /** Checks the delay of every event from now on. {@link DelayBounds} must know of all faults. */
+  public void startCheckingFreshness(JobTopology topology) {
+    freshness = new FreshnessChecker(context, delayBounds, topology);
+  }
+
+  /** Runs the checks of keys that were never split. Call it once every key has been read. */
+  public void checkUnsplitKeys() {
+    neverWrong.checkPrefixes();
+    if (freshness != null) {
+      freshness.checkUnsplitKeys(neverWrong::isSplit);
+    }
+  }
+
   public void checkObservation(Observation observation) {
     context.trace().recordDetail("client", observation.row().version(), observation::toString);
     lateSinks.recordObservation(observation);
@@ -48,6 +66,9 @@ public final class PromiseCheckers {
     exactlyOnce.checkObservation(observation);
     if (observation instanceof Observation.Read read && read.isExpired()) {
       neverWrong.recordExpiry(read.key());
+      if (freshness != null) {
+        freshness.recordExpiry(read.key());
+      }
       return;
     }
     if (!observation.key().getLostEvents().isEmpty()) {
@@ -58,6 +79,9 @@ public final class PromiseCheckers {
     finalCheckpoint.recordObservation(observation);
     if (isolation != null) {
       isolation.checkObservation(observation);
+    }
+    if (freshness != null) {
+      freshness.checkObservation(observation);
     }
   }
 
@@ -72,6 +96,14 @@ public final class PromiseCheckers {
   /** Declares that the update with the late sinks has been answered with success. */
   public void recordUpdateSuccess() {
     lateSinks.recordUpdateSuccess(context.getNanos());
+  }
+
+  public DelayBounds getDelayBounds() {
+    return delayBounds;
+  }
+
+  public RevocationChecker getRevocation() {
+    return revocation;
   }
 
   public FaultScope getScope() {

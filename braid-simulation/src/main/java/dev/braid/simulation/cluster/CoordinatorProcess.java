@@ -2,6 +2,7 @@ package dev.braid.simulation.cluster;
 
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
@@ -40,6 +41,10 @@ public final class CoordinatorProcess {
 
   public boolean isReady() {
     return getProcess().isAlive() && coordinator.isReady();
+  }
+
+  public ClusterState getClusterState() {
+    return coordinator.getClusterState();
   }
 
   /** Returns the state in which this coordinator shows the job to operators, or null. */

@@ -30,6 +30,11 @@ record ReleasedPlacement(JobPlacement job, JobTopology topology) implements JobP
   }
 
   @Override
+  public boolean hasCheckpoints(TaskId task) {
+    return job.hasCheckpoints(task);
+  }
+
+  @Override
   public int countWorkers() {
     return job.countWorkers();
   }

@@ -187,9 +187,14 @@ public final class SimulatedCluster {
         limits.control());
   }
 
+  WorkerProcess getWorker(String machine) {
+    return requireNonNull(workers.get(machine), machine);
+  }
+
   void sendPacket(SimulatedThread sender, Endpoint destination, byte[] packet) {
-    WorkerProcess worker = requireNonNull(workers.get(destination.address()));
-    WorkerLoop loop = worker.getLoops().get(destination.loop());
+    String origin = sender.getProcess().getMachine();
+    getWorker(origin).getProber().recordTraffic(destination.address(), true, false);
+    WorkerLoop loop = getWorker(destination.address()).getLoops().get(destination.loop());
     infrastructure
         .network()
         .sendMessage(
@@ -198,11 +203,14 @@ public final class SimulatedCluster {
             SimulatedNetwork.Traffic.DATA,
             packet,
             MessageDescriptions::describePacket,
-            () ->
-                requireNonNull(workers.get(destination.address()))
-                    .getLoops()
-                    .get(destination.loop())
-                    .callHost(host -> host.handlePacket(packet)));
+            () -> {
+              WorkerProcess receiver = getWorker(destination.address());
+              receiver.getProber().recordTraffic(origin, true, true);
+              receiver
+                  .getLoops()
+                  .get(destination.loop())
+                  .callHost(host -> host.handlePacket(packet));
+            });
   }
 
   private void sendControlMessage(SimulatedThread sender, String address, byte[] message) {

@@ -2,11 +2,8 @@ package dev.braid.simulation.cluster;
 
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.MemoryBudget;
-import dev.braid.base.runtime.Callback;
-import dev.braid.core.control.ExternalService;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.source.ChunkBudget;
-import dev.braid.core.worker.ServiceProber;
 import dev.braid.core.worker.WorkerAgent;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
@@ -16,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One start of a worker: the production {@link WorkerAgent} on its thread, and the event loops. */
 public final class WorkerProcess {
@@ -26,6 +24,7 @@ public final class WorkerProcess {
   private final ChunkBudget chunkBudget = new ChunkBudget(3, 4);
   private final StoreResources storeResources;
   private final List<WorkerLoop> loops = new ArrayList<>();
+  private final SimulatedProber prober;
   private final WorkerAgent agent;
 
   WorkerProcess(
@@ -36,6 +35,7 @@ public final class WorkerProcess {
     memory = cluster.getLimits().createMemoryBudget();
     storeResources =
         new StoreResources(cluster.getLimits().store(), memory.getPool(MemoryArea.STATE), disk);
+    prober = new SimulatedProber(cluster, this);
     agent =
         new WorkerAgent(
             cluster.createControlEnvironment(heartbeatThread),
@@ -43,7 +43,7 @@ public final class WorkerProcess {
             cluster.getShape().loopCount(),
             cluster.listCoordinatorMachines(),
             storeResources,
-            (service, onAnswer) -> probeService(cluster.getInfrastructure(), service, onAnswer),
+            prober,
             (loop, assignment) -> loops.get(loop).postAssignment(assignment));
     for (int index = 0; index < cluster.getShape().loopCount(); index++) {
       loops.add(new WorkerLoop(cluster, this, index));
@@ -87,26 +87,17 @@ public final class WorkerProcess {
     return process.isAlive() && agent.isReady();
   }
 
+  /** Returns the message that this process has given its exit watcher, or null. */
+  public byte @Nullable [] getExitReport() {
+    return agent.encodeExitReport();
+  }
+
   /** Runs {@code action} on the heartbeat thread, unless the process crashes first. */
   public void callAgent(Consumer<WorkerAgent> action) {
     heartbeatThread.post(() -> action.accept(agent));
   }
 
-  private void probeService(
-      Infrastructure infrastructure, ExternalService service, Runnable onAnswer) {
-    if (service.kind() == ExternalService.Kind.KAFKA) {
-      infrastructure
-          .kafka()
-          .getService()
-          .sendRequest(
-              heartbeatThread,
-              "probe",
-              "",
-              () -> true,
-              Callback.of(answer -> onAnswer.run(), failure -> {}));
-    } else {
-      ServiceProber.probeStore(
-          infrastructure.bucket().openClient(heartbeatThread, request -> {}), onAnswer);
-    }
+  SimulatedProber getProber() {
+    return prober;
   }
 }

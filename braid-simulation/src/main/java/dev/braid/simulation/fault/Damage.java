@@ -1,6 +1,5 @@
 package dev.braid.simulation.fault;
 
-import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.Simulation;
@@ -68,6 +67,7 @@ public enum Damage {
         simulation.getTopology().listTasks().stream()
             .filter(task -> task.kind() == TaskKind.SINK)
             .forEach(simulation.getCheckers().getScope()::addTask);
+        simulation.getCheckers().getExactlyOnce().permitLossOfAllResults();
         simulation.getCheckers().getExactlyOnce().forgetResults();
         simulation.getCheckers().getForwardOnly().forgetResults();
       }
@@ -98,9 +98,6 @@ public enum Damage {
       }
     }
     simulation.getFaults().restartTask(task, 0);
-    JobTopology job = simulation.getTopology();
-    boolean hasObjects = !bucket.listObjects(job.getStoragePrefix(task)).isEmpty();
-    simulation.getCheckers().getExpiry().recordLostState(job, task, hasObjects);
   }
 
   private static void loseAnyState(Simulation simulation, SeededRandom random) {

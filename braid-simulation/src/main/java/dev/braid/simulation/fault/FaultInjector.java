@@ -231,8 +231,9 @@ public final class FaultInjector {
   public void healCluster() {
     context.trace().recordEvent("simulation", "all faults end");
     infrastructure.network().getFaults().clearFaults();
-    infrastructure.bucket().getService().getFaults().clearFaults();
-    infrastructure.kafka().getService().getFaults().clearFaults();
+    infrastructure.network().getPaths().getFaults().clearFaults();
+    infrastructure.bucket().getService().clearFaults();
+    infrastructure.kafka().getService().clearFaults();
     cluster.listProcesses().forEach(SimulatedProcess::resume);
     cluster.startMissingNodes();
   }
@@ -252,7 +253,7 @@ public final class FaultInjector {
             durationNanos);
   }
 
-  private void addToScope(String machine) {
+  void addToScope(String machine) {
     checkers.getScope().addMachine(machine);
     for (TaskId task : topology.get().listTasks()) {
       TaskRegistry.Instance instance = tasks.findInstance(task);

@@ -38,6 +38,8 @@ public final class FaultSchedule {
           FaultKind.BLOCK_HEARTBEATS,
           FaultKind.BLOCK_GRANTS,
           FaultKind.DEGRADE_WORKER_LINKS,
+          FaultKind.DEGRADE_INTERFACE,
+          FaultKind.STARVE_WORKER,
           FaultKind.CLOSE_CONNECTIONS,
           FaultKind.INTERRUPT_COORDINATOR,
           FaultKind.REPLACE_COORDINATOR,

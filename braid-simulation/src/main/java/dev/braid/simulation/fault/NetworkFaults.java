@@ -1,11 +1,9 @@
 package dev.braid.simulation.fault;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
-import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
 import dev.braid.simulation.Simulation;
 import dev.braid.simulation.cluster.SimulatedCluster;
-import dev.braid.simulation.cluster.WorkerProcess;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.runtime.SimulatedNetwork;
@@ -15,13 +13,11 @@ import java.util.function.Predicate;
 
 /** Faults of the network, with random details. */
 final class NetworkFaults {
-  private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final FaultInjector faults;
   private final SeededRandom random;
 
   NetworkFaults(Simulation simulation, SeededRandom random) {
-    this.simulation = simulation;
     this.cluster = simulation.getCluster();
     this.faults = simulation.getFaults();
     this.random = random;
@@ -99,15 +95,16 @@ final class NetworkFaults {
         random.chooseInt(5, 200, 8000) * MILLISECOND);
   }
 
-  void reportBrokenLink(WorkerProcess worker, long durationNanos) {
+  /** Drops the packets between two workers, which both still reach the coordinators. */
+  void breakWorkerLink(String machine, long durationNanos) {
     String peer = random.chooseElement(cluster.listWorkerMachines());
-    faults.recordFault(
-        worker.getMachine() + " reports that it cannot reach " + peer, durationNanos);
-    for (long delayNanos = 0; delayNanos < durationNanos; delayNanos += SECOND / 2) {
-      simulation
-          .getContext()
-          .scheduler()
-          .schedule(delayNanos, () -> worker.callAgent(agent -> agent.handleBrokenLink(peer)));
-    }
+    faults.disturbNetwork(
+        "drop the packets between " + machine + " and " + peer,
+        SimulatedNetwork.LinkFault.ofPartition(
+            message ->
+                message.traffic() == SimulatedNetwork.Traffic.DATA
+                    && message.crossesBoundaryOf(machine)
+                    && message.crossesBoundaryOf(peer)),
+        durationNanos);
   }
 }

@@ -9,6 +9,7 @@ import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.cluster.WorkerProcess;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.InterruptionPoint;
+import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.workload.RandomWorkload;
 import java.util.List;
@@ -24,6 +25,7 @@ final class RandomFaults {
   private final SeededRandom random;
   private final NetworkFaults network;
   private final ServiceFaults services;
+  private final RandomPartialFaults partial;
   private final JobResumption resumption;
 
   /**
@@ -40,6 +42,7 @@ final class RandomFaults {
     this.random = random;
     this.network = new NetworkFaults(simulation, random);
     this.services = new ServiceFaults(simulation, random);
+    this.partial = new RandomPartialFaults(simulation, random);
     this.resumption = new JobResumption(simulation, random);
     this.replaceableCoordinator = drawCoordinator();
   }
@@ -54,6 +57,7 @@ final class RandomFaults {
       case RESTART_TASK -> faults.restartTask(task, 0);
       case HOLD_TASK -> faults.restartTask(task, durationNanos);
       case RESTART_WITH_SOURCES -> restartWithSources(task);
+      case RESTART_DURING_SOURCE_OUTAGE -> restartDuringSourceOutage(task, durationNanos);
       case CANCEL_AND_RESUME_JOB -> resumption.cancelJob();
       case CRASH_WORKER -> crashWorker(worker, durationNanos);
       case CRASH_RACK -> crashRack(cluster.getRack(machine), durationNanos);
@@ -78,8 +82,15 @@ final class RandomFaults {
       case SPLIT_CLUSTER -> network.splitCluster(durationNanos);
       case DEGRADE_WORKER_LINKS -> network.degradeLinksOf(machine, durationNanos);
       case DEGRADE_ALL_LINKS -> network.degradeAllLinks(durationNanos);
+      case CUT_GROUP_FROM_WORKERS ->
+          partial.cutFromWorkers(partial.drawGroup(machine), durationNanos);
+      case CUT_GROUP_FROM_KAFKA ->
+          partial.cutFromKafka(partial.drawGroup(machine), 2 * durationNanos);
+      case DEGRADE_INTERFACE -> partial.degradeInterface(machine, 3 * durationNanos);
+      case STARVE_WORKER -> partial.starveWorker(machine, 3 * durationNanos);
+      case STARVE_CLUSTER -> partial.starveCluster(durationNanos);
       case CLOSE_CONNECTIONS -> faults.closeConnections(machine);
-      case REPORT_BROKEN_LINK -> network.reportBrokenLink(worker, durationNanos);
+      case BREAK_WORKER_LINK -> network.breakWorkerLink(machine, durationNanos);
       case CRASH_COORDINATOR -> crashNode(drawCoordinator(), durationNanos);
       case PAUSE_COORDINATOR -> faults.pauseNode(drawCoordinator(), durationNanos);
       case INTERRUPT_COORDINATOR -> interruptCoordinator(durationNanos);
@@ -107,6 +118,27 @@ final class RandomFaults {
 
   void stopResumingJob() {
     resumption.stopSubmitting();
+  }
+
+  /** Holds a source or delays its restore, and restarts {@code target} meanwhile. */
+  private void restartDuringSourceOutage(TaskId target, long durationNanos) {
+    TaskId source = TaskId.ofSource(random.nextInt(simulation.getTopology().countSources()));
+    if (simulation.getTasks().findInstance(source) == null) {
+      return;
+    }
+    if (random.nextBoolean()) {
+      faults.restartTask(source, durationNanos);
+    } else {
+      String prefix = simulation.getTopology().getStoragePrefix(source);
+      faults.disturbStore(
+          "refuse requests under " + prefix,
+          RemoteService.ServiceFault.ofOutage(request -> request.target().startsWith(prefix)),
+          durationNanos);
+      faults.restartTask(source, 0);
+    }
+    if (!target.equals(source)) {
+      faults.restartTask(target, random.nextLong(durationNanos));
+    }
   }
 
   private void restartWithSources(TaskId target) {
@@ -161,6 +193,11 @@ final class RandomFaults {
 
   private void crashNode(String machine, long downtimeNanos) {
     faults.crashNode(machine, random.drawChance(0.3));
+    if (random.nextBoolean()) {
+      // A late report arrives after the worker has restarted.
+      long delayNanos = random.drawChance(0.7) ? 0 : random.nextLong(2 * downtimeNanos + 1);
+      ExitReports.sendReport(simulation, machine, delayNanos);
+    }
     simulation.getContext().scheduler().schedule(downtimeNanos, () -> cluster.startNode(machine));
   }
 

@@ -10,6 +10,7 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
+import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.repair.RepairPlan;
@@ -74,13 +75,17 @@ public record RepairOperator(Simulation simulation, SeededRandom random, boolean
   }
 
   private void acceptGap(JobTopology job, AcceptedGap gap) {
+    ResultLoss resultLoss = gap.resultLoss();
+    if (resultLoss != null) {
+      acceptResultLoss(job, resultLoss);
+      return;
+    }
     KeyRouter router = new KeyRouter(job);
+    ExpiryChecker expiry = simulation.getCheckers().getExpiry();
     boolean mayLackExpiryBackup =
         gap.cause() == Diagnosis.Kind.EXPIRY_LOST
             && gap.tasks().get(0).kind() == TaskKind.AGGREGATE
-            && router.listCandidates(gap.tasks().get(0)).stream()
-                .allMatch(partial -> job.repairs().countRebuilds(partial) > 0);
-    ExpiryChecker expiry = simulation.getCheckers().getExpiry();
+            && expiry.recordAcceptedLoss(job, gap.tasks().get(0));
     boolean mayInterruptFill = gap.cause() == Diagnosis.Kind.EXPIRY_LOST && expiry.hasLateSink();
     if (!acceptsLoss && !mayInterruptFill && !mayLackExpiryBackup) {
       throw new Violation(
@@ -99,9 +104,7 @@ public record RepairOperator(Simulation simulation, SeededRandom random, boolean
         if (mayInterruptFill) {
           expiry.permitLateSinkOmission(key);
         }
-        if (mayLackExpiryBackup) {
-          expiry.permitLostHorizon(key.getView());
-        }
+
         key.markLostEvents(
             event -> {
               long offset = gaps.findJobOffset(event.getOffset());
@@ -111,6 +114,16 @@ public record RepairOperator(Simulation simulation, SeededRandom random, boolean
             });
       }
     }
+  }
+
+  private void acceptResultLoss(JobTopology job, ResultLoss loss) {
+    recordEvent("accepts " + loss);
+    simulation.getContext().coverage().countPath("loss of expired rows accepted");
+    int view = job.plan().sinks().get(loss.sink()).view();
+    simulation
+        .getCheckers()
+        .getExactlyOnce()
+        .permitResultLoss(loss, job.plan().views().get(view).findExpiringWindow().orElseThrow());
   }
 
   private void recordEvent(String description) {

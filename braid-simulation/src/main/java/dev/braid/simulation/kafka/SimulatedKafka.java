@@ -22,6 +22,7 @@ import dev.braid.simulation.runtime.SimulationContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,7 +53,10 @@ public final class SimulatedKafka {
   private final ResultListener resultListener;
   private final List<InputLog> inputLogs = new ArrayList<>();
   private final Map<String, ResultLogs> resultLogsByTask = new TreeMap<>();
-  private final Map<ConnectionId, SimulatedInputPartition> connections = new HashMap<>();
+
+  /** The open connections, oldest first. A started source task's precedes its replay task's. */
+  private final Map<SimulatedInputPartition, ConnectionId> connections = new LinkedHashMap<>();
+
   private final Map<Object, SimulatedProcess> openClients = new HashMap<>();
 
   /** The ids of recreated topics. A client of any other id fails. */
@@ -98,8 +102,12 @@ public final class SimulatedKafka {
    * margin.
    */
   public void applyRetention(SimulatedThread thread, int partition, long marginOffsets) {
+    ConnectionId id = new ConnectionId(thread, partition);
     SimulatedInputPartition connection =
-        requireNonNull(connections.get(new ConnectionId(thread, partition)));
+        connections.keySet().stream()
+            .filter(each -> id.equals(connections.get(each)))
+            .findFirst()
+            .orElseThrow();
     long offset = connection.getReportedStartOffset() + marginOffsets;
     long deletedCount = inputLogs.get(partition).deleteRecordsBefore(offset);
     if (deletedCount > 0) {
@@ -165,7 +173,7 @@ public final class SimulatedKafka {
                 taskName,
                 job.input().topicId(),
                 inputLogs.get(partition));
-        connections.put(new ConnectionId(thread, partition), connection);
+        connections.put(connection, new ConnectionId(thread, partition));
         return connection;
       }
 
@@ -189,6 +197,7 @@ public final class SimulatedKafka {
 
   void recordClosed(Object client) {
     openClients.remove(client);
+    connections.remove(client);
   }
 
   int drawFetchOffsetCount() {

@@ -63,6 +63,8 @@ public final class RemoteService {
   private final long maxLatencyNanos;
   private final Interceptor<Request> interceptor = new Interceptor<>();
   private final ActiveFaults<ServiceFault> faults;
+  private final PacketPaths<Request> requestPaths;
+  private final PacketPaths<Request> replyPaths;
   private final Set<Runnable> lateOperations = new LinkedHashSet<>();
 
   public RemoteService(
@@ -75,6 +77,8 @@ public final class RemoteService {
     this.interruptionPoint = interruptionPoint;
     this.maxLatencyNanos = maxLatencyNanos;
     this.faults = new ActiveFaults<>(context.scheduler());
+    this.requestPaths = new PacketPaths<>(context);
+    this.replyPaths = new PacketPaths<>(context);
   }
 
   /** A held request times out as usual, and takes effect when it is released. */
@@ -84,6 +88,20 @@ public final class RemoteService {
 
   public ActiveFaults<ServiceFault> getFaults() {
     return faults;
+  }
+
+  public PacketPaths<Request> getRequestPaths() {
+    return requestPaths;
+  }
+
+  public PacketPaths<Request> getReplyPaths() {
+    return replyPaths;
+  }
+
+  public void clearFaults() {
+    faults.clearFaults();
+    requestPaths.getFaults().clearFaults();
+    replyPaths.getFaults().clearFaults();
   }
 
   /** Lets every failed request that is yet to take effect do so now. */
@@ -104,7 +122,8 @@ public final class RemoteService {
     Request request = new Request(sender, operation, target);
     Call<T> call = new Call<>(sender, request, action, callback);
     call.failAfter(TIMEOUT_NANOS);
-    interceptor.passItem(request, () -> transmitCall(call));
+    interceptor.passItem(
+        request, () -> requestPaths.transmitItem(request, () -> transmitCall(call)));
   }
 
   private void transmitCall(Call<?> call) {
@@ -187,9 +206,9 @@ public final class RemoteService {
               () -> request.operation() + " " + request.target() + " from " + sender.getName());
       try {
         T result = action.call();
-        completeAfter(replyDelayNanos, () -> callback.handleSuccess(result));
+        sendReply(replyDelayNanos, () -> callback.handleSuccess(result));
       } catch (Exception failure) {
-        completeAfter(replyDelayNanos, () -> callback.handleFailure(failure));
+        sendReply(replyDelayNanos, () -> callback.handleFailure(failure));
       }
     }
 
@@ -197,6 +216,10 @@ public final class RemoteService {
       completeAfter(
           delayNanos,
           () -> callback.handleFailure(new IOException("injected failure: " + request)));
+    }
+
+    private void sendReply(long delayNanos, Runnable completion) {
+      replyPaths.transmitItem(request, () -> completeAfter(delayNanos, completion));
     }
 
     private void completeAfter(long delayNanos, Runnable completion) {

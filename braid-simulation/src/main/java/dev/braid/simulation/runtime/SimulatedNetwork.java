@@ -54,12 +54,16 @@ public final class SimulatedNetwork {
   private final SimulationContext context;
   private final Interceptor<Message> interceptor = new Interceptor<>();
   private final ActiveFaults<LinkFault> faults;
+  private final PacketPaths<Message> paths;
+  private final TcpConnections connections;
   private final Map<Link, long[]> lastArrivalNanos = new HashMap<>();
   private Consumer<Message> sendListener = message -> {};
 
   public SimulatedNetwork(SimulationContext context) {
     this.context = context;
     this.faults = new ActiveFaults<>(context.scheduler());
+    this.paths = new PacketPaths<>(context);
+    this.connections = new TcpConnections(context, paths);
   }
 
   public Interceptor<Message> getInterceptor() {
@@ -68,6 +72,11 @@ public final class SimulatedNetwork {
 
   public ActiveFaults<LinkFault> getFaults() {
     return faults;
+  }
+
+  /** Returns the layer for faults that TCP hides, unlike those of {@link #getFaults}. */
+  public PacketPaths<Message> getPaths() {
+    return paths;
   }
 
   /** Passes every message that is sent from now on to {@code listener}. */
@@ -94,7 +103,9 @@ public final class SimulatedNetwork {
             sender.getName(),
             Arrays.hashCode(content),
             () -> "sends to " + receiver.getName() + ": " + describer.apply(content));
-    interceptor.passItem(message, () -> transmitMessage(message, deliver));
+    interceptor.passItem(
+        message,
+        () -> transmitMessage(message, () -> connections.transmitMessage(message, deliver)));
   }
 
   private void transmitMessage(Message message, Runnable deliver) {

@@ -9,6 +9,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop: it runs a batch of posted actions, then its state machine's step, and sleeps until
@@ -23,6 +24,11 @@ public final class SimulatedThread {
 
   private static final long STEP_NANOS = 20 * MICROSECOND;
 
+  /** On a {@link SharedProcessor}, a step follows at most this many actions. */
+  private static final int MAX_COMPUTED_ACTIONS = 16;
+
+  private static final int NOT_COMPUTED = Integer.MAX_VALUE;
+
   private final SimulationContext context;
   private final SimulatedProcess process;
   private final String name;
@@ -36,6 +42,12 @@ public final class SimulatedThread {
   private boolean isInterrupted;
   private int consecutiveStepCount;
   private long stepCount;
+  private @Nullable SharedProcessor processor;
+  private long actionNanos;
+  private boolean isComputing;
+
+  /** The number of actions of the next batch, whose CPU time has passed. */
+  private int computedActionCount = NOT_COMPUTED;
 
   SimulatedThread(SimulationContext context, SimulatedProcess process, String name) {
     this.context = context;
@@ -76,8 +88,15 @@ public final class SimulatedThread {
     pausedUntilNanos = Math.max(pausedUntilNanos, context.getNanos() + durationNanos);
   }
 
-  /** Ends a pause, and cancels the interruptions that have not been reached. */
+  /** Makes each action and each step take {@code newActionNanos} of {@code newProcessor}. */
+  public void runOnProcessor(SharedProcessor newProcessor, long newActionNanos) {
+    processor = newProcessor;
+    actionNanos = newActionNanos;
+  }
+
+  /** Ends a pause or a starvation, and cancels the interruptions that have not been reached. */
   public void resume() {
+    processor = null;
     pausedUntilNanos = 0;
     interruptions.clear();
     scheduleWake(0);
@@ -129,11 +148,15 @@ public final class SimulatedThread {
       return;
     }
     wakeNanos = Clock.NEVER;
-    if (isRunning) {
+    if (isRunning || isComputing) {
       return;
     }
     if (isPaused()) {
       scheduleWake(pausedUntilNanos - context.getNanos() + context.random().nextLong(MILLISECOND));
+      return;
+    }
+    if (processor != null && processor.isActive() && computedActionCount == NOT_COMPUTED) {
+      startComputation(processor);
       return;
     }
     isRunning = true;
@@ -146,10 +169,24 @@ public final class SimulatedThread {
     }
   }
 
+  private void startComputation(SharedProcessor activeProcessor) {
+    int actionCount = Math.min(mailbox.size(), MAX_COMPUTED_ACTIONS);
+    isComputing = true;
+    activeProcessor.startComputation(
+        (actionCount + 1) * actionNanos,
+        () -> {
+          isComputing = false;
+          computedActionCount = actionCount;
+          scheduleWake(0);
+        });
+  }
+
   private void runBatch() {
     // After a pause, the step may come before some or all of the actions that have queued up.
     int batchSize =
         pausedUntilNanos > 0 ? context.random().nextInt(mailbox.size() + 1) : mailbox.size();
+    batchSize = Math.min(batchSize, computedActionCount);
+    computedActionCount = NOT_COMPUTED;
     pausedUntilNanos = 0;
     for (int index = 0; index < batchSize && process.isAlive(); index++) {
       mailbox.remove().run();

@@ -1,6 +1,7 @@
 package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
@@ -138,6 +139,10 @@ public final class EntryCursor {
         other.getArray(),
         other.keyOffset,
         other.keyOffset + other.keyLength);
+  }
+
+  void copyEntry(ByteWriter target) {
+    target.writeBytes(getArray(), entryOffset, reader.getPosition() - entryOffset);
   }
 
   void copyEntry(long hash, RunBuilder target) {

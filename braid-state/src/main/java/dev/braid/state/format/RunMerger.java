@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * is the newest. One thread at a time may use it.
  */
 public final class RunMerger {
+  /** Sets of inputs are bit masks. */
+  static final int MAX_INPUT_COUNT = Integer.SIZE - 1;
+
   private final RowMerger merger;
   private final boolean includesOldestRun;
   private final @Nullable Horizon horizon;
@@ -50,7 +53,7 @@ public final class RunMerger {
     this.includesOldestRun = includesOldestRun;
     this.horizon = horizon;
     this.output = new RunBuilder(segmentBytes, blockBytes);
-    Objects.checkIndex(inputCount, Integer.SIZE);
+    Objects.checkIndex(inputCount, MAX_INPUT_COUNT + 1);
     this.cursors = new EntryCursor[inputCount];
     this.hashes = new long[inputCount];
     this.inputsWithMoreSegments = (1 << inputCount) - 1;

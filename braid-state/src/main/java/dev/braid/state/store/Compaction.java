@@ -23,6 +23,7 @@ final class Compaction {
   private final RunMerger merger;
   private final Consumer<Compaction> onFinished;
   private final int[] nextSegmentIndexes;
+  private final int segmentBytes;
   private int pendingOperationCount;
 
   Compaction(
@@ -40,6 +41,8 @@ final class Compaction {
     this.inputs = List.copyOf(inputs);
     this.onFinished = onFinished;
     this.nextSegmentIndexes = new int[inputs.size()];
+    this.segmentBytes =
+        context.settings.chooseCompactedSegmentBytes(context.resources.getCountedMetadataBytes());
     List<Run> runs = runSet.getRuns();
     this.merger =
         new RunMerger(
@@ -47,7 +50,7 @@ final class Compaction {
             inputs.size(),
             inputs.contains(runs.get(runs.size() - 1)),
             horizon,
-            context.settings.segmentBytes(),
+            segmentBytes,
             context.settings.blockBytes());
   }
 
@@ -55,7 +58,7 @@ final class Compaction {
   long getMemoryBytes() {
     long inputBytes =
         inputs.stream().mapToLong(run -> run.segments.get(0).descriptor.getSizeBytes()).sum();
-    return inputBytes + Math.min(inputBytes, context.settings.segmentBytes());
+    return inputBytes + Math.min(inputBytes, segmentBytes);
   }
 
   void start() {

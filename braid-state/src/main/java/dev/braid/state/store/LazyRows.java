@@ -8,6 +8,7 @@ import dev.braid.state.table.KeyHash;
 import dev.braid.state.table.PagedRowTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The lazy table as the task sees it: rows in memory, and loads for those that are not whole. */
 final class LazyRows implements LazyTable {
@@ -126,13 +127,8 @@ final class LazyRows implements LazyTable {
   }
 
   @Override
-  public KeyScan scanKeys(int word, long sinceNanos) {
-    return new RunScan(context, runSet, segments, value -> value[word] != 0, sinceNanos);
-  }
-
-  @Override
-  public KeyScan scanAllKeys() {
-    return new RunScan(context, runSet, segments, value -> true, Long.MIN_VALUE);
+  public KeyScan scanKeys(Predicate<long[]> filter, long sinceNanos, long fromHash) {
+    return new RunScan(context, runSet, segments, table, filter, sinceNanos, fromHash);
   }
 
   @Override

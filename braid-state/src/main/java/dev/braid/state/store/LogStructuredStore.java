@@ -117,6 +117,11 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
+  public long getStateBytes() {
+    return restored == null ? 0 : restored.getStateBytes();
+  }
+
+  @Override
   public long getPendingBytes() {
     return context.getPendingBytes();
   }

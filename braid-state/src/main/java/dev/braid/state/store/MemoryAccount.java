@@ -14,6 +14,7 @@ final class MemoryAccount {
   private long tableBytes;
   private long indexBytes;
   private long bufferBytes;
+  private long metadataBytes;
 
   MemoryAccount(PoolAccount account) {
     this.account = account;
@@ -27,10 +28,14 @@ final class MemoryAccount {
     bufferBytes += byteCount;
   }
 
+  void setMetadataBytes(long byteCount) {
+    metadataBytes = byteCount;
+  }
+
   /** Sets the size of both tables, and publishes the store's total to the worker. */
   void reportTableBytes(long byteCount) {
     tableBytes = byteCount;
-    account.setUsedBytes(tableBytes + indexBytes + bufferBytes);
+    account.setUsedBytes(tableBytes + indexBytes + bufferBytes + metadataBytes);
   }
 
   long getUsedBytes() {

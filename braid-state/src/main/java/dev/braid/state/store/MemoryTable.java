@@ -165,6 +165,15 @@ final class MemoryTable {
     rows.setFlags(lookup.row, rows.getFlags(lookup.row) | LOADING);
   }
 
+  /** Ends a lookup, whether or not it was added or has found the value. */
+  void endLookup(Lookup lookup) {
+    lookup.isFinished = true;
+    if (lookups.remove(lookup.row) != null) {
+      memory.addBufferBytes(-lookup.getMemoryBytes());
+      rows.setFlags(lookup.row, rows.getFlags(lookup.row) & ~LOADING);
+    }
+  }
+
   /**
    * Merges the key's stored value into its row and ends its lookup. If that value came from several
    * entries, the row becomes dirty, so that the next run holds it whole.
@@ -174,9 +183,7 @@ final class MemoryTable {
     merger.merge(rows.getPage(row), rows.getValueOffset(row), storedValue, 0);
     mergeBlobs(row, storedBlobs);
     if ((flags & LOADING) != 0) {
-      Lookup lookup = lookups.remove(row);
-      lookup.isFinished = true;
-      memory.addBufferBytes(-lookup.getMemoryBytes());
+      endLookup(lookups.get(row));
     }
     if ((includesDelta || (flags & STORED_DELTA) != 0) && (flags & DIRTY) == 0) {
       addDirtyRow(row);

@@ -60,17 +60,7 @@ final class PageLoader {
   }
 
   private void loadSlice(Run run, Segment segment, int targetBytes) {
-    segments.readIndex(
-        segment,
-        new SegmentReader.Waiter<>() {
-          @Override
-          public void handleRead(SegmentIndex index) {
-            loadBlocks(run, segment, index, targetBytes);
-          }
-
-          @Override
-          public void handleRetirement() {}
-        });
+    segments.readIndexUnlessRetired(segment, index -> loadBlocks(run, segment, index, targetBytes));
     context.requestStep();
   }
 

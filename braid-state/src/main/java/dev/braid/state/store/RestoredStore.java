@@ -46,6 +46,11 @@ final class RestoredStore {
   /** Whether the evictor may find more rows to free. Input can add rows faster than it does. */
   private boolean isEvicting;
 
+  /** The runs whose segments count toward the memory, and the number of those. */
+  private List<Run> countedRuns = List.of();
+
+  private long segmentCount;
+
   RestoredStore(StoreContext context, CheckpointLoader.Result loaded) {
     this.context = context;
     this.resident = loaded.resident();
@@ -138,6 +143,10 @@ final class RestoredStore {
     context.requestStep();
   }
 
+  long getStateBytes() {
+    return Run.sumBytes(runSet.getRuns());
+  }
+
   boolean hasExpiredObjects() {
     return runSet.hasExpiredObjects();
   }
@@ -163,6 +172,7 @@ final class RestoredStore {
   }
 
   void close() {
+    countSegments(List.of());
     downloader.close();
     compactor.close();
     uploader.close();
@@ -188,8 +198,21 @@ final class RestoredStore {
 
   /** Changed rows count twice, because the next checkpoint copies them all at once. */
   private void reportMemory() {
+    countSegments(runSet.getRuns());
+    long metadataBytes =
+        context.resources.getCountedMetadataBytes() > 0 ? segmentCount * Segment.METADATA_BYTES : 0;
+    context.memory.setMetadataBytes(metadataBytes);
     context.memory.reportTableBytes(
         table.getMemoryBytes() + table.getDirtyBytes() + resident.getMemoryBytes());
+  }
+
+  private void countSegments(List<Run> runs) {
+    if (!runs.equals(countedRuns)) {
+      long addedCount = runs.stream().mapToLong(run -> run.segments.size()).sum() - segmentCount;
+      countedRuns = runs;
+      segmentCount += addedCount;
+      context.resources.segmentCount.addAndGet(addedCount);
+    }
   }
 
   static List<Run> restoreRuns(StoreContext context, CheckpointLoader.Checkpoint checkpoint) {

@@ -35,6 +35,7 @@ final class RowLoader {
   private final RunSet runSet;
   private final SegmentReader segments;
   private final BlockReader blocks;
+  private final WideRowLoads wideRows;
   private final FetchQueue<Lookup> resumableLookups = new FetchQueue<>();
   private final ArrayDeque<Lookup> lookupsAfterSnapshot = new ArrayDeque<>(0);
   private final Consumer<Lookup> onResumable = this::queueResumable;
@@ -56,6 +57,7 @@ final class RowLoader {
     this.runSet = runSet;
     this.segments = segments;
     this.blocks = blocks;
+    this.wideRows = new WideRowLoads(context, table);
     this.entryValue = new long[context.specification.merger().getWidth()];
     this.entryBlobs = Blobs.createBlobs(context.specification.merger().getBlobCount());
   }
@@ -74,7 +76,7 @@ final class RowLoader {
     } else if (table.getLookupCount() < getLookupLimit(priority)) {
       Lookup lookup = createLookup(row);
       lookup.priority = priority;
-      if (!continueSearch(lookup)) {
+      if (!continueSearch(lookup) && !lookup.isFinished) {
         table.addLookup(lookup);
         prefetchIndexes(lookup);
         context.requestStep();
@@ -137,7 +139,7 @@ final class RowLoader {
       }
       if (continueSearch(lookup)) {
         markAwaited(lookup.row, nowNanos);
-      } else {
+      } else if (!lookup.isFinished) {
         prefetchIndexes(lookup);
       }
     }
@@ -240,7 +242,10 @@ final class RowLoader {
     return true;
   }
 
-  /** Sets the lookup's block unless the run lacks the key. Returns false if it has to wait. */
+  /**
+   * Sets the lookup's block unless the run lacks the key. Returns false if it has to wait or was
+   * cancelled.
+   */
   private boolean findBlock(Lookup lookup, Run run) {
     Segment segment = run.findSegment(lookup.hash);
     if (segment.isRetired) {
@@ -258,7 +263,13 @@ final class RowLoader {
     }
     byte[] data = segment.getData();
     if (data == null) {
-      lookup.awaitedRead = blocks.readBlock(segment, index, block, lookup);
+      // Whoever pins rows limits their number by their size. A reader's next poll starts anew.
+      if (table.hasFlag(lookup.row, RowFlags.PINS)
+          || wideRows.tryAdmitBlock(lookup.row, index.getBlockLength(block))) {
+        lookup.awaitedRead = blocks.readBlock(segment, index, block, lookup);
+      } else {
+        table.endLookup(lookup);
+      }
       return false;
     }
     lookup.block = new EntryCursor(data, index.getBlockOffset(block), index.getBlockLength(block));

@@ -2,7 +2,7 @@ package dev.braid.state.store;
 
 import dev.braid.state.Horizon;
 import dev.braid.state.format.SegmentDescriptor;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** An immutable set of entries with distinct keys, sorted by hash and cut into segments. */
@@ -18,19 +18,20 @@ final class Run {
 
   final long newestChangeNanos;
 
-  /** False while the run is being written, downloaded, compacted or scanned. */
+  /** False while the run is being written, downloaded or compacted. */
   boolean isCompactable;
 
   /** An estimate of the median time of its keys, once {@link ExpiredRuns} has sampled them. */
   long medianTime = Horizon.NO_TIME;
 
-  /** The scans that have yet to read this run's entries. */
-  final List<RunScan> pendingScans = new ArrayList<>(0);
+  /** A copy of each descriptor's first hash, which saves a search two cache misses at each step. */
+  private final long[] firstHashes;
 
   private int writtenSegmentCount;
 
   Run(List<Segment> segments, long oldestChangeNanos, long newestChangeNanos) {
     this.segments = List.copyOf(segments);
+    this.firstHashes = segments.stream().mapToLong(each -> each.descriptor.firstHash()).toArray();
     this.sizeBytes = segments.stream().mapToLong(each -> each.descriptor.getSizeBytes()).sum();
     this.oldestChangeNanos = oldestChangeNanos;
     this.newestChangeNanos = newestChangeNanos;
@@ -48,17 +49,12 @@ final class Run {
 
   /** Returns the only segment that can hold a key with {@code hash}. */
   Segment findSegment(long hash) {
-    int low = 0;
-    int high = segments.size() - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (segments.get(middle).descriptor.firstHash() <= hash) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return segments.get(low);
+    return segments.get(findSegmentIndex(hash));
+  }
+
+  int findSegmentIndex(long hash) {
+    int index = Arrays.binarySearch(firstHashes, hash);
+    return index >= 0 ? index : Math.max(0, ~index - 1);
   }
 
   List<SegmentDescriptor> listDescriptors() {

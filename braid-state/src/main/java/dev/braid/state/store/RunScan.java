@@ -1,124 +1,193 @@
 package dev.braid.state.store;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.KeyScan;
+import dev.braid.state.RowPage;
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.table.Blobs;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the keys of the entries whose words match a filter, a segment at a time. It claims the run
- * that it reads, as a compaction does. The others may be compacted meanwhile, and pass the scan on
- * to the result.
+ * Reads runs sequentially, in {@linkplain ScanPage pages} of which several are in progress. It
+ * claims no run: each page uses the runs that are current at its start, so compactions go on.
+ *
+ * <p>While few keys match, it reads only the runs with recent changes, and lookups complete the
+ * rows. While there is about a match for each block of the store, it reads the older runs too,
+ * which costs less than those lookups. See journal/sink-catch-up.md.
  */
 final class RunScan implements KeyScan {
+  private static final int MAX_PAGE_COUNT = 4;
+  private static final int MIN_PAGE_BYTES = 4 << 10;
+  private static final int MAX_PAGE_BYTES = 512 << 10;
+
+  /** All pages together take this fraction of the store's share of memory. */
+  private static final int SHARE_DIVISOR = 6;
+
   private final StoreContext context;
   private final RunSet runSet;
   private final SegmentReader segments;
+  private final MemoryTable table;
   private final Predicate<long[]> filter;
-  private ByteReader keys = new ByteReader(new byte[0]);
-  private @Nullable Run claimedRun;
-  private int nextSegmentIndex;
-  private boolean isReading;
-  private boolean isClosed;
+  private final long sinceNanos;
+  private final long[] words;
+  private final byte[][] blobs;
+  private final ArrayDeque<ScanPage> pages = new ArrayDeque<>(MAX_PAGE_COUNT);
+
+  /** The hash of the key that was returned last, or the end of the last finished page. */
+  private long position;
+
+  private int pageKeyCount;
+  private boolean isDense;
+  private boolean isFinished;
 
   RunScan(
       StoreContext context,
       RunSet runSet,
       SegmentReader segments,
+      MemoryTable table,
       Predicate<long[]> filter,
-      long sinceNanos) {
+      long sinceNanos,
+      long fromHash) {
     this.context = context;
     this.runSet = runSet;
     this.segments = segments;
+    this.table = table;
     this.filter = filter;
-    for (Run run : runSet.getRuns()) {
-      if (run.newestChangeNanos >= sinceNanos) {
-        run.pendingScans.add(this);
-      }
-    }
+    this.sinceNanos = sinceNanos;
+    this.position = fromHash;
+    this.words = new long[context.specification.merger().getWidth()];
+    this.blobs = Blobs.createBlobs(context.specification.merger().getBlobCount());
   }
 
   @Override
   public byte @Nullable [] pollKey() {
-    if (keys.hasRemaining()) {
-      return keys.readSizedBytes();
-    }
-    if (!isReading) {
-      readNextSegment();
+    for (EntryCursor entry; (entry = pollEntries()) != null; finishPage()) {
+      if (entry.advanceEntry()) {
+        position = entry.hashKey();
+        pageKeyCount++;
+        return Arrays.copyOfRange(
+            entry.getArray(), entry.getKeyOffset(), entry.getKeyOffset() + entry.getKeyLength());
+      }
     }
     return null;
   }
 
   @Override
+  public int acquireRow() {
+    ScanPage page = pages.element();
+    EntryCursor entry = Objects.requireNonNull(page.getEntries());
+    int row =
+        table.acquireRow(position, entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+    if (!entry.isDelta() && !table.isWhole(table.rows.getFlags(row)) && isEntryCurrent(page, row)) {
+      entry.readValue(context.specification.merger(), words, blobs);
+      table.completeRow(row, words, blobs, false);
+    }
+    return row;
+  }
+
+  @Override
+  public long getPosition() {
+    return position;
+  }
+
+  @Override
   public boolean isFinished() {
-    return !keys.hasRemaining()
-        && runSet.getRuns().stream().noneMatch(run -> run.pendingScans.contains(this));
+    return isFinished;
   }
 
   @Override
   public void close() {
-    isClosed = true;
-    runSet.getRuns().forEach(run -> run.pendingScans.remove(this));
-    if (!isReading) {
-      releaseRun();
-    }
+    pages.forEach(ScanPage::close);
+    pages.clear();
   }
 
-  private void readNextSegment() {
-    if (claimedRun == null) {
-      claimedRun =
-          runSet.getRuns().stream()
-              .filter(run -> run.isCompactable && run.pendingScans.contains(this))
-              .findFirst()
-              .orElse(null);
-      nextSegmentIndex = 0;
+  /**
+   * Returns whether the page's entry includes every change of the key that has left {@code row}.
+   */
+  private boolean isEntryCurrent(ScanPage page, int row) {
+    if (table.hasFlag(row, RowFlags.STORED_DELTA | RowFlags.LOADING)) {
+      return false;
     }
-    Run run = claimedRun;
-    if (run == null) {
-      return;
-    }
-    run.isCompactable = false;
-    isReading = true;
-    Segment segment = run.segments.get(nextSegmentIndex++);
-    int width = context.specification.merger().getWidth();
-    segments.readData(
-        segment,
-        data ->
-            context.runInBackground(
-                () -> selectKeys(new EntryCursor(data, 0, segment.descriptor.dataBytes()), width),
-                selected -> {
-                  isReading = false;
-                  keys = new ByteReader(selected);
-                  if (isClosed || nextSegmentIndex == run.segments.size()) {
-                    releaseRun();
-                  }
-                }));
-    context.requestStep();
-  }
-
-  private byte[] selectKeys(EntryCursor entries, int width) {
-    ByteWriter selected = new ByteWriter();
-    long[] value = new long[width];
-    byte[][] blobs = Blobs.createBlobs(context.specification.merger().getBlobCount());
-    while (entries.advanceEntry()) {
-      entries.readValue(context.specification.merger(), value, blobs);
-      if (filter.test(value)) {
-        selected.writeSizedBytes(
-            entries.getArray(), entries.getKeyOffset(), entries.getKeyLength());
+    for (Run run : runSet.getRuns()) {
+      if (page.mayHaveLaterChange(run, position)) {
+        return false;
       }
     }
-    return selected.toByteArray();
+    return true;
   }
 
-  private void releaseRun() {
-    if (claimedRun != null) {
-      claimedRun.pendingScans.remove(this);
-      claimedRun.isCompactable = true;
-      claimedRun = null;
-      context.requestStep();
+  /** Returns the entries of the first page, or null if they are not merged yet or none is left. */
+  private @Nullable EntryCursor pollEntries() {
+    if (pages.isEmpty() || pages.element().getEntries() == null) {
+      if (!pages.isEmpty() && pages.element().isObsolete()) {
+        close();
+      }
+      startPages();
     }
+    return pages.isEmpty() ? null : pages.element().getEntries();
+  }
+
+  private void finishPage() {
+    ScanPage page = pages.remove();
+    page.close();
+    double storedBytes =
+        ((double) page.endHash - page.fromHash) / 0x1p64 * Run.sumBytes(runSet.getRuns());
+    isDense = (double) pageKeyCount * context.settings.blockBytes() >= storedBytes;
+    pageKeyCount = 0;
+    position = page.endHash;
+    isFinished = position == RowPage.END;
+    startPages();
+  }
+
+  private void startPages() {
+    while (!isFinished
+        && pages.size() < MAX_PAGE_COUNT
+        && (pages.isEmpty() || pages.getLast().endHash != RowPage.END)) {
+      long fromHash = pages.isEmpty() ? position : pages.getLast().endHash;
+      List<Run> runs =
+          runSet.getRuns().stream()
+              .takeWhile(run -> isDense || run.newestChangeNanos >= sinceNanos)
+              .toList();
+      ScanPage page =
+          new ScanPage(
+              context,
+              segments,
+              runs,
+              runs.size() == runSet.getRuns().size(),
+              filter,
+              fromHash,
+              chooseEndHash(runs, fromHash));
+      if (!page.canStartReads()) {
+        return;
+      }
+      pages.add(page);
+      page.startReads();
+    }
+  }
+
+  /**
+   * Hashes are uniform, so the size of the runs gives the range that fills a page. In case they are
+   * not, the page also ends after a limited number of each run's segments.
+   */
+  private long chooseEndHash(List<Run> runs, long fromHash) {
+    long shareBytes = context.memory.getShareBytes() / SHARE_DIVISOR / MAX_PAGE_COUNT;
+    long minBytes = MIN_PAGE_BYTES + (long) runs.size() * context.settings.blockBytes();
+    double fraction =
+        Math.min(
+            1,
+            (double) Math.max(minBytes, Math.min(MAX_PAGE_BYTES, shareBytes)) / Run.sumBytes(runs));
+    // The conversion saturates at RowPage.END.
+    long endHash = (long) (fromHash + fraction * 0x1p64);
+    for (Run run : runs) {
+      int endIndex = run.findSegmentIndex(fromHash) + 2 + (int) (fraction * run.segments.size());
+      if (endIndex < run.segments.size()) {
+        endHash = Math.min(endHash, run.segments.get(endIndex).descriptor.firstHash());
+      }
+    }
+    return endHash;
   }
 }

@@ -35,10 +35,6 @@ final class RunSet {
 
   /** Replaces adjacent runs by the result of their compaction. */
   void replaceRuns(List<Run> inputs, Run output) {
-    inputs.stream()
-        .flatMap(input -> input.pendingScans.stream())
-        .distinct()
-        .forEach(output.pendingScans::add);
     List<Run> updated = new ArrayList<>(runs);
     int first = updated.indexOf(inputs.get(0));
     updated.subList(first, first + inputs.size()).clear();

@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A stored segment, and the parts of it that are in memory. */
 final class Segment {
+  /**
+   * The heap for this object, its descriptor, and its names in the garbage collector and the cache.
+   */
+  static final int METADATA_BYTES = 640;
+
   final SegmentDescriptor descriptor;
   final String cacheEntryName;
 

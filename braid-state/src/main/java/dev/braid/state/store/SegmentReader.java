@@ -2,6 +2,7 @@ package dev.braid.state.store;
 
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Clock;
+import dev.braid.state.UnreadableSegmentException;
 import dev.braid.state.format.SegmentDescriptor;
 import dev.braid.state.format.SegmentIndex;
 import dev.braid.state.store.SegmentRange.Content;
@@ -65,6 +66,21 @@ final class SegmentReader {
     }
   }
 
+  /** Like {@link #readIndex}, but {@code onRead} never runs if the segment is retired first. */
+  void readIndexUnlessRetired(Segment segment, Consumer<SegmentIndex> onRead) {
+    readIndex(
+        segment,
+        new Waiter<>() {
+          @Override
+          public void handleRead(SegmentIndex index) {
+            onRead.accept(index);
+          }
+
+          @Override
+          public void handleRetirement() {}
+        });
+  }
+
   int countIndexReads() {
     return indexWaiters.size();
   }
@@ -79,15 +95,7 @@ final class SegmentReader {
     if (segment.isIndexFetchQueued) {
       queueIndexFetch(segment);
     } else {
-      readIndex(
-          segment,
-          new Waiter<>() {
-            @Override
-            public void handleRead(SegmentIndex index) {}
-
-            @Override
-            public void handleRetirement() {}
-          });
+      readIndexUnlessRetired(segment, index -> {});
     }
   }
 
@@ -317,9 +325,8 @@ final class SegmentReader {
     return Objects.requireNonNullElse(indexWaiters.remove(segment), List.of());
   }
 
-  /** Not permanent: the next epoch skips the checkpoints that reference the object. */
-  private IllegalStateException describeFailure(Segment segment, String problem) {
-    return new IllegalStateException(
+  private UnreadableSegmentException describeFailure(Segment segment, String problem) {
+    return new UnreadableSegmentException(
         "object " + context.getFullName(segment.descriptor.getObject()) + " " + problem);
   }
 }

@@ -16,6 +16,9 @@ public final class StoreResources {
   private static final long MAX_RESTORE_REQUESTS_PER_SECOND = 2_000;
   private static final int MAX_CORRUPT_SECTIONS = 1024;
 
+  /** The heap's reserve covers this much metadata of segments. */
+  private static final long RESERVED_METADATA_BYTES = 4 << 20;
+
   final StoreSettings settings;
   final DiskCache diskCache;
   final RateLimiter restoreBytes = new RateLimiter(MAX_RESTORE_BYTES_PER_SECOND);
@@ -36,6 +39,7 @@ public final class StoreResources {
   final Permits largeCompactions = new Permits(2);
   final MemoryPool memoryPool;
   final AtomicLong pendingRestoreBytes = new AtomicLong();
+  final AtomicLong segmentCount = new AtomicLong();
 
   private final AtomicReference<List<CorruptSection>> corruptSections =
       new AtomicReference<>(List.of());
@@ -86,6 +90,12 @@ public final class StoreResources {
   /** Returns the memory that the open stores reported in their last steps. */
   public long getUsedMemoryBytes() {
     return memoryPool.getUsedBytes();
+  }
+
+  /** Returns the size of all stores' segment metadata, or 0 while the heap's reserve covers it. */
+  long getCountedMetadataBytes() {
+    long metadataBytes = segmentCount.get() * Segment.METADATA_BYTES;
+    return metadataBytes > RESERVED_METADATA_BYTES ? metadataBytes : 0;
   }
 
   /** Makes later epochs on this worker skip every checkpoint that references {@code section}. */

@@ -15,6 +15,8 @@ public record StoreSettings(
   private static final int MIN_SEGMENT_BYTES = 256 << 10;
   private static final int MAX_SEGMENT_BYTES = 8 << 20;
   private static final int SEGMENTS_PER_BUDGET = 256;
+  private static final int LARGE_SEGMENTS_PER_BUDGET = 64;
+  private static final int METADATA_BUDGET_DIVISOR = 8;
   private static final int BLOCK_BYTES = 4 << 10;
   private static final long DELETION_GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -33,6 +35,21 @@ public record StoreSettings(
         (int) Math.min(MAX_SEGMENT_BYTES, segmentBytes),
         BLOCK_BYTES,
         DELETION_GRACE_NANOS);
+  }
+
+  /**
+   * Returns the size of a compaction's segments. It is larger while the {@code metadataBytes} of
+   * the worker's segments take much of the budget, so that the number of segments grows more
+   * slowly.
+   */
+  int chooseCompactedSegmentBytes(long metadataBytes) {
+    if (metadataBytes <= memoryBudgetBytes / METADATA_BUDGET_DIVISOR) {
+      return segmentBytes;
+    }
+    return (int)
+        Math.max(
+            segmentBytes,
+            Math.min(MAX_SEGMENT_BYTES, memoryBudgetBytes / LARGE_SEGMENTS_PER_BUDGET));
   }
 
   static void checkMinimum(String parameter, long value, long minimum) {

@@ -2,8 +2,8 @@ package dev.braid.state.table;
 
 import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -13,18 +13,21 @@ import java.util.List;
 final class LongKeyPool {
   private static final int CELL_WORDS = 8;
   private static final int CELL_KEY_BYTES = (CELL_WORDS - 1) * Long.BYTES;
-  private static final int PAGE_CELLS = 64;
+  private static final int PAGE_CELLS = Long.SIZE;
   private static final int NO_CELL = -1;
 
   private static final long[] NO_PAGE = new long[0];
 
   private final List<long[]> pages = new ArrayList<>();
-  private final BitSet usedCells = new BitSet(0);
+
+  /** For each page, a bit for each cell that is in use. */
+  private final LongArrayList usedCellMasks = new LongArrayList(0);
+
   private int pageCount;
   private int usedCellCount;
 
-  /** All cells below this one are in use. */
-  private int freeCellFloor;
+  /** All pages below this one are full. */
+  private int freePageFloor;
 
   long getUsedBytes() {
     return (long) usedCellCount * CELL_WORDS * Long.BYTES;
@@ -81,8 +84,9 @@ final class LongKeyPool {
   void copyKey(int firstCell, int length, ByteWriter target) {
     int remaining = length;
     for (int cell = firstCell; cell != NO_CELL; cell = getNextCell(cell)) {
+      long[] page = getPage(cell);
       for (int word = 1; word < CELL_WORDS; word++, remaining -= Long.BYTES) {
-        target.writePrefix(getPage(cell)[getOffset(cell) + word], remaining);
+        target.writePrefix(page[getOffset(cell) + word], remaining);
       }
     }
   }
@@ -97,27 +101,31 @@ final class LongKeyPool {
   }
 
   private int allocateCell() {
-    int cell = usedCells.nextClearBit(freeCellFloor);
-    usedCells.set(cell);
-    freeCellFloor = cell + 1;
-    usedCellCount++;
-    if (cell / PAGE_CELLS == pages.size()) {
-      pages.add(NO_PAGE);
+    while (freePageFloor < pages.size() && usedCellMasks.getLong(freePageFloor) == -1L) {
+      freePageFloor++;
     }
-    if (getPage(cell).length == 0) {
-      pages.set(cell / PAGE_CELLS, new long[PAGE_CELLS * CELL_WORDS]);
+    if (freePageFloor == pages.size()) {
+      pages.add(NO_PAGE);
+      usedCellMasks.add(0);
+    }
+    long mask = usedCellMasks.getLong(freePageFloor);
+    if (mask == 0) {
+      pages.set(freePageFloor, new long[PAGE_CELLS * CELL_WORDS]);
       pageCount++;
     }
-    return cell;
+    int index = Long.numberOfTrailingZeros(~mask);
+    usedCellMasks.set(freePageFloor, mask | (1L << index));
+    usedCellCount++;
+    return freePageFloor * PAGE_CELLS + index;
   }
 
   private void freeCell(int cell) {
-    usedCells.clear(cell);
-    freeCellFloor = Math.min(freeCellFloor, cell);
-    usedCellCount--;
     int page = cell / PAGE_CELLS;
-    int nextUsedCell = usedCells.nextSetBit(page * PAGE_CELLS);
-    if (nextUsedCell < 0 || nextUsedCell / PAGE_CELLS != page) {
+    long mask = usedCellMasks.getLong(page) & ~(1L << (cell % PAGE_CELLS));
+    usedCellMasks.set(page, mask);
+    freePageFloor = Math.min(freePageFloor, page);
+    usedCellCount--;
+    if (mask == 0) {
       pages.set(page, NO_PAGE);
       pageCount--;
     }

@@ -42,6 +42,7 @@ public final class PagedRowTable {
   private final LongKeyPool longKeys = new LongKeyPool();
   private final BitSet usedRows = new BitSet();
   private long[][] pages = {NO_PAGE};
+  private int[] pageRowCounts = {0};
   private int pageCount;
   private int rowCount;
 
@@ -252,8 +253,10 @@ public final class PagedRowTable {
     int page = row >>> pageShift;
     if (page == pages.length) {
       pages = Arrays.copyOf(pages, 2 * page);
+      pageRowCounts = Arrays.copyOf(pageRowCounts, pages.length);
       Arrays.fill(pages, page, pages.length, NO_PAGE);
     }
+    pageRowCounts[page]++;
     if (pages[page].length <= getRowOffset(row)) {
       pageCount += pages[page].length == 0 ? 1 : 0;
       int pageRows = page == 0 ? Math.max(FIRST_PAGE_MIN_ROWS, 2 * row) : rowsPerPage;
@@ -268,8 +271,7 @@ public final class PagedRowTable {
     freeRowFloor = Math.min(freeRowFloor, row);
     rowCount--;
     int page = row >>> pageShift;
-    int nextUsedRow = usedRows.nextSetBit(page << pageShift);
-    if (nextUsedRow < 0 || nextUsedRow >>> pageShift != page) {
+    if (--pageRowCounts[page] == 0) {
       pages[page] = NO_PAGE;
       pageCount--;
     }

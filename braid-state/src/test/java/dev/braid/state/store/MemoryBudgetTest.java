@@ -3,6 +3,7 @@ package dev.braid.state.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,6 +12,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MemoryBudgetTest {
   private static final long BUDGET_BYTES = 512 << 10;
   private static final int KEY_COUNT = 30_000;
+
+  /** The segments of a worker's other stores, with about 60 GB of state on a heap of 512 MiB. */
+  private static final int OTHER_SEGMENT_COUNT = 100_000;
+
   private static final StoreSettings SETTINGS =
       new StoreSettings(BUDGET_BYTES, 4096, 256, TestLoop.SECOND);
 
@@ -154,6 +159,56 @@ class MemoryBudgetTest {
     feedKeys(task, 0, KEY_COUNT);
 
     assertThat(IntStream.range(0, 500).map(task::mergeKey)).allMatch(row -> row < KEY_COUNT / 3);
+  }
+
+  @Test
+  void metadataOfManySegmentsCountsTowardTheBudget() {
+    worker.storeKeys(1000);
+    TestTask task = worker.restoreTask();
+    loop.runFor(10 * TestLoop.SECOND);
+    long usedBytes = worker.resources.getUsedMemoryBytes();
+
+    long ownSegmentCount = worker.resources.segmentCount.getAndAdd(OTHER_SEGMENT_COUNT);
+    task.store.step(loop.getNanos());
+
+    assertThat(worker.resources.getUsedMemoryBytes() - usedBytes)
+        .isPositive()
+        .isEqualTo(ownSegmentCount * Segment.METADATA_BYTES);
+    task.close();
+    assertThat(worker.resources.segmentCount).hasValue(OTHER_SEGMENT_COUNT);
+  }
+
+  @Test
+  void workerWithManySegmentsCompactsIntoLargerOnes() {
+    worker.resources.segmentCount.addAndGet(OTHER_SEGMENT_COUNT);
+
+    feedKeys(worker.restoreTask(), 0, KEY_COUNT);
+
+    assertThat(worker.objects.objects)
+        .anySatisfy(
+            (name, content) -> {
+              assertThat(name).endsWith(".run");
+              assertThat(content).hasSizeGreaterThan(2 * SETTINGS.segmentBytes());
+            });
+  }
+
+  @Test
+  void readOfManyWideRowsLoadsOnlyAFewAtATime() {
+    List<Integer> keys = IntStream.range(0, 200).boxed().toList();
+    worker.merger = TestTask.CONCATENATION;
+    TestTask task = worker.restoreTask();
+    for (int round = 0; round < 100; round++) {
+      keys.forEach(task::mergeKey);
+    }
+    task.completeCheckpoint();
+    loop.runFor(10 * TestLoop.SECOND);
+
+    keys.forEach(task::pollKey);
+    loop.runFor(200 * TestLoop.MILLISECOND);
+
+    assertThat(worker.sumStoredBytes()).isGreaterThan(15 * BUDGET_BYTES);
+    assertThat(worker.resources.getUsedMemoryBytes()).isLessThan(2 * BUDGET_BYTES);
+    task.awaitKeys(keys);
   }
 
   /** Feeds input as a task does: it pauses while the store is full, and checkpoints when asked. */

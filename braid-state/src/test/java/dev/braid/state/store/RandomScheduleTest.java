@@ -25,6 +25,7 @@ class RandomScheduleTest {
   private boolean hasOutages;
   private TestTask task;
   private final TestScan scan = new TestScan(100);
+  private TestKeyScan keyScan;
   private final Map<Integer, Integer> pinnedRows = new TreeMap<>();
 
   /** The checkpoint that the current epoch has begun and not confirmed, or -1. */
@@ -96,6 +97,9 @@ class RandomScheduleTest {
   private void runRound() {
     LazyTable table = task.store.getLazyTable();
     scan.pollPage(task);
+    if (keyScan == null || !keyScan.task.equals(task) || keyScan.pollKeys(20)) {
+      keyScan = new TestKeyScan(task);
+    }
     if (hasOutages && loop.drawChance(0.02)) {
       worker.objects.holdCondition = TestObjectStore.Request::isWrite;
       loop.scheduleAction(

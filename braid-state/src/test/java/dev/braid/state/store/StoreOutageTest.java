@@ -3,6 +3,7 @@ package dev.braid.state.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.state.KeyScan;
+import dev.braid.state.RowPage;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
@@ -55,7 +56,7 @@ class StoreOutageTest {
     assertThat(task.store.trySpillRows(() -> isSpilled.set(true))).isTrue();
     loop.runUntil("the rows are spilled", isSpilled::get);
 
-    KeyScan scan = task.store.getLazyTable().scanKeys(0, 0);
+    KeyScan scan = task.store.getLazyTable().scanKeys(words -> words[0] != 0, 0, RowPage.START);
     Set<ByteBuffer> keys = new HashSet<>();
     loop.runUntil(
         "the scan has finished",

@@ -15,7 +15,7 @@ final class TestWorker {
 
   final TestLoop loop;
   final TestObjectStore objects;
-  final TestDiskCache disk;
+  TestDiskCache disk;
   final List<TestTask.Reference> checkpoints = new ArrayList<>();
   StoreResources resources;
   private int lastEpoch;
@@ -27,9 +27,9 @@ final class TestWorker {
     resources = new StoreResources(settings, disk);
   }
 
-  /** Moves to a machine with an empty disk. */
+  /** Moves to a machine with an empty disk. Tasks that are already open keep the old one. */
   void replaceMachine(StoreSettings settings) {
-    disk.entries.clear();
+    disk = new TestDiskCache(loop);
     resources = new StoreResources(settings, disk);
   }
 

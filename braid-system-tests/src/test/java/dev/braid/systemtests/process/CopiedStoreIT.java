@@ -5,16 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.client.BraidClient;
-import dev.braid.cli.cluster.LocalCluster;
 import dev.braid.cli.load.KafkaEventWriter.Partitioning;
 import dev.braid.cli.pollenfeed.TaskSnapshot;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,23 +36,17 @@ class CopiedStoreIT {
     job.sendEvents(1, 100_000, Partitioning.ROUND_ROBIN);
     job.assertExactTotals();
     ORIGINAL.runClusterCommand("down").expectSuccess();
-    Path copiedStore = copyStore();
+    Path copiedStore = braid.directory().resolve("copied-storage");
+    TestCluster.copyDirectory(ORIGINAL.getDirectory().resolve("storage"), copiedStore);
     ORIGINAL.runClusterCommand("up").expectSuccess();
     TaskSnapshot tasksBefore = job.readRunningTasks();
 
     BraidClient copy;
     try (MainJob.Load load = job.startSteadyLoad(2)) {
-      copy = startCopy(copiedStore);
-      Polling.waitUntilAsserted(
-          () ->
-              assertThat(copy.listTasks(NAME))
-                  .filteredOn(task -> task.kind().equals("sink"))
-                  .isNotEmpty()
-                  .allMatch(task -> task.state().equals("failed")));
-      JsonNode status = copy.getJob(NAME);
-      assertThat(status.get("state").asText()).isEqualTo("failed");
-      assertThat(status.at("/failures/0/cause").asText())
-          .contains("runs on a copy at", copiedStore.toString(), "--take-over");
+      copy =
+          TestCluster.startCopy(braid, ORIGINAL, NODE_OPTIONS + " --storage " + copiedStore.toUri())
+              .openClient();
+      MainJob.assertSinksNeedTakeover(copy, "runs on a copy at", copiedStore.toString());
       assertThat(braid.runCommand("repair", NAME).expectFailure()).contains("--take-over");
       assertThat(braid.runCommand("repair", NAME, "--take-over").expectFailure())
           .contains("another cluster still writes");
@@ -73,25 +62,5 @@ class CopiedStoreIT {
     braid.runCommand("repair", NAME, "--take-over").expectSuccess();
     job.sendEvents(4, 10_000, Partitioning.ROUND_ROBIN);
     job.assertExactTotals(List.of(copy));
-  }
-
-  /** The copy becomes the default cluster of {@code braid}. */
-  private BraidClient startCopy(Path store) {
-    String command =
-        "cluster up --dir copy --kafka %s --storage %s %s"
-            .formatted(ORIGINAL.readManifest().kafka(), store.toUri(), NODE_OPTIONS);
-    braid.runCommand(command.split(" ")).expectSuccess();
-    return LocalCluster.openCluster(braid.directory().resolve("copy")).openClient();
-  }
-
-  private Path copyStore() throws IOException {
-    Path source = ORIGINAL.getDirectory().resolve("storage");
-    Path target = braid.directory().resolve("copied-storage");
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
-      }
-    }
-    return target;
   }
 }

@@ -24,6 +24,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class DegradedJobIT {
   private static final String NAME = "payments";
 
+  /** This many payments advance each partition far enough to start checkpoints at once. */
+  private static final int CHECKPOINT_PAYMENT_COUNT = 60_000;
+
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster("--workers 1 --coordinators 1 --worker-memory 512m --worker-threads 1");
@@ -89,11 +92,13 @@ class DegradedJobIT {
   }
 
   @Test
-  void stalledStoreIsNamed() throws Exception {
+  void stalledStoreIsNamedByTheCoordinatorAndByTasks() throws Exception {
     Path store = CLUSTER.getDirectory().resolve("storage");
     Path unmountedStore = Files.move(store, store.resolveSibling("unmounted-storage"));
     try {
-      waitForProblem("store_stalled", "object store");
+      waitForProblem("store_stalled", "The coordinator gets no answer from the object store");
+      job.sendPayments(CHECKPOINT_PAYMENT_COUNT);
+      waitForProblem("store_stalled", "has not taken the task's checkpoint");
     } finally {
       Files.move(unmountedStore, store);
     }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -69,6 +70,38 @@ class HoppingBacklogIT {
     assertThat(CLUSTER.openWorkerClients()).hasSize(1);
   }
 
+  /** A record has almost 1 MiB of deltas for each view, and these heaps allow 9.6 MiB. */
+  @Test
+  void recordWhoseDeltasExceedTheLimitFailsOnlyItsSource() throws Exception {
+    String kafka = CLUSTER.readManifest().kafka();
+    String shop = "s".repeat(680);
+    Topics topics = new Topics(kafka);
+    topics.createTopic("long-keys", 1);
+    topics.sendCompressedValues(
+        "long-keys", 1, 3, index -> "{\"ts\":%s,\"shop\":\"%s\"}".formatted(START_MILLIS, shop));
+    BraidClient client = CLUSTER.openNodes().openClient();
+
+    client.submitJob("too-wide", formatWideJob(64), Map.of("kafka", kafka), 1);
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(
+                    CLUSTER.getScript().runCommand("tasks", "too-wide", "--json").expectSuccess())
+                .contains("failed", "the updates of one record"));
+    CLUSTER.getScript().runCommand("cancel", "too-wide", "--delete-state").expectSuccess();
+
+    client.submitJob("wide", formatWideJob(9), Map.of("kafka", kafka), 1);
+    List<List<Object>> keys = List.of(List.of(shop, START_MILLIS));
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.getRows("wide", "days8", keys, Duration.ofSeconds(2)))
+                .singleElement()
+                .matches(
+                    result ->
+                        result.status().equals("ok") && result.row().get("events").asLong() == 3));
+    CLUSTER.getScript().runCommand("cancel", "wide", "--delete-state").expectSuccess();
+    assertThat(CLUSTER.openWorkerClients()).hasSize(2);
+  }
+
   @Test
   void runCommandPrintsEveryWindowWithASmallHeap() throws Exception {
     BraidScript braid = CLUSTER.getScript().withVariable("BRAID_JAVA_OPTIONS", "-Xmx96m");
@@ -81,6 +114,17 @@ class HoppingBacklogIT {
     assertThat(result.exitCode()).as(result.errors()).isZero();
     assertThat(result.output().lines().filter(line -> line.contains("\"events\":1,")).count())
         .isEqualTo((long) shopCount * WINDOWS_PER_EVENT);
+  }
+
+  private static String formatWideJob(int viewCount) {
+    String[] statements =
+        JOB_TEXT
+            .replace("shop BIGINT", "shop VARCHAR")
+            .replace("'events'", "'long-keys'")
+            .split(";", -1);
+    return IntStream.range(0, viewCount)
+        .mapToObj(view -> statements[1].replace("days", "days" + view))
+        .collect(Collectors.joining(";", statements[0] + ";", ";"));
   }
 
   private static String formatEvent(int index) {

@@ -18,7 +18,10 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Which keys are split, and that the rows of keys that were split once do not fill the heap. */
+/**
+ * Which keys are split, which of them wait for partial tasks, and that the rows of keys that were
+ * split once do not fill the heap.
+ */
 class HotKeysIT {
   @RegisterExtension
   static final TestCluster CLUSTER =
@@ -36,9 +39,9 @@ class HotKeysIT {
     Topics topics = submitJob("rates", "SELECT shop, COUNT(*) AS total FROM visits GROUP BY shop");
     BraidClient client = CLUSTER.openNodes().openClient();
 
-    sendTimedVisits(topics, 100, index -> "even-" + index % 20);
-    sendTimedVisits(topics, 10, index -> index % 4 == 0 ? "slow" : "cold-" + index);
-    sendTimedVisits(topics, 1000, index -> index % 4 == 0 ? "sale" : "cold-" + index);
+    sendTimedVisits(topics, "rates", 100, index -> "even-" + index % 20);
+    sendTimedVisits(topics, "rates", 10, index -> index % 4 == 0 ? "slow" : "cold-" + index);
+    sendTimedVisits(topics, "rates", 1000, index -> index % 4 == 0 ? "sale" : "cold-" + index);
 
     Polling.waitUntilAsserted(
         () ->
@@ -70,6 +73,52 @@ class HotKeysIT {
     CLUSTER.openNodes().killNode("worker-0");
     CLUSTER.runClusterCommand("up").expectSuccess();
     assertExactWindows();
+  }
+
+  @Test
+  void onlyASplitKeyWaitsForPartialTasksAfterItsOwnerRestarts() throws Exception {
+    Topics topics = submitJob("held", "SELECT shop, COUNT(*) AS total FROM visits GROUP BY shop");
+    BraidClient client = CLUSTER.openNodes().openClient();
+    sendTimedVisits(topics, "held", 1000, index -> index % 4 == 0 ? "sale" : "cold-" + index);
+    // This event is split, and its block stays incomplete, so its marker stays outstanding.
+    topics.sendValues("held", 0, List.of("{\"shop\":\"sale\"}"));
+    long saleCount = EVENTS_PER_WINDOW / 4 + 1;
+    waitUntilTotals(client, List.of("sale"), saleCount);
+
+    restartTasks(client, "partial", Duration.ofHours(1));
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.listTasks("held"))
+                .filteredOn(task -> task.kind().equals("partial"))
+                .allMatch(task -> task.state().equals("held")));
+    restartTasks(client, "aggregate", Duration.ZERO);
+    List<String> coldKeys =
+        IntStream.range(0, 50).mapToObj(index -> "cold-" + (4 * index + 1)).toList();
+    topics.sendRecords("held", coldKeys, "{\"shop\":\"%s\"}"::formatted);
+
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.getRows("held", "counts", List.of("sale"), Duration.ofSeconds(1)))
+                .allMatch(result -> result.status().equals("unavailable")));
+    waitUntilTotals(client, coldKeys, 2);
+    restartTasks(client, "partial", Duration.ZERO);
+    waitUntilTotals(client, List.of("sale"), saleCount);
+  }
+
+  private static void restartTasks(BraidClient client, String kind, Duration hold) {
+    client.listTasks("held").stream()
+        .filter(task -> task.kind().equals(kind))
+        .forEach(task -> client.restartTask("held", task.id(), hold));
+  }
+
+  private static void waitUntilTotals(BraidClient client, List<String> keys, long expectedTotal) {
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.getRows("held", "counts", keys, Duration.ofSeconds(1)))
+                .allMatch(
+                    result ->
+                        result.row() != null
+                            && result.row().get("total").asLong() == expectedTotal));
   }
 
   private static void assertExactWindows() {
@@ -120,7 +169,7 @@ class HotKeysIT {
 
   /** Sends at once, with the Kafka timestamps of {@code eventsPerSecond}. */
   private static void sendTimedVisits(
-      Topics topics, int eventsPerSecond, IntFunction<String> shops) {
+      Topics topics, String topic, int eventsPerSecond, IntFunction<String> shops) {
     long startMillis = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
     try (KafkaProducer<String, String> producer =
         new KafkaProducer<>(
@@ -131,7 +180,7 @@ class HotKeysIT {
         var unused =
             producer.send(
                 new ProducerRecord<>(
-                    "rates",
+                    topic,
                     0,
                     startMillis + 1000L * index / eventsPerSecond,
                     null,

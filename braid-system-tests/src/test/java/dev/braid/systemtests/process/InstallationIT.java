@@ -67,8 +67,30 @@ class InstallationIT {
     assertThat(output.lines()).containsSubsequence(expectedLines);
   }
 
+  /** An archive that JDK 25 has packaged includes the cache. */
+  @Test
+  void nodeUsesTheClassCacheAndStartsWithoutItOnceAJarHasChanged() {
+    // JDK 17 caches no class of a jar whose path has a space.
+    openProgram(Path.of("tar"), directory).runCommand("-xzf", "braid-test.tar.gz").expectSuccess();
+    Path copy = directory.resolve("braid-test");
+    if (Runtime.version().feature() < 25) {
+      runScript(copy, "bin/braid-train-cache").expectSuccess();
+    }
+    String startWorker = "BRAID_JAVA_OPTIONS='-verbose:class -Xmx1g' bin/braid worker --help";
+    String cachedClass = "dev.braid.cli.node.WorkerCommand source: shared objects file";
+
+    assertThat(runScript(copy, startWorker).expectSuccess()).contains(cachedClass);
+    assertThat(runScript(copy, "touch lib/braid-core.jar; " + startWorker).expectSuccess())
+        .contains("Runs one worker")
+        .doesNotContain(cachedClass);
+  }
+
   private static BraidScript.Result runScript(String script) {
-    return openProgram(Path.of("bash"), home)
+    return runScript(home, script);
+  }
+
+  private static BraidScript.Result runScript(Path workingDirectory, String script) {
+    return openProgram(Path.of("bash"), workingDirectory)
         .withVariable("TMPDIR", directory.toString())
         .runCommand("-euo", "pipefail", "-c", script);
   }

@@ -128,7 +128,8 @@ class IrregularRecordsIT {
                 "numbered",
                 5 * copyCount));
     assertThat(status.path("rejected_count_is_current").asBoolean()).isTrue();
-    assertThat(status.path("rejected_count").asLong()).isEqualTo(4 * copyCount);
+    // The first views reject four of the records, and the added view also rejects the other two.
+    assertThat(status.path("rejected_count").asLong()).isEqualTo(6 * copyCount);
     assertThat(status.path("unmatched_count").asLong()).isEqualTo(copyCount);
   }
 

@@ -58,6 +58,7 @@ SELECT shop, SUM(6 / divisor) AS ratio FROM orders GROUP BY shop;
   private final Map<String, Long> expectedShops = new HashMap<>();
   private final Map<String, Long> expectedRatios = new HashMap<>();
   private long zeroDivisorCount;
+  private long malformedCount;
   private String topic;
 
   @Test
@@ -179,6 +180,9 @@ SELECT shop, SUM(6 / divisor) AS ratio FROM orders GROUP BY shop;
           expectedRatios.merge(shop, 1L, Long::sum);
         }
       }
+      // All views reject this record, and the job must count it once.
+      values.add(values.size() / 2, "not JSON");
+      malformedCount++;
       topics.sendValues(topic, partition, values);
     }
   }
@@ -196,9 +200,10 @@ SELECT shop, SUM(6 / divisor) AS ratio FROM orders GROUP BY shop;
           }
           assertThat(versions).isEqualTo(expectedShops);
           JsonNode status = openClient().getJob("grown");
-          assertThat(status.get("rejected_count").asLong()).isZero();
+          assertThat(status.get("rejected_count").asLong())
+              .isEqualTo(zeroDivisorCount + malformedCount);
           assertThat(status.at("/added_views/0/rejected_count").asLong())
-              .isEqualTo(zeroDivisorCount);
+              .isEqualTo(zeroDivisorCount + malformedCount);
         });
   }
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.load.Event;
 import dev.braid.cli.load.EventGenerator;
@@ -122,6 +123,21 @@ final class MainJob {
       assertThat(verification.examples()).isEmpty();
       assertThat(verification.keyCount()).isPositive();
     }
+  }
+
+  /** Waits until all sink tasks have failed because another cluster has their topics. */
+  static void assertSinksNeedTakeover(BraidClient client, String... expectedCauseParts) {
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.listTasks(PollenfeedJob.NAME))
+                .filteredOn(task -> task.kind().equals("sink"))
+                .isNotEmpty()
+                .allMatch(task -> task.state().equals("failed")));
+    JsonNode status = client.getJob(PollenfeedJob.NAME);
+    assertThat(status.get("state").asText()).isEqualTo("failed");
+    assertThat(status.at("/failures/0/cause").asText())
+        .contains(expectedCauseParts)
+        .contains("--take-over");
   }
 
   private Load startLoad(

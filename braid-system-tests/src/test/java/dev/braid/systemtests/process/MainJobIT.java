@@ -118,6 +118,39 @@ class MainJobIT {
     JOB.assertExactTotals();
   }
 
+  /** The hold outlasts every timeout, so only a replay task can serve the recoveries. */
+  @Test
+  void ownerAndPartialTaskRecoverWhileASourceIsHeld() throws Exception {
+    try (Load load = JOB.startSteadyLoad(21);
+        VersionMonitor monitor = JOB.monitorVersions(load)) {
+      BraidClient client = JOB.openClient();
+      TaskSnapshot before = JOB.readRunningTasks();
+      Set<String> receivers =
+          Set.of(
+              selectTaskOnPath("aggregate", load.getCelebrity()),
+              selectTaskOnPath("partial", load.getCelebrity()));
+      client.restartTask(NAME, "source-0", Polling.TIMEOUT.multipliedBy(5));
+      try {
+        receivers.forEach(task -> client.restartTask(NAME, task, Duration.ZERO));
+
+        Polling.waitUntilAsserted(
+            () -> {
+              TaskSnapshot now = TaskSnapshot.readTasks(client);
+              assertThat(now.listRestartedTasks(before)).isEqualTo(receivers);
+              assertThat(now.tasks())
+                  .filteredOn(task -> !task.state().equals("running"))
+                  .extracting(TaskInfo::id)
+                  .containsExactly("source-0");
+            });
+        monitor.waitForNewVersions(load.listBusiestSellers());
+      } finally {
+        client.restartTask(NAME, "source-0", Duration.ZERO);
+      }
+    }
+
+    JOB.assertExactTotals();
+  }
+
   @Test
   void killOfAWorkerUnderLoadRestartsOnlyItsTasks() throws Exception {
     try (Load load = JOB.startSteadyLoad(9);

@@ -57,8 +57,13 @@ final class PaymentJob {
 
   /** Sends 1,000 payments, the same number to each partition. */
   void sendPayments() throws Exception {
+    sendPayments(1000);
+  }
+
+  /** {@code paymentCount} must be a multiple of 200, so that all shops get the same number. */
+  void sendPayments(int paymentCount) throws Exception {
     List<String> values =
-        IntStream.range(0, 1000 / PARTITION_COUNT)
+        IntStream.range(0, paymentCount / PARTITION_COUNT)
             .mapToObj(index -> "{\"shop\":\"%s\"}".formatted(SHOPS.get(index % SHOPS.size())))
             .toList();
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {

@@ -1,65 +1,38 @@
 package dev.braid.systemtests.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.braid.cli.Deadline;
-import dev.braid.cli.Json;
-import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.client.KeyPath;
 import dev.braid.cli.client.TaskInfo;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Stops tasks in the ways that one broker allows, and follows the advice of their messages. */
-class RepairIT {
+class RepairIT extends CountingJobFixture {
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster("--workers 2 --coordinators 1 --worker-memory 512m --worker-threads 1");
 
-  private static final String JOB_SQL =
-      """
-      CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = '${kafka}', topic = '%1$s');
-      CREATE MATERIALIZED VIEW v AS SELECT k, COUNT(*) AS n FROM s GROUP BY k;
-      CREATE SINK r FROM v WITH (bootstrap_servers = '${kafka}', topic = '%1$s-results');""";
-
-  private final BraidScript braid = CLUSTER.getScript();
-  private final Topics topics = new Topics(CLUSTER.readManifest().kafka());
-  private final BraidClient client = CLUSTER.openWorkerClients().get(0);
-
-  /** Also the name of the input topic. */
-  private String job;
-
-  private String resultTopic;
-
-  @BeforeEach
-  void submitJob(TestInfo test) throws Exception {
-    job = "job-" + Integer.toHexString(test.getDisplayName().hashCode());
-    resultTopic = job + "-results";
-    topics.createTopic(job, 1);
-    topics.createTopic(resultTopic, 2);
-    Files.writeString(braid.directory().resolve(job + ".sql"), JOB_SQL.formatted(job));
-    braid.runCommand("submit", job + ".sql", "--parallelism", "2").expectSuccess();
+  RepairIT() {
+    super(CLUSTER);
   }
 
-  @AfterEach
-  void deleteJob() {
-    client.cancelJob(job, true);
+  @BeforeEach
+  void startJob() throws Exception {
+    submitJob(2);
   }
 
   @Test
@@ -125,17 +98,11 @@ class RepairIT {
 
   @Test
   void truncatedPartitionResumesAtItsFirstNewRecord() throws Exception {
-    Path segment =
-        CLUSTER.getDirectory().resolve("kafka-0/data/" + job + "-0/" + "0".repeat(20) + ".log");
     sendKeys(List.of("a", "a"));
-    long keptBytes = Files.size(segment);
+    long keptBytes = Files.size(findLog(job));
     sendKeys(List.of("a", "a", "a"));
     waitForCount("a", 5);
-    CLUSTER.openNodes().killNode("kafka-0");
-    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-      file.truncate(keptBytes);
-    }
-    CLUSTER.runClusterCommand("start-node", "kafka-0").expectSuccess();
+    truncateLog(job, keptBytes);
     waitForFailure("truncated", "--accept-loss");
     sendKeys(Collections.nCopies(10, "a"));
 
@@ -217,8 +184,21 @@ class RepairIT {
     waitForCount(key, 1);
   }
 
-  private void sendKeys(List<String> keys) throws Exception {
-    topics.sendValues(job, 0, keys.stream().map(key -> "{\"k\":\"" + key + "\"}").toList());
+  /** The topic's settings never lose rows, so only its log start offset reveals the deletion. */
+  @Test
+  void deletedResultRowsAreWrittenAgainWithoutARepair() throws Exception {
+    PaymentJob payments = PaymentJob.startJob(CLUSTER, "trimmed");
+    topics.setTopicSetting("trimmed-out", "retention.ms", "-1");
+    topics.setTopicSetting("trimmed-out", "cleanup.policy", "compact,delete");
+
+    Map<Integer, Long> endOffsets = Map.of(0, topics.readEndOffset("trimmed-out"));
+    assertThat(topics.readRecords("trimmed-out")).anyMatch(record -> record.partition() == 0);
+    Polling.waitUntilAsserted(
+        () ->
+            assertThatNoException()
+                .isThrownBy(() -> topics.deleteRecords("trimmed-out", endOffsets)));
+
+    payments.assertExactTotals();
   }
 
   /** Overwrites the task's objects while it is held, once it has a checkpoint. */
@@ -248,14 +228,6 @@ class RepairIT {
         () -> assertThat(client.getJob(job).path("failures").toString()).contains(messageParts));
   }
 
-  /** Asserts that the refusal, the repair and the status all name the {@code loss}. */
-  private void acceptLoss(String loss) {
-    assertThat(braid.runCommand("repair", job).expectFailure()).contains(loss, "--accept-loss");
-    assertThat(client.getJob(job).path("accepted_gaps")).isEmpty();
-    assertThat(braid.runCommand("repair", job, "--accept-loss").expectSuccess()).contains(loss);
-    assertThat(braid.runCommand("status", job).expectSuccess()).contains("Accepted gaps", loss);
-  }
-
   private void waitForCount(String key, int count) {
     waitForRead("v", key, count);
     Polling.waitUntilAsserted(
@@ -274,14 +246,5 @@ class RepairIT {
                             .get(0)
                             .row()))
                 .contains("\"n\":" + count + ","));
-  }
-
-  private void assertVersionsIncrease() throws IOException {
-    Map<String, Long> versions = new HashMap<>();
-    for (ConsumerRecord<String, String> record : topics.readRecords(resultTopic)) {
-      long version = Json.MAPPER.readTree(record.value()).path("version").asLong();
-      assertThat(version).as(record.value()).isGreaterThan(versions.getOrDefault(record.key(), 0L));
-      versions.put(record.key(), version);
-    }
   }
 }

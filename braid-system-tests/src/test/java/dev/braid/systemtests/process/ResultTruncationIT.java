@@ -2,76 +2,42 @@ package dev.braid.systemtests.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.cli.Json;
-import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.NodeRole;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Kills the broker, and cuts the end off a result partition's log before it starts again. */
-class ResultTruncationIT {
+class ResultTruncationIT extends CountingJobFixture {
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster("--workers 1 --coordinators 1 --worker-memory 256m --worker-threads 1");
 
-  private static final String JOB_SQL =
-      """
-      CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = '${kafka}', topic = '%1$s');
-      CREATE MATERIALIZED VIEW v AS SELECT k, COUNT(*) AS n FROM s GROUP BY k;
-      CREATE SINK r FROM v WITH (bootstrap_servers = '${kafka}', topic = '%1$s-results');""";
-
   private static final int ROUND_KEY_COUNT = 500;
 
-  private final BraidScript braid = CLUSTER.getScript();
-  private final Topics topics = new Topics(CLUSTER.readManifest().kafka());
-  private final BraidClient client = CLUSTER.openWorkerClients().get(0);
   private final Map<String, Long> expectedCounts = new HashMap<>();
 
-  /** Also the name of the input topic. */
-  private String job;
-
-  private String resultTopic;
-
-  @BeforeEach
-  void submitJobAndWriteRows(TestInfo test) throws Exception {
-    job = "job-" + Integer.toHexString(test.getDisplayName().hashCode());
-    resultTopic = job + "-results";
-    topics.createTopic(job, 1);
-    topics.createTopic(resultTopic, 1);
-    Files.writeString(braid.directory().resolve(job + ".sql"), JOB_SQL.formatted(job));
-    braid.runCommand("submit", job + ".sql", "--parallelism", "2").expectSuccess();
-    for (String prefix : List.of("a", "b", "a", "c")) {
-      sendKeys(listKeys(prefix, ROUND_KEY_COUNT));
-      waitUntilTopicIsExact();
-    }
-  }
-
-  @AfterEach
-  void deleteJob() {
-    client.cancelJob(job, true);
+  ResultTruncationIT() {
+    super(CLUSTER);
   }
 
   @Test
   void lostRowsAreWrittenAgainWithAndWithoutFurtherInput() throws Exception {
+    submitJobAndWriteRows();
     truncateResultPartition(0.4);
     waitUntilTopicIsExact();
 
     truncateResultPartition(0.7);
-    sendKeys(listKeys("d", ROUND_KEY_COUNT));
+    sendExpectedKeys(listKeys("d", ROUND_KEY_COUNT));
     waitUntilTopicIsExact();
 
     assertThat(client.getJob(job).path("failures")).isEmpty();
@@ -79,8 +45,9 @@ class ResultTruncationIT {
 
   @Test
   void lossIsFoundFromCheckpointsAfterThePartitionHasRegrown() throws Exception {
+    submitJobAndWriteRows();
     client.cancelJob(job, false);
-    Path log = findResultLog();
+    Path log = findLog(resultTopic);
     long oldSizeBytes = Files.size(log);
     truncateResultPartition(0.4);
     for (String key : listKeys("regrown", 4 * ROUND_KEY_COUNT)) {
@@ -100,12 +67,75 @@ class ResultTruncationIT {
                 .containsPattern("braid_task_result_losses_total\\{.*" + job + ".*} [1-9]"));
   }
 
+  @Test
+  void lostRowOfAnExpiredWindowDegradesTheJobUntilTheLossIsAccepted() throws Exception {
+    submitJob(
+        1,
+        "k VARCHAR, ts TIMESTAMP",
+        """
+        WITH (retention = '10 seconds') AS SELECT k, window_start, COUNT(*) AS n
+        FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_start, k""");
+    writeWindow("kept", 0);
+    long keptBytes = Files.size(findLog(resultTopic));
+    writeWindow("lost", 1);
+    writeWindow("live", 2);
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.getJob(job).at("/expiry/0/horizon").asText())
+                .startsWith("2020-01-01T00:01:50"));
+
+    truncateLog(resultTopic, keptBytes);
+
+    waitForWindowRow("live");
+    String loss =
+        "windows that end from 2020-01-01T00:01:01Z to 2020-01-01T00:01:50Z, in partition 0 of topic '%s'"
+            .formatted(resultTopic);
+    waitUntilDegraded(loss);
+    client.listTasks(job).forEach(task -> client.restartTask(job, task.id(), Duration.ZERO));
+    writeWindow("later", 2);
+    waitUntilDegraded(loss);
+    acceptLoss(loss);
+    assertThat(client.getJob(job).path("state").asText()).isEqualTo("running");
+  }
+
+  private void waitUntilDegraded(String loss) {
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.getJob(job).toString())
+                .contains("\"state\":\"degraded\"", "expired_rows_lost", loss));
+  }
+
   private static List<String> listKeys(String prefix, int keyCount) {
     return IntStream.range(0, keyCount).mapToObj(index -> prefix + index).toList();
   }
 
-  private void sendKeys(List<String> keys) throws Exception {
-    topics.sendValues(job, 0, keys.stream().map(key -> "{\"k\":\"" + key + "\"}").toList());
+  private void submitJobAndWriteRows() throws Exception {
+    submitJob(1);
+    for (String prefix : List.of("a", "b", "a", "c")) {
+      sendExpectedKeys(listKeys(prefix, ROUND_KEY_COUNT));
+      waitUntilTopicIsExact();
+    }
+  }
+
+  /** Sends five events of {@code key} in that minute, and waits for their row. */
+  private void writeWindow(String key, int minute) throws Exception {
+    topics.sendValues(
+        job,
+        0,
+        Collections.nCopies(
+            5, "{\"k\":\"%s\",\"ts\":\"2020-01-01T00:%02d:00Z\"}".formatted(key, minute)));
+    waitForWindowRow(key);
+  }
+
+  private void waitForWindowRow(String key) {
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(topics.readLastValues(resultTopic).values())
+                .anyMatch(row -> row.contains(key) && row.contains("\"n\":5,")));
+  }
+
+  private void sendExpectedKeys(List<String> keys) throws Exception {
+    sendKeys(keys);
     keys.forEach(key -> expectedCounts.merge(key, 1L, Long::sum));
   }
 
@@ -113,21 +143,8 @@ class ResultTruncationIT {
     return "{\"k\":\"%s\",\"n\":%d,\"version\":%<d}".formatted(key, expectedCounts.get(key));
   }
 
-  /** The broker's recovery drops the batch that the cut divides. */
   private void truncateResultPartition(double keptFraction) throws IOException {
-    String broker = CLUSTER.readManifest().listNodes(NodeRole.KAFKA).get(0).id();
-    Path log = findResultLog();
-    CLUSTER.openNodes().killNode(broker);
-    try (FileChannel channel = FileChannel.open(log, StandardOpenOption.WRITE)) {
-      channel.truncate((long) (keptFraction * (double) channel.size()));
-    }
-    CLUSTER.runClusterCommand("start-node", broker).expectSuccess();
-  }
-
-  private Path findResultLog() {
-    return CLUSTER
-        .getDirectory()
-        .resolve("kafka-0/data/" + resultTopic + "-0/" + "0".repeat(20) + ".log");
+    truncateLog(resultTopic, (long) (keptFraction * (double) Files.size(findLog(resultTopic))));
   }
 
   private void waitUntilTopicIsExact() throws IOException {
@@ -141,11 +158,6 @@ class ResultTruncationIT {
               .as("keys whose last row is missing or outdated")
               .isZero();
         });
-    Map<String, Long> versions = new HashMap<>();
-    for (ConsumerRecord<String, String> record : topics.readRecords(resultTopic)) {
-      long version = Json.MAPPER.readTree(record.value()).path("version").asLong();
-      assertThat(version).as(record.value()).isGreaterThan(versions.getOrDefault(record.key(), 0L));
-      versions.put(record.key(), version);
-    }
+    assertVersionsIncrease();
   }
 }

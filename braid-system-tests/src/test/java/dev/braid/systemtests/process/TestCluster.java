@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -133,6 +134,25 @@ final class TestCluster
         .filter(worker -> openNodes().findProcess(worker.id()).isPresent())
         .map(worker -> new BraidClient(List.of(URI.create(worker.url()))))
         .toList();
+  }
+
+  /**
+   * Starts the cluster "copy" on the Kafka of {@code original}, as the default of {@code braid}.
+   */
+  static LocalCluster startCopy(BraidScript braid, TestCluster original, String options) {
+    String command =
+        "cluster up --dir copy --kafka " + original.readManifest().kafka() + " " + options;
+    braid.runCommand(command.split(" ")).expectSuccess();
+    return LocalCluster.openCluster(braid.directory().resolve("copy"));
+  }
+
+  static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(
+            path, target.resolve(source.relativize(path)), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
   }
 
   static void deleteDirectory(Path directory) throws IOException {

@@ -3,11 +3,13 @@ package dev.braid.systemtests.process;
 import static dev.braid.cli.pollenfeed.PollenfeedJob.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.NodeEntry;
 import dev.braid.cli.cluster.NodeRole;
 import dev.braid.cli.load.KafkaEventWriter;
 import dev.braid.systemtests.OmittedTests;
 import dev.braid.systemtests.process.MainJob.Load;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +37,7 @@ class UpgradeIT {
     MainJob job = new MainJob(CLUSTER);
     job.submitJob();
     job.sendEvents(1, 500_000, KafkaEventWriter.Partitioning.ROUND_ROBIN);
+    assertCopyOfIdleClusterStops(job);
     try (Load load = job.startSteadyLoad(2);
         VersionMonitor monitor = job.monitorVersions(load)) {
       for (NodeRole role : List.of(NodeRole.COORDINATOR, NodeRole.WORKER)) {
@@ -51,5 +54,34 @@ class UpgradeIT {
     job.assertExactTotals();
     assertThat(job.openClient().getJob(NAME).get("consumer_group").asText())
         .startsWith("braid-" + NAME);
+  }
+
+  /** Tries the upgrade on a copy of the store, while the original runs without input. */
+  private static void assertCopyOfIdleClusterStops(MainJob job) throws Exception {
+    BraidScript braid = new BraidScript(CLUSTER.getScript().directory());
+    Path copiedStore = braid.directory().resolve("copied-storage");
+    job.assertExactTotals();
+    CLUSTER.runClusterCommand("down").expectSuccess();
+    TestCluster.copyDirectory(CLUSTER.getDirectory().resolve("storage"), copiedStore);
+    CLUSTER.runClusterCommand("up").expectSuccess();
+    job.readRunningTasks();
+    try {
+      BraidClient copy =
+          TestCluster.startCopy(
+                  braid,
+                  CLUSTER,
+                  "--workers 1 --worker-memory 512m --worker-threads 1 --storage "
+                      + copiedStore.toUri())
+              .openClient();
+      copy.waitUntilRunning(NAME, Polling.TIMEOUT);
+      job.sendEvents(3, 10_000, KafkaEventWriter.Partitioning.ROUND_ROBIN);
+      MainJob.assertSinksNeedTakeover(copy, "is writing to this sink's partitions");
+    } finally {
+      braid.runCommand("cluster", "down", "--dir", "copy");
+    }
+    for (NodeEntry worker : CLUSTER.readManifest().listNodes(NodeRole.WORKER)) {
+      assertThat(Files.readString(CLUSTER.openNodes().getLogFile(worker.id())))
+          .doesNotContain("PRODUCER_FENCED", "INVALID_PRODUCER_EPOCH");
+    }
   }
 }

@@ -78,6 +78,11 @@ final class KafkaRecordReader implements RecordReader {
   }
 
   @Override
+  public void releaseBatch() {
+    share.setLastBatchBytes(0);
+  }
+
+  @Override
   public @Nullable InputStall findStall() {
     lock.lock();
     try {
@@ -186,7 +191,9 @@ final class KafkaRecordReader implements RecordReader {
     long arrayBytes = 0;
     byte[] lastArray = null;
     try {
-      while (recordCount < capacity && recordBytes < maxBytes && records.advanceRecord()) {
+      while (recordCount < capacity
+          && recordBytes < maxBytes
+          && records.advanceRecord(recordCount == 0 ? Long.MAX_VALUE : maxBytes)) {
         if (records.getArray() != lastArray) {
           lastArray = records.getArray();
           arrayBytes += lastArray.length;
@@ -217,6 +224,7 @@ final class KafkaRecordReader implements RecordReader {
       closeCursor();
     } else {
       nextOffset = records.getOffset() + 1;
+      records.releaseLargeWindow();
     }
     lastLeaderEpoch = records.getRecords().lastLeaderEpoch();
     RecordBatch batch =

@@ -82,16 +82,19 @@ public final class RecordCursor implements AutoCloseable {
    * @throws org.apache.kafka.common.KafkaException if a batch is malformed or too large
    */
   public boolean advanceRecord() {
+    return advanceRecord(Long.MAX_VALUE);
+  }
+
+  /**
+   * Also returns false, and stays where it is, if the next record exceeds {@code maxRecordBytes}.
+   */
+  boolean advanceRecord(long maxRecordBytes) {
     while (remainingCount > 0) {
       while (batchRemainingCount == 0) {
         openBatch(batches.next());
       }
-      remainingCount--;
-      batchRemainingCount--;
-      if (input == null) {
-        parseRecord();
-      } else {
-        decompressRecord();
+      if (!(input == null ? parseRecord(maxRecordBytes) : decompressRecord(maxRecordBytes))) {
+        return false;
       }
       if (offset >= records.fromOffset()) {
         return true;
@@ -110,6 +113,15 @@ public final class RecordCursor implements AutoCloseable {
   /** Lowers the size of the further windows into which batches are decompressed. */
   void limitWindowBytes(int maxBytes) {
     maxWindowBytes = Math.min(maxBytes, MAX_WINDOW_BYTES);
+  }
+
+  /** Drops a window that was enlarged for the current record, whose bytes become unavailable. */
+  void releaseLargeWindow() {
+    if (array.length > maxWindowBytes && batchEnd - position <= MAX_LENGTH_FIELD_BYTES) {
+      array = Arrays.copyOfRange(array, position, batchEnd);
+      position = 0;
+      batchEnd = array.length;
+    }
   }
 
   /** Returns the size of the record, with its key and headers. */
@@ -162,8 +174,16 @@ public final class RecordCursor implements AutoCloseable {
     return Arrays.copyOfRange(array, valueStart, valueStart + valueLength);
   }
 
-  private void parseRecord() {
-    recordLength = readLength();
+  private boolean parseRecord(long maxRecordBytes) {
+    int recordStart = position;
+    int length = readLength();
+    if (length > maxRecordBytes) {
+      position = recordStart;
+      return false;
+    }
+    remainingCount--;
+    batchRemainingCount--;
+    recordLength = length;
     int recordEnd = position + recordLength;
     position++;
     timestamp = baseTimestamp + (readVarint() & timestampDeltaMask);
@@ -177,6 +197,7 @@ public final class RecordCursor implements AutoCloseable {
       throw createMalformedFailure();
     }
     position = recordEnd;
+    return true;
   }
 
   private int readLength() {
@@ -245,7 +266,7 @@ public final class RecordCursor implements AutoCloseable {
     prefetchedSum = sum;
   }
 
-  private void decompressRecord() {
+  private boolean decompressRecord(long maxRecordBytes) {
     boolean hasMoreRecords = false;
     try {
       fillWindow(MAX_LENGTH_FIELD_BYTES);
@@ -257,13 +278,18 @@ public final class RecordCursor implements AutoCloseable {
                 .formatted(baseOffset, MAX_DECOMPRESSED_RECORD_BYTES));
       }
       position = recordStart;
+      if (declaredLength > maxRecordBytes) {
+        hasMoreRecords = true;
+        return false;
+      }
       fillWindow(MAX_LENGTH_FIELD_BYTES + (int) Math.max(0, declaredLength));
-      parseRecord();
+      parseRecord(maxRecordBytes);
       hasMoreRecords = batchRemainingCount > 0;
       if (!hasMoreRecords && input != null) {
         // A decompressor verifies its own checksum at the end of the stream.
         input.read();
       }
+      return true;
     } catch (IOException failure) {
       throw new InvalidRecordException(
           "the batch at offset " + baseOffset + " cannot be decompressed", failure);

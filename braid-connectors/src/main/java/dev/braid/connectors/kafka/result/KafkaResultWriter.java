@@ -8,13 +8,16 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
+import dev.braid.connectors.kafka.fetch.ScanBudget;
 import dev.braid.connectors.kafka.result.TransactionProtocol.Commit;
 import dev.braid.connectors.kafka.topic.EpochEndLookup;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicSettings;
+import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.connector.ResultWriter.RecordVisitor;
 import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.ResultTopic;
 import java.time.Duration;
@@ -43,6 +46,7 @@ public final class KafkaResultWriter implements ResultWriter {
 
   private final TopicClient client;
   private final ResultExecutors executors;
+  private final Supplier<ScanBudget> scanBudgets;
   private final Executor loop;
   private final String transactionalId;
   private final TransactionCoordinator coordinator;
@@ -50,7 +54,7 @@ public final class KafkaResultWriter implements ResultWriter {
   private final TransactionLimit limit = new TransactionLimit();
   private final OtherWriterDetector otherWriters;
   private final WriterHealth health;
-  private final boolean hasOwner;
+  private final WriterClaim claim;
   private final int topicPartitionCount;
   private final int[] partitions;
   private final long[] endOffsets;
@@ -64,19 +68,22 @@ public final class KafkaResultWriter implements ResultWriter {
   public KafkaResultWriter(
       TopicClient client,
       ResultExecutors executors,
+      Supplier<ScanBudget> scanBudgets,
       Executor loop,
       String transactionalId,
       ResultTopic topic,
-      int taskIndex) {
+      int taskIndex,
+      WriterClaim claim) {
     this.client = client;
     this.executors = executors;
+    this.scanBudgets = scanBudgets;
     this.loop = loop;
     this.transactionalId = transactionalId;
     this.coordinator = new TransactionCoordinator(client, transactionalId);
     this.protocol = new TransactionProtocol(client, coordinator);
     this.otherWriters = new OtherWriterDetector(client);
     this.health = new WriterHealth(client.getTopic().name());
-    this.hasOwner = topic.ownerStorage() != null;
+    this.claim = claim;
     this.topicPartitionCount = topic.startOffsets().size();
     this.partitions = topic.listPartitions(taskIndex);
     this.endOffsets = new long[partitions.length];
@@ -93,7 +100,8 @@ public final class KafkaResultWriter implements ResultWriter {
 
   @Override
   public void initialize(Callback<long[]> callback) {
-    startWrite(this::fenceEarlierWriters, callback);
+    startWrite(
+        () -> claim.needsReadOnlyStart() ? startReadOnly() : fenceEarlierWriters(), callback);
   }
 
   @Override
@@ -104,12 +112,14 @@ public final class KafkaResultWriter implements ResultWriter {
   @Override
   public void scanRecords(
       long[] fromOffsets, long[] toOffsets, RecordVisitor visitor, Callback<Long> callback) {
+    ScanBudget budget = scanBudgets.get();
     List<ResultScan> scans =
         IntStream.range(0, partitions.length)
             .mapToObj(
                 index ->
                     new ResultScan(
                         client,
+                        budget,
                         partitions[index],
                         fromOffsets[index],
                         toOffsets[index],
@@ -120,7 +130,8 @@ public final class KafkaResultWriter implements ResultWriter {
     startRequest(
         () ->
             Futures.collectResults(scans.stream().map(ResultScan::startScan).toList())
-                .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum()),
+                .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum())
+                .whenComplete((recordCount, failure) -> budget.close()),
         callback);
   }
 
@@ -164,7 +175,7 @@ public final class KafkaResultWriter implements ResultWriter {
   private CompletableFuture<long[]> fenceEarlierWriters() {
     producer = null;
     return checkTopic()
-        .thenCompose(ignored -> checkUnownedTopic())
+        .thenCompose(ignored -> repeatWhileOpen(claim::checkHeld))
         .thenCompose(ignored -> checkLeadersBeforeRetry())
         .thenCompose(
             ignored ->
@@ -173,6 +184,8 @@ public final class KafkaResultWriter implements ResultWriter {
             identity ->
                 requestEndOffsets()
                     .thenCompose(offsets -> protocol.commitEmptyTransaction(identity, offsets)))
+        // Another cluster may have acquired the claim while this process was paused.
+        .thenCompose(commit -> repeatWhileOpen(claim::checkHeld).thenApply(ignored -> commit))
         .thenApply(
             commit -> {
               checkPartitionCount();
@@ -183,11 +196,20 @@ public final class KafkaResultWriter implements ResultWriter {
             });
   }
 
-  /** The store of an earlier release names no owner, so it may be a copy of one that is in use. */
-  private CompletableFuture<?> checkUnownedTopic() {
-    return hasOwner || hasStartedInitialization
-        ? completedFuture(null)
-        : otherWriters.checkPartitionsIdle(this::requestEndOffsets);
+  private CompletableFuture<long[]> startReadOnly() {
+    producer = null;
+    return checkTopic()
+        .thenCompose(ignored -> claim.startReadOnlyPhase(this::requestOffsets))
+        .thenApply(
+            offsets -> {
+              health.recordInitialization(System.nanoTime());
+              return offsets;
+            });
+  }
+
+  private CompletableFuture<List<PartitionOffsets>> requestOffsets() {
+    return Futures.collectResults(
+        Arrays.stream(partitions).mapToObj(client.offsets()::requestOffsets).toList());
   }
 
   /** Each attempt to initialize uses up producer epochs, so none is repeated during an outage. */
@@ -202,8 +224,7 @@ public final class KafkaResultWriter implements ResultWriter {
    * as unused.
    */
   private CompletableFuture<Map<Integer, Long>> requestEndOffsets() {
-    return Futures.collectResults(
-            Arrays.stream(partitions).mapToObj(client.offsets()::requestOffsets).toList())
+    return requestOffsets()
         .thenApply(
             offsets ->
                 IntStream.range(0, partitions.length)
@@ -216,6 +237,9 @@ public final class KafkaResultWriter implements ResultWriter {
 
   private CompletableFuture<long[]> writeBatch(ResultBatch batch) {
     ProducerIdAndEpoch identity = producer;
+    if (identity == null && claim.isReadOnly()) {
+      return claim.endReadOnlyPhase(this::requestOffsets);
+    }
     if (identity == null) {
       throw new IllegalStateException("The writer for " + coordinator + " is not initialized");
     }
@@ -347,6 +371,7 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   private void checkOpen() {
+    claim.checkNotLost();
     if (isClosed) {
       throw new CancellationException("The writer for " + coordinator + " is closed");
     }

@@ -1,28 +1,20 @@
 package dev.braid.connectors.kafka.result;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 
 /**
- * Detects a sink task of another cluster that uses the same transactional id. That happens on a
- * copy of the store which its URI does not reveal. See journal/copied-stores.md.
+ * Detects a sink task of another cluster that uses the same transactional id. That happens only if
+ * both pass {@link WriterClaim}, as the clones of a running virtual machine do. See
+ * journal/copied-stores.md.
  */
 final class OtherWriterDetector {
-  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
-
-  /** A predecessor's last records and their marker can explain growth in two intervals. */
-  private static final int MAX_GROWING_INTERVAL_COUNT = 3;
 
   /**
    * A predecessor or a delayed request fences a writer once, and another cluster does so always.
@@ -39,12 +31,6 @@ final class OtherWriterDetector {
 
   OtherWriterDetector(TopicClient client) {
     this.client = client;
-  }
-
-  /** Completes once the partitions stop growing, and fails if they do not. It fences nobody. */
-  CompletableFuture<?> checkPartitionsIdle(
-      Supplier<CompletableFuture<Map<Integer, Long>>> endOffsets) {
-    return endOffsets.get().thenCompose(offsets -> watchInterval(endOffsets, offsets, 0));
   }
 
   void recordCommit() {
@@ -72,7 +58,7 @@ final class OtherWriterDetector {
       conflictDeadlineNanos = System.nanoTime() + computeConflictTimeout().toNanos();
     }
     return fenceCount > MAX_FENCE_COUNT && System.nanoTime() - conflictDeadlineNanos >= 0
-        ? createFailure("has fenced this sink %d times".formatted(fenceCount))
+        ? createFailure(client, "has fenced this sink %d times".formatted(fenceCount))
         : failure;
   }
 
@@ -85,25 +71,7 @@ final class OtherWriterDetector {
     return Duration.ofMillis((long) (2000 * Math.log1p(uptimeSeconds) / Math.log(2)));
   }
 
-  private CompletableFuture<Void> watchInterval(
-      Supplier<CompletableFuture<Map<Integer, Long>>> endOffsets,
-      Map<Integer, Long> previousOffsets,
-      int growingIntervalCount) {
-    if (growingIntervalCount > MAX_GROWING_INTERVAL_COUNT) {
-      throw createFailure("is writing to this sink's partitions");
-    }
-    CompletableFuture<Boolean> intervalEnd = new CompletableFuture<>();
-    client.thread().scheduleAction(WATCH_INTERVAL.toNanos(), () -> intervalEnd.complete(true));
-    return intervalEnd
-        .thenCompose(ignored -> endOffsets.get())
-        .thenCompose(
-            offsets ->
-                offsets.equals(previousOffsets)
-                    ? completedFuture(null)
-                    : watchInterval(endOffsets, offsets, growingIntervalCount + 1));
-  }
-
-  private PermanentFailureException createFailure(String evidence) {
+  static PermanentFailureException createFailure(TopicClient client, String evidence) {
     return new PermanentFailureException(
         "Another producer of result %s %s, so two clusters probably run on copies of one store"
             .formatted(client.getTopic(), evidence),

@@ -6,10 +6,12 @@ import dev.braid.connectors.kafka.fetch.FetchedRecords;
 import dev.braid.connectors.kafka.fetch.PartitionFetcher;
 import dev.braid.connectors.kafka.fetch.PartitionFetcher.MissingOffsets;
 import dev.braid.connectors.kafka.fetch.RecordCursor;
+import dev.braid.connectors.kafka.fetch.ScanBudget;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.core.connector.ResultWriter.RecordVisitor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 
@@ -19,6 +21,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  */
 final class ResultScan {
   private final TopicClient client;
+  private final ScanBudget budget;
   private final int partition;
   private final long toOffset;
   private final RecordVisitor visitor;
@@ -33,6 +36,7 @@ final class ResultScan {
   /** {@code checkOpen} throws to cancel the scan. */
   ResultScan(
       TopicClient client,
+      ScanBudget budget,
       int partition,
       long fromOffset,
       long toOffset,
@@ -40,6 +44,7 @@ final class ResultScan {
       Executor visitorThread,
       Runnable checkOpen) {
     this.client = client;
+    this.budget = budget;
     this.partition = partition;
     this.nextOffset = fromOffset;
     this.toOffset = toOffset;
@@ -62,14 +67,26 @@ final class ResultScan {
           previousVisit, ignored -> result.complete(recordCount), result::completeExceptionally);
       return;
     }
+    Futures.handleOutcome(
+        budget.runWithReservation(
+            setReservedBytes -> fetchAndVisitRange(previousVisit, setReservedBytes)),
+        ignored -> {},
+        result::completeExceptionally);
+  }
+
+  private CompletableFuture<Void> fetchAndVisitRange(
+      CompletableFuture<?> previousVisit, IntConsumer setReservedBytes) {
     CompletableFuture<FetchedRecords> fetch =
         Retry.repeatAttempt(client.thread(), KafkaResultWriter.TIMEOUT, this::attemptFetch)
+            .thenApply(
+                records -> {
+                  setReservedBytes.accept(records.sizeBytes());
+                  return records;
+                })
             .thenCombine(previousVisit, (records, ignored) -> records);
-    CompletableFuture<?> visit = fetch.thenAcceptAsync(this::visitRecords, visitorThread);
-    Futures.handleOutcome(
-        fetch,
-        ignored -> client.thread().execute(() -> scanNextRange(visit)),
-        result::completeExceptionally);
+    CompletableFuture<Void> visit = fetch.thenAcceptAsync(this::visitRecords, visitorThread);
+    Futures.ignoreOutcome(fetch.thenRunAsync(() -> scanNextRange(visit), client.thread()));
+    return visit;
   }
 
   private CompletableFuture<FetchedRecords> attemptFetch() {

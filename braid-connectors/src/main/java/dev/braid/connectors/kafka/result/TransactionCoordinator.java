@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -22,6 +23,8 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
@@ -77,6 +80,23 @@ final class TransactionCoordinator {
         });
   }
 
+  /** Returns whether any producer has registered the id. It does not register it. */
+  CompletableFuture<Boolean> checkExistence() {
+    DescribeTransactionsRequestData request =
+        new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId));
+    return sendRequest(
+        new DescribeTransactionsRequest.Builder(request),
+        DescribeTransactionsResponse.class,
+        response -> {
+          short errorCode = response.data().transactionStates().get(0).errorCode();
+          if (errorCode == Errors.TRANSACTIONAL_ID_NOT_FOUND.code()) {
+            return false;
+          }
+          Futures.checkErrorCode(errorCode, this);
+          return true;
+        });
+  }
+
   /** Opens a transaction in {@code partitions} without writing a record. */
   CompletableFuture<ProducerIdAndEpoch> addPartitions(
       ProducerIdAndEpoch producer, Set<Integer> partitions) {
@@ -120,17 +140,15 @@ final class TransactionCoordinator {
     return "transactional id '" + transactionalId + "'";
   }
 
-  private <R extends AbstractResponse> CompletableFuture<ProducerIdAndEpoch> sendRequest(
-      AbstractRequest.Builder<?> request,
-      Class<R> responseType,
-      Function<R, ProducerIdAndEpoch> parser) {
+  private <R extends AbstractResponse, T> CompletableFuture<T> sendRequest(
+      AbstractRequest.Builder<?> request, Class<R> responseType, Function<R, T> parser) {
     return findCoordinator()
         .thenCompose(
             node ->
                 client.thread().sendRequest(node, request, responseType, REQUEST_TIMEOUT_MILLIS))
         .thenApply(parser)
         .whenComplete(
-            (producer, failure) -> {
+            (result, failure) -> {
               if (failure != null
                   && !(Futures.unwrapFailure(failure) instanceof ConcurrentTransactionsException)) {
                 coordinator = null;

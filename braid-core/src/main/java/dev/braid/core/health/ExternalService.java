@@ -1,4 +1,4 @@
-package dev.braid.core.control;
+package dev.braid.core.health;
 
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.JobPlan;
@@ -17,7 +17,7 @@ public record ExternalService(Kind kind, String address) {
 
   /** The store's periods are longer, because its requests cost money and publishing needs none. */
   public enum Kind {
-    KAFKA(1000),
+    KAFKA(500),
     OBJECT_STORE(10_000);
 
     private final long probeIntervalNanos;
@@ -26,14 +26,9 @@ public record ExternalService(Kind kind, String address) {
       probeIntervalNanos = TimeUnit.MILLISECONDS.toNanos(probeIntervalMillis);
     }
 
-    /** Returns the time from an answered probe to the next one. */
+    /** Returns the time between two probes, whether or not they are answered. */
     public long getProbeIntervalNanos() {
       return probeIntervalNanos;
-    }
-
-    /** Returns the time from an unanswered probe to the next one. */
-    public long getRetryIntervalNanos() {
-      return probeIntervalNanos / 4;
     }
 
     /** Returns the time without an answer after which a worker reports the service. */
@@ -41,20 +36,18 @@ public record ExternalService(Kind kind, String address) {
       return 2 * probeIntervalNanos;
     }
 
-    /**
-     * Like {@link #getSilenceTimeoutNanos}, for the first answer, which a new JVM delays by
-     * seconds.
-     */
-    public long getFirstAnswerTimeoutNanos() {
-      return Math.max(TimeUnit.SECONDS.toNanos(10), getSilenceTimeoutNanos());
+    /** Returns the thread whose starvation would delay an answer. */
+    public WorkerThread getThread() {
+      return this == KAFKA ? WorkerThread.KAFKA : WorkerThread.HEARTBEAT;
     }
 
     /**
-     * Returns how long one worker must report the service while others do not. It exceeds the time
-     * between two workers' noticing the start or the end of the same outage.
+     * Returns the silence after which a worker is cut off. It exceeds {@link
+     * #getSilenceTimeoutNanos} by more than one probe interval, so in an outage of the service all
+     * other workers have reported it by then.
      */
-    public long getConfirmationNanos() {
-      return 2 * probeIntervalNanos;
+    public long getCutTimeoutNanos() {
+      return 4 * probeIntervalNanos;
     }
   }
 

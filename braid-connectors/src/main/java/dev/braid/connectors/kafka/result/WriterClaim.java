@@ -1,0 +1,154 @@
+package dev.braid.connectors.kafka.result;
+
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.connectors.kafka.claim.ClaimIds;
+import dev.braid.connectors.kafka.client.Retry;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.placement.TopicClaim;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a sink task initialize a producer only while its cluster holds the topic's claim. See
+ * journal/copied-stores.md.
+ *
+ * <p>An earlier release knows no claims, and shows that it runs only by writing rows. So a task
+ * whose store may be a copy of such a cluster's starts <i>read-only</i>, without a producer. When
+ * it has rows to write, the other cluster would have them too, so it waits to see whether the
+ * partitions grow.
+ */
+public final class WriterClaim {
+  private static final Duration MIN_WATCH_DURATION = Duration.ofSeconds(5);
+
+  private final TopicClient client;
+  private final ClaimIds ids;
+  private final Supplier<TopicClaim> storedClaim;
+  private final Duration watchDuration;
+  private boolean mayHaveEarlierWriter;
+
+  /** The partitions' bounds at the read-only start. Null unless the task is read-only. */
+  private @Nullable List<PartitionOffsets> watchedOffsets;
+
+  /** {@code storedClaim} returns the claim in the cluster's current state, on any thread. */
+  public WriterClaim(
+      TopicClient client, JobTopology job, int sinkIndex, Supplier<TopicClaim> storedClaim) {
+    this.client = client;
+    this.storedClaim = storedClaim;
+    ids = ClaimIds.ofSink(job, sinkIndex);
+    watchDuration =
+        MIN_WATCH_DURATION.plusMillis(job.plan().sinks().get(sinkIndex).commitIntervalMillis());
+    mayHaveEarlierWriter = job.results().get(sinkIndex).ownerStorage() == null;
+  }
+
+  /** Throws if the coordinators have found that another cluster has the claim. */
+  void checkNotLost() {
+    TopicClaim claim = storedClaim.get();
+    if (claim.isLost()) {
+      throw new PermanentFailureException(
+          "Two clusters have copies of one store, and %s result %s"
+              .formatted(
+                  claim.state() == TopicClaim.State.IN_USE
+                      ? "another running cluster holds"
+                      : "the other one has taken over",
+                  client.getTopic()),
+          Diagnosis.ofKind(Diagnosis.Kind.TOPIC_IN_USE));
+    }
+  }
+
+  /** Fails with a retriable exception unless the claim is held, and its generation is the last. */
+  CompletableFuture<Void> checkHeld() {
+    TopicClaim claim = storedClaim.get();
+    CompletableFuture<Boolean> contention =
+        claim.isHeld()
+            ? new TransactionCoordinator(client, ids.formatLockId(claim.generation() + 1))
+                .checkExistence()
+            : CompletableFuture.completedFuture(true);
+    return contention.thenAccept(
+        isContended -> {
+          if (isContended) {
+            throw new TimeoutException(
+                "The coordinators have not yet verified in Kafka that no other cluster writes "
+                    + client.getTopic());
+          }
+        });
+  }
+
+  boolean needsReadOnlyStart() {
+    return mayHaveEarlierWriter && !storedClaim.get().isHeld();
+  }
+
+  boolean isReadOnly() {
+    return watchedOffsets != null;
+  }
+
+  /**
+   * Returns the partitions' end offsets. A scan cannot pass an open transaction, so with one this
+   * acts as {@link #endReadOnlyPhase}.
+   */
+  CompletableFuture<long[]> startReadOnlyPhase(
+      Supplier<CompletableFuture<List<PartitionOffsets>>> offsetRequest) {
+    return offsetRequest
+        .get()
+        .thenCompose(
+            offsets -> {
+              watchedOffsets = offsets;
+              return offsets.stream()
+                      .allMatch(bounds -> bounds.stableOffset() == bounds.endOffset())
+                  ? CompletableFuture.completedFuture(
+                      offsets.stream().mapToLong(PartitionOffsets::endOffset).toArray())
+                  : endReadOnlyPhase(offsetRequest);
+            });
+  }
+
+  /**
+   * Watches the partitions, and always fails: permanently if another producer has written to them,
+   * and otherwise so that the task initializes again, this time with a producer.
+   */
+  CompletableFuture<long[]> endReadOnlyPhase(
+      Supplier<CompletableFuture<List<PartitionOffsets>>> offsetRequest) {
+    List<PartitionOffsets> earlier = Objects.requireNonNull(watchedOffsets);
+    watchedOffsets = null;
+    CompletableFuture<Boolean> watchEnd = new CompletableFuture<>();
+    client
+        .thread()
+        .scheduleAction(
+            needsReadOnlyStart() ? watchDuration.toNanos() : 0, () -> watchEnd.complete(true));
+    TransactionCoordinator adoption = new TransactionCoordinator(client, ids.formatAdoptionId());
+    return watchEnd
+        .thenCompose(ignored -> offsetRequest.get())
+        .thenAccept(later -> checkNoGrowth(earlier, later))
+        .thenCompose(
+            ignored ->
+                Retry.repeatAttempt(
+                    client.thread(),
+                    KafkaResultWriter.TIMEOUT,
+                    () -> adoption.initializeProducer(ProducerIdAndEpoch.NONE)))
+        .thenApply(
+            ignored -> {
+              mayHaveEarlierWriter = false;
+              throw new KafkaException(
+                  "No cluster of an earlier release writes "
+                      + client.getTopic()
+                      + ", so this one adopts it");
+            });
+  }
+
+  /** One offset can be the marker of a dead predecessor's transaction. */
+  private void checkNoGrowth(List<PartitionOffsets> earlier, List<PartitionOffsets> later) {
+    if (IntStream.range(0, earlier.size())
+        .anyMatch(index -> later.get(index).endOffset() > earlier.get(index).endOffset() + 1)) {
+      throw OtherWriterDetector.createFailure(client, "is writing to this sink's partitions");
+    }
+  }
+}

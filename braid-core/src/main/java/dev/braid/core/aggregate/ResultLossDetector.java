@@ -1,0 +1,148 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.aggregate.WindowOffsets.Entry;
+import dev.braid.core.channel.RowStatus;
+import dev.braid.core.connector.ResultPosition;
+import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.ResultLoss;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.task.TaskContext;
+import dev.braid.state.Horizon;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out whether a result partition that has lost its tail has lost rows of windows that the
+ * owner has expired, and so cannot write again (R10). It keeps each such {@link ResultLoss} until
+ * the operator has accepted it. See journal/result-truncation.md.
+ */
+final class ResultLossDetector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResultLossDetector.class);
+
+  private record SinkPartition(int sink, int partition) {}
+
+  private final TaskContext context;
+  private final Map<SinkPartition, WindowOffsets> offsetsByPartition = new LinkedHashMap<>();
+  private List<ResultLoss> losses = List.of();
+
+  ResultLossDetector(TaskContext context) {
+    this.context = context;
+  }
+
+  /** Returns the losses that the operator has yet to accept. */
+  List<ResultLoss> listLosses() {
+    if (!losses.isEmpty()) {
+      losses = context.getTopology().repairs().listUnacceptedLosses(losses.stream());
+    }
+    return losses;
+  }
+
+  /**
+   * Records that {@code sinkTask} has written rows before {@code position}, whose windows end at
+   * {@code firstEndMillis} or later.
+   */
+  void recordConfirmation(TaskId sinkTask, long firstEndMillis, ResultPosition position) {
+    int[] partitions = listPartitions(sinkTask);
+    for (int index = 0; index < position.offsets().length; index++) {
+      getOffsets(sinkTask.stage(), partitions[index])
+          .addEntry(
+              new Entry(firstEndMillis, position.offsets()[index], position.leaderEpochs()[index]));
+    }
+  }
+
+  /** Takes the {@link RowStatus#retainedPosition} of {@code sinkTask}. */
+  void handleTruncation(TaskId sinkTask, ResultPosition retained, long horizonMillis) {
+    int[] partitions = listPartitions(sinkTask);
+    for (int index = 0; index < partitions.length; index++) {
+      long firstEndMillis =
+          getOffsets(sinkTask.stage(), partitions[index])
+              .truncateAt(retained.offsets()[index], retained.leaderEpochs()[index]);
+      if (horizonMillis != Horizon.NO_TIME && firstEndMillis <= horizonMillis) {
+        ResultLoss loss =
+            new ResultLoss(sinkTask.stage(), partitions[index], firstEndMillis, horizonMillis);
+        LOGGER.error(
+            "Task {} found that Kafka may have lost {}",
+            context.getName(),
+            loss.describeRows(context.getTopology()));
+        addLosses(List.of(loss));
+      }
+    }
+  }
+
+  /** Returns the prefix that holds all recorded rows, or {@link ResultPosition#NONE}. */
+  ResultPosition computePosition(TaskId sinkTask) {
+    List<Optional<Entry>> lastEntries =
+        Arrays.stream(listPartitions(sinkTask))
+            .mapToObj(partition -> getOffsets(sinkTask.stage(), partition).findLastEntry())
+            .toList();
+    Optional<Entry> anyEntry = lastEntries.stream().flatMap(Optional::stream).findFirst();
+    if (anyEntry.isEmpty()) {
+      return ResultPosition.NONE;
+    }
+    long startOffset =
+        JobOffsets.fromKafkaOffset(JobOffsets.getGeneration(anyEntry.get().offset()), 0);
+    return new ResultPosition(
+        lastEntries.stream()
+            .mapToLong(last -> last.map(Entry::offset).orElse(startOffset))
+            .toArray(),
+        lastEntries.stream()
+            .mapToInt(last -> last.map(Entry::leaderEpoch).orElse(ResultPosition.UNKNOWN_EPOCH))
+            .toArray());
+  }
+
+  void captureMetadata(ByteWriter metadata) {
+    writeState(metadata, offsets -> offsets.writeAllEntries(metadata));
+  }
+
+  /** Returns what an owner that is rebuilt with {@code horizonMillis} needs of this state. */
+  byte[] createBackup(long horizonMillis) {
+    ByteWriter writer = new ByteWriter();
+    writeState(writer, offsets -> offsets.writeSummary(horizonMillis, writer));
+    return writer.toByteArray();
+  }
+
+  /** Adds the state that a checkpoint or a backup holds. */
+  void restoreState(ByteReader reader) {
+    addLosses(ResultLoss.readList(reader));
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      getOffsets(reader.readVarInt(), reader.readVarInt()).readEntries(reader);
+    }
+  }
+
+  private void writeState(ByteWriter writer, Consumer<WindowOffsets> offsetsWriter) {
+    ResultLoss.writeList(losses, writer);
+    writer.writeVarLong(offsetsByPartition.size());
+    offsetsByPartition.forEach(
+        (key, offsets) -> {
+          writer.writeVarLong(key.sink());
+          writer.writeVarLong(key.partition());
+          offsetsWriter.accept(offsets);
+        });
+  }
+
+  private void addLosses(List<ResultLoss> added) {
+    losses =
+        context
+            .getTopology()
+            .repairs()
+            .listUnacceptedLosses(Stream.concat(losses.stream(), added.stream()));
+  }
+
+  private WindowOffsets getOffsets(int sink, int partition) {
+    return offsetsByPartition.computeIfAbsent(
+        new SinkPartition(sink, partition), key -> new WindowOffsets());
+  }
+
+  private int[] listPartitions(TaskId sinkTask) {
+    return context.getTopology().results().get(sinkTask.stage()).listPartitions(sinkTask.index());
+  }
+}

@@ -1,0 +1,49 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.aggregate.MarkerSet.Entry;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The section of an owner's checkpoint metadata that holds its {@link OutstandingMarkers}.
+ *
+ * <pre>
+ * varint  gapCount
+ * varint  candidate count
+ * for each candidate: a varint of its entry count
+ *   for each entry: 8 bytes of the key's hash, then varints of the partition and the end offset
+ * </pre>
+ *
+ * @param gapCount how many of the job's accepted gaps the entries account for
+ */
+record StoredMarkers(int gapCount, List<List<Entry>> entriesByCandidate) {
+  /** The first version of the checkpoint metadata that has this section. */
+  static final int FIRST_VERSION = 3;
+
+  static StoredMarkers readFrom(ByteReader reader) {
+    StoredMarkers stored = new StoredMarkers(reader.readVarInt(), new ArrayList<>());
+    for (int candidateCount = reader.readCount(); candidateCount > 0; candidateCount--) {
+      List<Entry> entries = new ArrayList<>();
+      for (int entryCount = reader.readCount(); entryCount > 0; entryCount--) {
+        entries.add(new Entry(reader.readLong(), reader.readVarInt(), reader.readVarLong()));
+      }
+      stored.entriesByCandidate().add(entries);
+    }
+    return stored;
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(gapCount);
+    writer.writeVarLong(entriesByCandidate.size());
+    for (List<Entry> entries : entriesByCandidate) {
+      writer.writeVarLong(entries.size());
+      for (Entry entry : entries) {
+        writer.writeLong(entry.keyHash());
+        writer.writeVarLong(entry.partition());
+        writer.writeVarLong(entry.endOffset());
+      }
+    }
+  }
+}

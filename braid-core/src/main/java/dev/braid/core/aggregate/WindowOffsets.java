@@ -1,0 +1,122 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.job.JobOffsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Where one result partition has an owner's confirmed rows, by the ends of their windows. It
+ * answers which is the earliest window that may have a row at or above a given offset.
+ */
+final class WindowOffsets {
+  private static final int MAX_ENTRY_COUNT = 16;
+
+  /**
+   * No row between the previous entry's offset and {@code offset} has a window that ends before
+   * {@code firstEndMillis}.
+   *
+   * @param leaderEpoch that of the record before {@code offset}
+   */
+  record Entry(long firstEndMillis, long offset, int leaderEpoch) {
+    Entry extendTo(Entry later) {
+      return new Entry(firstEndMillis, later.offset, later.leaderEpoch);
+    }
+  }
+
+  /** Both the times and the offsets ascend. */
+  private final List<Entry> entries = new ArrayList<>();
+
+  /** Records rows that were confirmed after all earlier ones. */
+  void addEntry(Entry entry) {
+    entries.removeIf(earlier -> earlier.firstEndMillis() >= entry.firstEndMillis());
+    entries.add(entry);
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      int index =
+          IntStream.range(0, entries.size() - 2)
+              .boxed()
+              .min(Comparator.comparingDouble(this::computeMergeError))
+              .orElseThrow();
+      Entry later = entries.remove(index + 1);
+      entries.set(index, entries.get(index).extendTo(later));
+    }
+  }
+
+  Optional<Entry> findLastEntry() {
+    return entries.stream().reduce((earlier, later) -> later);
+  }
+
+  /**
+   * Removes the entries that a log lacks whose last retained record has {@code leaderEpoch} and
+   * lies before {@code offset}. Returns the earliest window end of those, or {@link
+   * Long#MAX_VALUE}. Entries of a topic that a repair has replaced do not count, since the operator
+   * knows of that.
+   */
+  long truncateAt(long offset, int leaderEpoch) {
+    entries.removeIf(
+        entry -> JobOffsets.getGeneration(entry.offset()) != JobOffsets.getGeneration(offset));
+    Predicate<Entry> isLost = entry -> entry.offset() > offset || entry.leaderEpoch() > leaderEpoch;
+    long firstEndMillis =
+        entries.stream()
+            .filter(isLost)
+            .mapToLong(Entry::firstEndMillis)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    entries.removeIf(isLost);
+    return firstEndMillis;
+  }
+
+  void writeAllEntries(ByteWriter writer) {
+    writeEntries(entries, writer);
+  }
+
+  /** Writes at most one entry, which covers the windows that end by {@code horizonMillis}. */
+  void writeSummary(long horizonMillis, ByteWriter writer) {
+    writeEntries(
+        entries.stream()
+            .filter(entry -> entry.firstEndMillis() <= horizonMillis)
+            .reduce(Entry::extendTo)
+            .stream()
+            .toList(),
+        writer);
+  }
+
+  /** Adds the entries that {@link #writeAllEntries} or {@link #writeSummary} has written. */
+  void readEntries(ByteReader reader) {
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      addEntry(
+          new Entry(
+              reader.readSignedVarLong(), reader.readVarLong(), (int) reader.readSignedVarLong()));
+    }
+  }
+
+  private static void writeEntries(List<Entry> written, ByteWriter writer) {
+    writer.writeVarLong(written.size());
+    for (Entry entry : written) {
+      writer.writeSignedVarLong(entry.firstEndMillis());
+      writer.writeVarLong(entry.offset());
+      writer.writeSignedVarLong(entry.leaderEpoch());
+    }
+  }
+
+  /**
+   * Returns the factor by which a merge of the entry at {@code index} with the next one can
+   * overstate the age of a lost window. Recent entries, which a truncation hits first, thus stay
+   * precise.
+   */
+  private double computeMergeError(int index) {
+    return computeAgeMillis(index) / computeAgeMillis(index + 2);
+  }
+
+  private double computeAgeMillis(int index) {
+    return 1.0
+        + (double)
+            (entries.get(entries.size() - 1).firstEndMillis()
+                - entries.get(index).firstEndMillis());
+  }
+}

@@ -1,0 +1,23 @@
+package dev.braid.core.coordinator;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * What one planning round concludes from the workers' health. All keys and elements are session
+ * ids.
+ *
+ * @param revocationCauses the sessions to revoke, each with a cause for the log
+ * @param excludedSessions the sessions that should get no tasks
+ * @param impairedSessions the sessions that should hand their tasks over
+ */
+record HealthVerdict(
+    Map<Integer, String> revocationCauses,
+    Set<Integer> excludedSessions,
+    Set<Integer> impairedSessions) {
+  HealthVerdict() {
+    this(new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
+  }
+}

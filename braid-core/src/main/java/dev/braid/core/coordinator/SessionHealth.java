@@ -1,0 +1,113 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.control.ControlMessage;
+import dev.braid.core.health.WorkerHealth;
+import dev.braid.core.health.WorkerHealth.Admission;
+import dev.braid.core.health.WorkerHealth.SilentPeer;
+import dev.braid.core.health.WorkerThread;
+import dev.braid.core.placement.ClusterState;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** The newest {@link WorkerHealth} of one session, and for how long it has been evidence. */
+final class SessionHealth {
+  /** After this time without a heartbeat, the worker may be paused or dead. */
+  private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+  /** The connections of one cut resume up to this far apart. */
+  private static final long HEALING_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private static final long UNSTABLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The heartbeat interval plus one retransmission timeout exceeds this. */
+  private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(320);
+
+  final int id;
+  private WorkerHealth health = WorkerHealth.NORMAL;
+  private long sendNanos = Long.MIN_VALUE;
+  private long arrivalNanos;
+  private long steadySinceNanos;
+  private long lastStarvedNanos = -UNSTABLE_NANOS;
+  private long lastGapNanos = -UNSTABLE_NANOS;
+  private long lastHealingNanos = -UNSTABLE_NANOS;
+
+  SessionHealth(int id, long nowNanos) {
+    this.id = id;
+    steadySinceNanos = nowNanos;
+  }
+
+  void recordHeartbeat(ControlMessage.Heartbeat heartbeat, ClusterState state, long nowNanos) {
+    if (heartbeat.sendTime().nanos() <= sendNanos) {
+      return;
+    }
+    if (sendNanos != Long.MIN_VALUE && nowNanos - arrivalNanos >= MIN_GAP_NANOS) {
+      lastGapNanos = nowNanos;
+    }
+    int healedMillis = findHealedSilenceMillis(heartbeat.health(), state);
+    if (healedMillis > 0) {
+      lastHealingNanos = nowNanos;
+    }
+    // After a long fault, the connections that are still silent get their whole timeout again.
+    if (!isRecent(nowNanos) || healedMillis >= 2 * SilentLinkGraph.CUT_TIMEOUT_MILLIS) {
+      steadySinceNanos = nowNanos;
+    }
+    health = heartbeat.health();
+    if (health.isStarved(WorkerThread.KAFKA)) {
+      lastStarvedNanos = nowNanos;
+    }
+    sendNanos = heartbeat.sendTime().nanos();
+    arrivalNanos = nowNanos;
+  }
+
+  WorkerHealth getHealth() {
+    return health;
+  }
+
+  boolean isRecent(long nowNanos) {
+    return nowNanos - arrivalNanos < MAX_AGE_NANOS;
+  }
+
+  /** Returns whether the threads that probe services may still be working through a backlog. */
+  boolean wasRecentlyStarved(long nowNanos) {
+    return nowNanos - lastStarvedNanos < UNSTABLE_NANOS;
+  }
+
+  boolean isAdmitted() {
+    return health.admission() == Admission.ADMITTED;
+  }
+
+  /** Returns the time since the last gap in the heartbeats, or since a long cut has healed. */
+  long measureSteadyMillis(long nowNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(nowNanos - steadySinceNanos);
+  }
+
+  /** Returns whether a link has just healed, so that others may only await a retransmission. */
+  boolean isHealing(long nowNanos) {
+    return nowNanos - lastHealingNanos < HEALING_NANOS;
+  }
+
+  /**
+   * Returns how many signs there are that a silent link is this worker's fault, and not its peer's.
+   */
+  int countFaultSigns(long nowNanos) {
+    return (Symptom.isAnyPresent(health) ? 1 : 0)
+        + (nowNanos - lastHealingNanos < UNSTABLE_NANOS ? 1 : 0)
+        + (nowNanos - lastGapNanos < UNSTABLE_NANOS ? 1 : 0);
+  }
+
+  /** Returns the longest silence of a used link that {@code newHealth} no longer lists, or 0. */
+  private int findHealedSilenceMillis(WorkerHealth newHealth, ClusterState state) {
+    if (health.silentPeers().isEmpty()) {
+      return 0;
+    }
+    Set<Integer> silentSessions =
+        newHealth.silentPeers().stream().map(SilentPeer::session).collect(Collectors.toSet());
+    return health.silentPeers().stream()
+        .filter(peer -> peer.isUsed() && state.isSessionActive(peer.session()))
+        .filter(peer -> !silentSessions.contains(peer.session()))
+        .mapToInt(SilentPeer::silenceMillis)
+        .max()
+        .orElse(0);
+  }
+}

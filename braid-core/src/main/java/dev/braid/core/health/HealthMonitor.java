@@ -1,0 +1,102 @@
+package dev.braid.core.health;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.health.WorkerHealth.Admission;
+import dev.braid.core.health.WorkerHealth.SilentService;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.WorkerSession;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Measures a worker's {@link WorkerHealth}. It runs on the heartbeat thread, except where noted.
+ */
+public final class HealthMonitor {
+  private final HealthProber prober;
+  private final Map<WorkerThread, ThreadMonitor> threads;
+  private final LinkMonitor links;
+  private final ServiceMonitor services;
+  private final Quarantine quarantine;
+  private WorkerHealth health = WorkerHealth.NORMAL;
+  private long stateVersion;
+  private int initiallyProbedSession = WorkerSession.NONE;
+
+  /** The sessions that have tasks, while this worker must prove that it reaches them. */
+  private Set<Integer> requiredSessions = Set.of();
+
+  public HealthMonitor(
+      Clock clock, HealthProber prober, String ownAddress, long roundIntervalNanos) {
+    this.prober = prober;
+    threads =
+        WorkerThread.createMap(
+            thread -> new ThreadMonitor(clock, prober, thread, roundIntervalNanos));
+    ThreadMonitor network = getMonitor(WorkerThread.NETWORK);
+    links = new LinkMonitor(clock, network, prober, ownAddress);
+    services = new ServiceMonitor(clock, prober, this::getMonitor);
+    quarantine = new Quarantine(network);
+  }
+
+  /** Returns whether the worker is excluded because it misses other workers. Safe on any thread. */
+  public boolean isCutOff() {
+    return quarantine.isCutOff();
+  }
+
+  public void handleRevocation() {
+    quarantine.handleRevocation();
+    services.requireNewAnswers();
+  }
+
+  /**
+   * Sends the probes that are due, and returns the health for the next heartbeat.
+   *
+   * @param ownSession {@link WorkerSession#NONE} while the worker has no session
+   */
+  public WorkerHealth runRound(ClusterState state, int ownSession) {
+    threads.values().forEach(ThreadMonitor::runRound);
+    if (state.getVersion() != stateVersion) {
+      handleState(state, ownSession);
+    }
+    links.runRound(requiredSessions);
+    List<SilentService> silentServices = services.probeServices(health.isStarved());
+    if (quarantine.getAdmission() == Admission.ADMITTED) {
+      requiredSessions = Set.of();
+    } else if (requiredSessions.contains(ownSession)) {
+      // The coordinators have found no better worker for some tasks.
+      quarantine.admitWorker();
+    } else if (ownSession != WorkerSession.NONE) {
+      quarantine.checkProof(links.listLinks(requiredSessions), silentServices);
+    }
+    health =
+        new WorkerHealth(
+            quarantine.getAdmission(),
+            WorkerThread.createMap(thread -> getMonitor(thread).computeLagMillis()),
+            prober.measureStolenPercent(),
+            links.computeRoundTripMillis(),
+            links.countLinks(),
+            links.listSilentPeers(),
+            silentServices);
+    return health;
+  }
+
+  private ThreadMonitor getMonitor(WorkerThread thread) {
+    return Objects.requireNonNull(threads.get(thread));
+  }
+
+  /** A cluster without a job needs no link and no service, so it sends no probes. */
+  private void handleState(ClusterState state, int ownSession) {
+    stateVersion = state.getVersion();
+    List<JobPlacement> jobs = state.listRunningJobs();
+    services.handleJobs(jobs);
+    links.handleSessions(jobs.isEmpty() ? List.of() : state.listActiveSessions());
+    if (quarantine.getAdmission() != Admission.ADMITTED) {
+      requiredSessions = state.countTasksBySession().keySet();
+    }
+    if (!jobs.isEmpty() && ownSession != initiallyProbedSession) {
+      initiallyProbedSession = ownSession;
+      links.probeNeighbors(link -> true);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.braid.core.health;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.placement.FieldCodec;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A worker's measurements of itself. Each heartbeat carries all of them, so a fault that the newest
+ * heartbeat does not list has ended.
+ *
+ * @param lagMillis how long work has lately waited for each thread
+ * @param roundTripMillis the median round trip to other workers
+ * @param linkCount the number of other workers that this one monitors
+ */
+public record WorkerHealth(
+    Admission admission,
+    Map<WorkerThread, Integer> lagMillis,
+    int stolenPercent,
+    int roundTripMillis,
+    int linkCount,
+    List<SilentPeer> silentPeers,
+    List<SilentService> silentServices) {
+  public static final int STARVED_STOLEN_PERCENT = 50;
+
+  /** The health of a worker that has nothing to report. */
+  public static final WorkerHealth NORMAL =
+      new WorkerHealth(
+          Admission.ADMITTED, WorkerThread.createMap(thread -> 0), 0, 0, 0, List.of(), List.of());
+
+  private static final int STARVED_LAG_MILLIS = 400;
+
+  /** Whether the worker has proved that it can run tasks. */
+  public enum Admission {
+    /** Its process is new, and has not reached all services and peers yet. */
+    STARTING,
+    /** Its previous session was revoked. */
+    QUARANTINED,
+    ADMITTED
+  }
+
+  /**
+   * A worker from which nothing has arrived, although it was probed.
+   *
+   * @param isUsed whether tasks or reads need the link
+   */
+  public record SilentPeer(int session, int silenceMillis, boolean isUsed) {}
+
+  /**
+   * A service that has not answered lately.
+   *
+   * @param silenceMillis 0 while the first answer is not overdue
+   */
+  public record SilentService(ExternalService service, int silenceMillis) {
+    public long getSilenceNanos() {
+      return TimeUnit.MILLISECONDS.toNanos(silenceMillis);
+    }
+
+    /** Returns whether an answer is late even by the running time of the responsible thread. */
+    public boolean isOverdue() {
+      return getSilenceNanos() >= service.kind().getSilenceTimeoutNanos();
+    }
+  }
+
+  /** Returns the lag of {@code thread}, or that of the heartbeat thread if it is higher. */
+  public int getLagMillis(WorkerThread thread) {
+    return Math.max(
+        lagMillis.getOrDefault(thread, 0), lagMillis.getOrDefault(WorkerThread.HEARTBEAT, 0));
+  }
+
+  public int getMaxLagMillis() {
+    return Collections.max(lagMillis.values());
+  }
+
+  /** Returns whether {@code thread} gets too little CPU time for its timeouts to be evidence. */
+  public boolean isStarved(WorkerThread thread) {
+    return isStarvedAtLag(getLagMillis(thread));
+  }
+
+  /** Returns whether any thread is starved. */
+  public boolean isStarved() {
+    return isStarvedAtLag(getMaxLagMillis());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    FieldCodec.writeEnum(writer, admission);
+    for (WorkerThread thread : WorkerThread.values()) {
+      writer.writeVarLong(lagMillis.getOrDefault(thread, 0));
+    }
+    writer.writeVarLong(stolenPercent);
+    writer.writeVarLong(roundTripMillis);
+    writer.writeVarLong(linkCount);
+    FieldCodec.writeList(
+        writer,
+        silentPeers,
+        (output, peer) -> {
+          output.writeVarLong(peer.session());
+          output.writeVarLong(peer.silenceMillis());
+          output.writeBoolean(peer.isUsed());
+        });
+    FieldCodec.writeList(
+        writer,
+        silentServices,
+        (output, silent) -> {
+          FieldCodec.writeEnum(output, silent.service().kind());
+          output.writeString(silent.service().address());
+          output.writeVarLong(silent.silenceMillis());
+        });
+  }
+
+  public static WorkerHealth readFrom(ByteReader reader) {
+    return new WorkerHealth(
+        FieldCodec.readEnum(reader, Admission.class),
+        WorkerThread.createMap(thread -> reader.readVarInt()),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        FieldCodec.readList(
+            reader,
+            input -> new SilentPeer(input.readVarInt(), input.readVarInt(), input.readBoolean())),
+        FieldCodec.readList(reader, WorkerHealth::readSilentService));
+  }
+
+  /** Converts a duration to the unit of this record's fields. */
+  static int toMillis(long nanos) {
+    return (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(Math.max(0, nanos)));
+  }
+
+  private static SilentService readSilentService(ByteReader reader) {
+    ExternalService.Kind kind = FieldCodec.readEnum(reader, ExternalService.Kind.class);
+    return new SilentService(new ExternalService(kind, reader.readString()), reader.readVarInt());
+  }
+
+  private boolean isStarvedAtLag(int millis) {
+    return millis >= STARVED_LAG_MILLIS || stolenPercent >= STARVED_STOLEN_PERCENT;
+  }
+}

@@ -1,0 +1,248 @@
+package dev.braid.core.host;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.channel.DeltaStatus;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.source.ChunkBudget;
+import dev.braid.core.source.ReplayBasis;
+import dev.braid.core.source.ReplayTask;
+import dev.braid.core.source.SourceTask;
+import dev.braid.core.task.Task;
+import dev.braid.core.task.TaskContext;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link ReplayTask} whenever the source task of one epoch cannot serve recovering
+ * receivers. The replay task is a part of that epoch, so whatever fences the epoch fences it too
+ * (R6). See journal/replay-tasks.md.
+ */
+final class ReplayRunner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplayRunner.class);
+
+  /** A source task that has not started this long after its fence counts as stuck. */
+  private static final long START_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private enum Phase {
+    /** The source task is restoring its checkpoint. */
+    BEFORE_SOURCE,
+    /** The source task has started, and may still be far behind the cursors of receivers. */
+    BESIDE_SOURCE,
+    /** The source task is held or has failed. */
+    AFTER_SOURCE,
+    /** The epoch has stopped, or its input is in doubt. Only the start of its source ends this. */
+    DISABLED
+  }
+
+  private final ChunkBudget chunkBudget;
+  private final TaskExecutors.TaskExecutor executor;
+  private final Function<Consumer<Runnable>, TaskContext> contextFactory;
+  private Phase phase;
+  private @Nullable SourceTask source;
+  private @Nullable ReplayBasis finalBasis;
+  private @Nullable TaskContext context;
+  private @Nullable ReplayTask task;
+  private int taskCount;
+  private long sentOffset;
+  private long backfilledRecordCount;
+  private long startDeadlineNanos = Clock.NEVER;
+  private long deadlineNanos = Clock.NEVER;
+
+  /**
+   * Creates a runner, which does nothing unless {@code isSource}.
+   *
+   * @param contextFactory creates a context of the epoch with the given event handler
+   */
+  ReplayRunner(
+      boolean isSource,
+      ChunkBudget chunkBudget,
+      TaskExecutors.TaskExecutor executor,
+      Function<Consumer<Runnable>, TaskContext> contextFactory) {
+    this.phase = isSource ? Phase.BEFORE_SOURCE : Phase.DISABLED;
+    this.chunkBudget = chunkBudget;
+    this.executor = executor;
+    this.contextFactory = contextFactory;
+  }
+
+  /** Takes the task that the epoch has restored, or null once it has discarded that. */
+  void setSource(@Nullable Task restoredTask) {
+    source = restoredTask instanceof SourceTask sourceTask ? sourceTask : null;
+  }
+
+  void handlePlacement(JobPlacement placement) {
+    if (context != null) {
+      context.setPlacement(placement);
+    }
+  }
+
+  /** Must precede {@link Task#start}, so that the source's head covers the replays (R7). */
+  void prepareSourceStart() {
+    if (source != null) {
+      phase = Phase.BESIDE_SOURCE;
+      closeTask();
+      source.setReplayedOffset(sentOffset);
+    }
+  }
+
+  /** Must be called before the source task is discarded and {@code finalState} is reported. */
+  void prepareSourceEnd(TaskState finalState, Diagnosis diagnosis) {
+    if (source != null && finalState != TaskState.STOPPED) {
+      SourceTask endedSource = source;
+      runGuarded(() -> finalBasis = endedSource.createReplayBasis());
+    }
+    boolean permitsReplays =
+        finalState == TaskState.HELD
+            || (finalState == TaskState.FAILED && permitsReplays(diagnosis.kind()));
+    enterPhase(permitsReplays ? Phase.AFTER_SOURCE : Phase.DISABLED);
+  }
+
+  /** Returns whether {@code message} has to be kept from the source task. */
+  boolean interceptMessage(Message message) {
+    if (!isSourceUnavailable() || message.header().type() != MessageType.DELTA_STATUS) {
+      return false;
+    }
+    boolean[] isTaken = {false};
+    runGuarded(() -> isTaken[0] = offerStatus(message));
+    // A source task that has not started only collects subscriptions.
+    return isTaken[0] && phase == Phase.BESIDE_SOURCE;
+  }
+
+  boolean isDue(long nowNanos) {
+    return nowNanos >= deadlineNanos;
+  }
+
+  /**
+   * Returns the time of the next call. The worker must hold its lease, and every earlier epoch must
+   * be fenced.
+   */
+  long step(long nowNanos) {
+    if (!isSourceUnavailable()) {
+      closeTask();
+      return Clock.NEVER;
+    }
+    if (task == null && phase != Phase.BESIDE_SOURCE && !hasSourceHead()) {
+      // This does not wait for a receiver, because the head would rise with the outage's length.
+      startDeadlineNanos = Math.min(startDeadlineNanos, nowNanos + START_TIMEOUT_NANOS);
+      if (nowNanos < startDeadlineNanos) {
+        return startDeadlineNanos;
+      }
+      runGuarded(this::openTask);
+    }
+    ReplayTask current = task;
+    if (current != null && isDue(nowNanos)) {
+      deadlineNanos = Clock.NEVER;
+      runGuarded(() -> scheduleStep(current.step(nowNanos)));
+    }
+    return deadlineNanos;
+  }
+
+  void collectStatistics(TaskStatistics statistics) {
+    long recordCount = backfilledRecordCount + (task == null ? 0 : task.getBackfilledRecordCount());
+    if (recordCount > 0) {
+      statistics.values().merge(TaskMetric.BACKFILLED_RECORDS, recordCount, Long::sum);
+    }
+  }
+
+  /** A repair of lost input relies on the failure's head, or on Kafka's end offset at that time. */
+  private boolean permitsReplays(Diagnosis.Kind failure) {
+    return switch (failure) {
+      case EXTERNAL, STATE_LOST, STATE_OUTDATED, FUNCTION_FAILED -> true;
+      case DELETED, UNREADABLE -> hasSourceHead();
+      default -> false;
+    };
+  }
+
+  private boolean isSourceUnavailable() {
+    return phase != Phase.DISABLED && (source == null || !source.isPublishing());
+  }
+
+  private boolean hasSourceHead() {
+    return source != null ? source.hasHead() : finalBasis != null && finalBasis.hasHead();
+  }
+
+  private boolean offerStatus(Message message) {
+    DeltaStatus status = DeltaStatus.readFrom(message.copyPayload().payload());
+    boolean isSelected =
+        status.isRecovering()
+            && (phase != Phase.BESIDE_SOURCE
+                || (source != null && source.isFarBehind(status.cursor())));
+    // A source task has a head only after its fence.
+    if (task == null && isSelected && hasSourceHead()) {
+      openTask();
+    }
+    if (task == null) {
+      return false;
+    }
+    scheduleStep(0);
+    return task.offerStatus(message.copyPayload(), status, isSelected);
+  }
+
+  private void openTask() {
+    context = contextFactory.apply(this::handleEvent);
+    ReplayBasis basis = source != null ? source.createReplayBasis() : finalBasis;
+    task =
+        new ReplayTask(
+            context,
+            ++taskCount,
+            basis != null ? basis : ReplayBasis.createEmpty(context),
+            chunkBudget);
+    scheduleStep(0);
+  }
+
+  private void enterPhase(Phase newPhase) {
+    if (phase != newPhase && phase != Phase.DISABLED) {
+      phase = newPhase;
+      closeTask();
+    }
+  }
+
+  private void closeTask() {
+    if (context != null) {
+      context.close();
+      context = null;
+    }
+    if (task != null) {
+      sentOffset = Math.max(sentOffset, task.getSentOffset());
+      backfilledRecordCount += task.getBackfilledRecordCount();
+      task.close();
+      task = null;
+    }
+    deadlineNanos = Clock.NEVER;
+  }
+
+  private void scheduleStep(long nanos) {
+    deadlineNanos = Math.min(deadlineNanos, nanos);
+  }
+
+  private void handleEvent(Runnable action) {
+    scheduleStep(0);
+    runGuarded(action);
+  }
+
+  /** A failure ends only the replays. The source task finds and reports a lasting cause itself. */
+  private void runGuarded(Runnable action) {
+    try {
+      executor.execute(action);
+    } catch (PermanentFailureException failure) {
+      LOGGER.warn("Replays have to wait for task {}: {}", getName(), failure.getMessage());
+      enterPhase(Phase.DISABLED);
+    } catch (RuntimeException failure) {
+      LOGGER.error("The replay task of {} has crashed", getName(), failure);
+      enterPhase(Phase.DISABLED);
+    }
+  }
+
+  private String getName() {
+    return contextFactory.apply(this::handleEvent).getName();
+  }
+}

@@ -1,0 +1,101 @@
+package dev.braid.core.placement;
+
+import dev.braid.core.job.TaskKind;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the worker for a task that leaves another one. It compares the workers by a row of
+ * criteria, each of which only breaks the ties of those before it. See journal/load-placement.md.
+ */
+final class TargetSelector {
+  /** A worker of mean spare capacity takes this many restores before others are preferred. */
+  private static final int RESTORES_PER_WORKER = 2;
+
+  /** Downloads that differ by less than this count as equal. */
+  private static final long RESTORE_BYTES_STEP = 256L << 20;
+
+  /** Spare speeds are rounded to this, so that noise does not override the counts. */
+  private static final double SPARE_SPEED_STEP = 0.05;
+
+  /**
+   * A nearly empty worker's first source has to connect to Kafka and to all workers, and runs cold
+   * code.
+   */
+  private static final double FIRST_SOURCE_SPEED_FACTOR = 0.25;
+
+  private static final int CRITERION_COUNT = 9;
+
+  private final ClusterLoad load;
+  private final List<WorkerLoad> workers;
+  private final double[] restoreLimits;
+  private final double[] sourceSpeedFactors;
+
+  /** Chooses among {@code workers}, which is not empty. */
+  TargetSelector(ClusterLoad load, List<WorkerLoad> workers) {
+    this.load = load;
+    this.workers = workers;
+    double meanTaskCount =
+        workers.stream().mapToInt(WorkerLoad::getTaskCount).average().orElseThrow();
+    sourceSpeedFactors =
+        workers.stream()
+            .mapToDouble(
+                worker ->
+                    worker.hostsSource() || worker.getTaskCount() >= meanTaskCount / 2
+                        ? 1
+                        : FIRST_SOURCE_SPEED_FACTOR)
+            .toArray();
+    double[] capacities = workers.stream().mapToDouble(WorkerLoad::computeSpareCapacity).toArray();
+    double meanCapacity = Arrays.stream(capacities).average().orElseThrow();
+    restoreLimits =
+        Arrays.stream(capacities)
+            .map(capacity -> RESTORES_PER_WORKER * capacity / meanCapacity)
+            .map(limit -> limit < 1 ? limit : Math.rint(limit))
+            .toArray();
+  }
+
+  /** Returns the best other worker that the task would leave within {@code maxUtilization}. */
+  @Nullable WorkerLoad selectWorker(Stage stage, TaskPlacement task, double maxUtilization) {
+    TaskCost cost = load.getCost(task);
+    boolean isPartial = stage.getKind() == TaskKind.PARTIAL;
+    boolean isAwaitedSource = stage.getKind() == TaskKind.SOURCE && !cost.equals(TaskCost.UNKNOWN);
+    double[] criteria = new double[CRITERION_COUNT];
+    double[] bestCriteria = new double[CRITERION_COUNT];
+    WorkerLoad best = null;
+    for (int index = 0; index < workers.size(); index++) {
+      WorkerLoad worker = workers.get(index);
+      double utilization = worker.predictUtilization(cost);
+      if (utilization > maxUtilization || worker.getSessionId() == task.session()) {
+        continue;
+      }
+      // Restores share the spare time, whatever their tasks use once they have caught up.
+      double spareSpeed = worker.predictSpareSpeed(cost) / (1 + worker.getRestoreCount());
+      if (isAwaitedSource && !task.isAssigned()) {
+        spareSpeed *= sourceSpeedFactors[index];
+      }
+      double slowness = -Math.rint(spareSpeed / SPARE_SPEED_STEP);
+      double stageDensity = stage.computeTasksPerCapacity(worker);
+      double rackDensity = (double) stage.countTasksInRack(worker) / load.getRackSize(worker);
+      criteria[0] =
+          utilization > LoadTable.OVERLOAD_UTILIZATION
+              ? ClusterLoad.quantizeUtilization(utilization)
+              : 0;
+      // One failure must not take several of a key's partial tasks, and every recovering task
+      // waits for the slowest source.
+      criteria[1] = isPartial ? stageDensity : isAwaitedSource ? slowness : 0;
+      criteria[2] = isPartial ? rackDensity : 0;
+      criteria[3] = Math.floor(worker.getRestoreCount() / restoreLimits[index]);
+      criteria[4] = Math.floor((double) worker.getRestoreBytes() / RESTORE_BYTES_STEP);
+      criteria[5] = slowness;
+      criteria[6] = stageDensity;
+      criteria[7] = rackDensity;
+      criteria[8] = worker.getTasksPerCapacity();
+      if (best == null || Arrays.compare(criteria, bestCriteria) < 0) {
+        best = worker;
+        System.arraycopy(criteria, 0, bestCriteria, 0, CRITERION_COUNT);
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.braid.core.source;
+
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.PartitionGaps;
+import dev.braid.core.job.PartitionRules;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.plan.InputRules;
+import dev.braid.core.record.RecordEvaluator;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the source of added views whether the source of earlier views counts a record as rejected
+ * or unmatched too, so that the job's totals count it once. By R1 it can derive that from the job
+ * and the record, without asking the other source. An instance is not thread-safe.
+ */
+final class EarlierGroups {
+  /** How a source counts a record. A record can be both rejected and unmatched. */
+  record Outcome(boolean isRejected, boolean isUnmatched) {
+    static final Outcome UNCOUNTED = new Outcome(false, false);
+  }
+
+  private static final class Group {
+    private final JobTopology topology;
+    private final long startOffset;
+    private final PartitionRules rules;
+    private final PartitionGaps gaps;
+    private final Map<InputRules, RecordEvaluator> evaluators = new EnumMap<>(InputRules.class);
+
+    Group(JobTopology topology, int partition) {
+      this.topology = topology;
+      this.startOffset = topology.input().startOffsets().get(partition);
+      this.rules = PartitionRules.of(topology, partition);
+      this.gaps = new PartitionGaps(topology, partition);
+    }
+
+    Outcome evaluateRecord(RecordBatch records, int index) {
+      long offset = records.offsets()[index];
+      if (offset < startOffset || gaps.skipOmitted(offset) > offset) {
+        return Outcome.UNCOUNTED;
+      }
+      try {
+        RecordEvaluator evaluator =
+            evaluators.computeIfAbsent(
+                rules.getRules(offset), version -> new RecordEvaluator(topology.plan(), version));
+        String reason =
+            evaluator.evaluateRecord(
+                records.valueArrays()[index],
+                records.valueStarts()[index],
+                records.valueLengths()[index],
+                (view, key, keyOffset, keyLength, delta, blobs) -> {});
+        return new Outcome(reason != null, evaluator.isUnmatched());
+      } catch (PermanentFailureException functionFailure) {
+        // A function of these views stops their own source, which therefore does not count the
+        // record.
+        return Outcome.UNCOUNTED;
+      }
+    }
+  }
+
+  private final List<Group> groups = new ArrayList<>(0);
+  private @Nullable JobTopology job;
+
+  /** Selects the groups before that of {@code source}. {@code wholeJob} has all groups. */
+  @SuppressWarnings("ReferenceEquality")
+  void setJob(JobTopology wholeJob, TaskId source) {
+    if (wholeJob != job) {
+      job = wholeJob;
+      groups.clear();
+      for (int group = 0; group < source.stage(); group++) {
+        groups.add(new Group(wholeJob.selectGroup(group), source.index()));
+      }
+    }
+  }
+
+  /** Returns how any of the earlier groups counts the record at {@code index}. */
+  Outcome evaluateRecord(RecordBatch records, int index) {
+    boolean isRejected = false;
+    boolean isUnmatched = false;
+    for (Group group : groups) {
+      Outcome outcome = group.evaluateRecord(records, index);
+      isRejected |= outcome.isRejected();
+      isUnmatched |= outcome.isUnmatched();
+    }
+    return new Outcome(isRejected, isUnmatched);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.braid.core.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.connector.SampleRecords;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.SampleTopologies;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.ViewGroup;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class EarlierGroupsTest {
+  private static final String OVERSIZED_KEY = "x".repeat(20_000);
+
+  @Test
+  void recordIsSharedOnlyIfAnEarlierViewCoversAndRejectsIt() {
+    JobTopology job = SampleTopologies.createTopology(new Parallelism(2, 2, 2), 1, 1);
+    // The view of sellers starts at offset 1. That of items was added later, from offset 0.
+    JobTopology updatedJob =
+        job.withStages(
+            job.plan(),
+            List.of(1L, 0L),
+            job.results(),
+            List.of(new ViewGroup(1, job.plan().source(), List.of(0L, 0L))));
+    List<String> values =
+        List.of(
+            "invalid",
+            "invalid",
+            SampleRecords.formatClick("s", OVERSIZED_KEY),
+            SampleRecords.formatClick(OVERSIZED_KEY, OVERSIZED_KEY));
+    RecordBatch records =
+        SampleRecords.createBatch(
+            new long[] {0, 1, 2, 3}, 0, values.size(), offset -> values.get((int) offset));
+    EarlierGroups groups = new EarlierGroups();
+
+    groups.setJob(updatedJob, TaskId.ofSource(1, 0));
+
+    assertThat(
+            IntStream.range(0, values.size())
+                .mapToObj(index -> groups.evaluateRecord(records, index).isRejected()))
+        .containsExactly(false, true, false, true);
+  }
+}

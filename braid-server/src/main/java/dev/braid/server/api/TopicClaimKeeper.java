@@ -1,0 +1,153 @@
+package dev.braid.server.api;
+
+import dev.braid.connectors.kafka.TopicAdministrator;
+import dev.braid.connectors.kafka.TopicException;
+import dev.braid.connectors.kafka.claim.ClaimIds;
+import dev.braid.connectors.kafka.claim.ClaimProtocol;
+import dev.braid.connectors.kafka.claim.ClaimProtocol.StoredClaim;
+import dev.braid.connectors.kafka.claim.TransactionalIds;
+import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.TopicClaim;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.PeriodicThread;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Runs the {@link ClaimProtocol} for the sinks of all jobs, cancelled ones too, and stores its
+ * decisions. Each Kafka cluster has its own thread, so that an outage of one delays no answer in
+ * another.
+ */
+public final class TopicClaimKeeper implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicClaimKeeper.class);
+  private static final long INTERVAL_MILLIS = ClaimProtocol.ROUND_INTERVAL.toMillis();
+
+  private record ClaimedSink(SinkPlan plan, StoredClaim stored) {}
+
+  private final CoordinatorAccess access;
+  private final Supplier<ClusterState> clusterState;
+  private final TopicAdministrator topics;
+  private final PeriodicThread timer;
+  private final ExecutorService threads;
+  private final Set<String> servedBootstrapServers = ConcurrentHashMap.newKeySet();
+
+  public TopicClaimKeeper(
+      String nodeId,
+      CoordinatorAccess access,
+      Supplier<ClusterState> clusterState,
+      TopicAdministrator topics) {
+    this.access = access;
+    this.clusterState = clusterState;
+    this.topics = topics;
+    threads = Executors.newCachedThreadPool(FatalErrors.createThreadFactory(nodeId + "-claims"));
+    timer = new PeriodicThread(nodeId + "-claim-timer");
+    timer.repeatAction(ClaimProtocol.ROUND_INTERVAL, this::startMissingThreads);
+  }
+
+  @Override
+  public void close() {
+    timer.close();
+    threads.shutdownNow();
+  }
+
+  private void startMissingThreads() {
+    for (ClaimedSink sink : listSinks()) {
+      if (servedBootstrapServers.add(sink.plan().bootstrapServers())) {
+        threads.execute(() -> serveKafkaCluster(sink.plan()));
+      }
+    }
+  }
+
+  /** Returns after a failure, or once no sink uses the Kafka cluster of {@code firstSink}. */
+  private void serveKafkaCluster(SinkPlan firstSink) {
+    String servers = firstSink.bootstrapServers();
+    try (TransactionalIds kafka = topics.openTransactionalIds(firstSink)) {
+      ClaimProtocol protocol = new ClaimProtocol(kafka);
+      for (List<StoredClaim> claims = listClaims(servers);
+          !claims.isEmpty();
+          claims = listClaims(servers)) {
+        if (reachesMajority()) {
+          protocol.runRound(claims).forEach(this::storeClaim);
+        }
+        Thread.sleep(INTERVAL_MILLIS);
+      }
+    } catch (TopicException | CompletionException failure) {
+      boolean delaysSinks =
+          listClaims(servers).stream().anyMatch(stored -> !stored.claim().isHeld());
+      LOG.atLevel(delaysSinks ? Level.WARN : Level.DEBUG)
+          .log(
+              "The claims to result topics at {} will be checked again: {}",
+              servers,
+              failure.getMessage());
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+    } finally {
+      servedBootstrapServers.remove(servers);
+    }
+  }
+
+  /** An isolated coordinator may have been replaced, and would then answer its own successors. */
+  private boolean reachesMajority() {
+    return access.submitQuery(Coordinator::reachesMajority).exceptionally(notReady -> false).join();
+  }
+
+  private void storeClaim(StoredClaim stored, TopicClaim replacement) {
+    TopicClaim result =
+        access
+            .<TopicClaim>runOperation(
+                (coordinator, callback) ->
+                    coordinator.replaceClaim(
+                        stored.jobId(), stored.sinkIndex(), stored.claim(), replacement, callback))
+            .join();
+    LOG.info(
+        "Claim {} is {} in generation {}",
+        stored.ids().prefix(),
+        result.state(),
+        result.generation());
+  }
+
+  private List<StoredClaim> listClaims(String bootstrapServers) {
+    return listSinks().stream()
+        .filter(sink -> sink.plan().bootstrapServers().equals(bootstrapServers))
+        .map(ClaimedSink::stored)
+        .toList();
+  }
+
+  /** Leaves out the sinks whose topic is known to belong to another cluster. */
+  private List<ClaimedSink> listSinks() {
+    List<ClaimedSink> sinks = new ArrayList<>();
+    for (JobState job : clusterState.get().getJobs()) {
+      JobTopology topology = job.getTopology();
+      for (int index = 0; index < topology.results().size(); index++) {
+        ResultTopic topic = topology.results().get(index);
+        TopicClaim claim = job.getDefinition().getClaim(index);
+        if (!claim.isLost() && !topic.hasOtherOwner(topics.getStorage())) {
+          sinks.add(
+              new ClaimedSink(
+                  topology.plan().sinks().get(index),
+                  new StoredClaim(
+                      job.getId(),
+                      index,
+                      ClaimIds.ofSink(topology, index),
+                      claim,
+                      topic.ownerStorage() == null)));
+        }
+      }
+    }
+    return sinks;
+  }
+}

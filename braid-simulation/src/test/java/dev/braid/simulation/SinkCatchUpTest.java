@@ -1,0 +1,115 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.job.TaskMetric;
+import dev.braid.simulation.fault.ResultPartitionFaults;
+import dev.braid.state.store.StoreSettings;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A fault in the middle of a large backlog repeats little of the sink's scan of its topic (R10).
+ */
+class SinkCatchUpTest {
+  private static final int KEY_COUNT = 6000;
+  private static final String SCANNED_RECORDS = "result records scanned by a sink";
+
+  private final ScriptedJob job =
+      new ScriptedJob(
+          options -> {
+            options.sinkTaskCount = 1;
+            options.resultPartitionCount = 1;
+            options.spillRowCount = 16;
+            options.maxFrameBytes = 200;
+            options.store = new StoreSettings(1, 64 << 10, 1024, 0);
+          });
+
+  @Test
+  void sinkThatRestartsInMidSpillSkipsTheConfirmedRecords() {
+    spillAllKeys();
+
+    for (int restart = 0; restart < 3; restart++) {
+      runUntilRowsAreWritten(KEY_COUNT / 4);
+      job.restartTasks(job.sink);
+      job.runUntilRunning(job.owner);
+    }
+
+    job.assertConverges();
+    assertThat(job.countPath(SCANNED_RECORDS)).isLessThan(KEY_COUNT / 20);
+  }
+
+  @Test
+  void ownerThatRestartsInMidSpillNeedsOnlyTheRecordsSinceItsCheckpoint() {
+    spillAllKeys();
+    runUntilRowsAreWritten(KEY_COUNT / 3);
+    job.produceKeyEvents(1);
+    job.runUntilCheckpoint(job.owner);
+    assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isOne();
+
+    job.restartTasks(job.owner, job.sink);
+
+    job.assertConverges();
+    assertThat(job.countPath(SCANNED_RECORDS)).isBetween(1L, KEY_COUNT / 4L);
+  }
+
+  @Test
+  void longScanContinuesAfterEachFailureOfTheProducer() {
+    loseLastRecords();
+
+    for (int failure = 0; failure < 3; failure++) {
+      failNextScanRequest();
+    }
+
+    job.assertConverges();
+    assertThat(job.countPath(SCANNED_RECORDS)).isLessThan(KEY_COUNT * 11 / 10);
+  }
+
+  @Test
+  void interruptedScanIsDiscardedIfThePartitionHasLostItsRecords() {
+    loseLastRecords();
+    failNextScanRequest();
+
+    long endOffset =
+        job.simulation
+            .getKafka()
+            .getResultLogs(job.simulation.getTopology(), job.sink)
+            .getEndOffset(0);
+    ResultPartitionFaults.truncatePartition(job.simulation, job.sink, 0, endOffset - 100);
+
+    job.assertConverges();
+  }
+
+  private void spillAllKeys() {
+    job.faults.restartTask(job.sink, 20 * SECOND);
+    job.simulation.runFor(5 * SECOND);
+    job.produceEvents(KEY_COUNT, 1);
+  }
+
+  private void runUntilRowsAreWritten(int rowCount) {
+    job.simulation.runUntil(
+        "the sink's epoch has written " + rowCount + " rows",
+        () -> job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN) >= rowCount);
+  }
+
+  /** Makes the sink scan its whole partition. */
+  private void loseLastRecords() {
+    job.produceEvents(KEY_COUNT, 1);
+    job.assertConverges();
+    ResultPartitionFaults.truncatePartition(job.simulation, job.sink, 0, 100);
+  }
+
+  /** Lets one request succeed, and holds the next until the sink initializes its producer again. */
+  private void failNextScanRequest() {
+    long scannedCount = job.countPath(SCANNED_RECORDS);
+    var requests = job.holdKafkaRequests(job.sink, "scan");
+    job.runUntilHeld(requests);
+    requests.releaseItems();
+    var nextRequests = job.holdKafkaRequests(job.sink, "scan");
+    var initializations = job.holdKafkaRequests(job.sink, "initialize");
+    job.runUntilHeld(initializations);
+    assertThat(job.countPath(SCANNED_RECORDS)).isGreaterThan(scannedCount);
+    nextRequests.dropItems();
+    initializations.releaseItems();
+  }
+}

@@ -1,0 +1,95 @@
+package dev.braid.state.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.state.RowPage;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Scans of state that exceeds memory. {@link RandomScheduleTest} also scans, under faults. */
+class KeyScanTest {
+  private static final int KEY_COUNT = 20_000;
+
+  private final TestWorker worker = new TestWorker(1, TestWorker.SMALL_SEGMENTS);
+  private TestTask task;
+
+  @BeforeEach
+  void restoreKeys() {
+    worker.storeKeys(KEY_COUNT);
+    worker.replaceMachine(new StoreSettings(64 << 10, 4096, 128, TestLoop.SECOND));
+    task = worker.restoreTask();
+    worker.loop.runFor(10 * TestLoop.SECOND);
+  }
+
+  @Test
+  void scanWithManyMatchesLoadsTheirRowsWithoutLookups() {
+    long sinceNanos = worker.loop.getNanos();
+    task.repeatCheckpoints(2, 0, KEY_COUNT / 2);
+    worker.loop.runFor(10 * TestLoop.SECOND);
+
+    TestKeyScan scan =
+        finishScan(new TestKeyScan(task, words -> words[0] >= 2, sinceNanos, RowPage.START));
+
+    assertThat(scan.keys).isEqualTo(listKeys(0, KEY_COUNT / 2));
+    // The first pages start before the scan knows how many keys match.
+    assertThat(scan.loadedRowCount).isGreaterThan(scan.keys.size() / 2);
+  }
+
+  @Test
+  void filterSeesTheMergeOfMoreRunsThanOneCompactionTakes() {
+    while (worker.resources.smallCompactions.tryAcquirePermit()
+        || worker.resources.largeCompactions.tryAcquirePermit()) {
+      // Without permits, each checkpoint's run remains.
+    }
+    task.repeatCheckpoints(40, 0, 100);
+    task.repeatCheckpoints(1, 0, 50);
+
+    TestKeyScan scan = finishScan(new TestKeyScan(task, words -> words[0] == 41, 0, RowPage.START));
+
+    assertThat(scan.keys).isEqualTo(listKeys(50, 100));
+  }
+
+  @Test
+  void rowThatHasChangedAndLeftMemorySinceItsPageWasReadGetsItsCurrentValue() {
+    TestKeyScan scan = startScan(1);
+
+    task.repeatCheckpoints(5, 0, KEY_COUNT);
+    worker.loop.runFor(10 * TestLoop.SECOND);
+
+    assertThat(finishScan(scan).keys).hasSize(KEY_COUNT);
+  }
+
+  @Test
+  void successorContinuesAtThePosition() {
+    TestKeyScan first = startScan(KEY_COUNT / 2);
+    task.close();
+
+    TestKeyScan second =
+        finishScan(
+            new TestKeyScan(worker.restoreTask(), words -> true, 0, first.scan.getPosition()));
+
+    assertThat(second.keys).hasSizeLessThanOrEqualTo(KEY_COUNT / 2 + 1);
+    second.keys.addAll(first.keys);
+    assertThat(second.keys).hasSize(KEY_COUNT);
+  }
+
+  private TestKeyScan startScan(int keyCount) {
+    TestKeyScan scan = new TestKeyScan(task);
+    worker.loop.runUntil(
+        "the scan has returned " + keyCount + " keys",
+        () -> scan.pollKeys(keyCount - scan.keys.size()) || scan.keys.size() == keyCount);
+    return scan;
+  }
+
+  private TestKeyScan finishScan(TestKeyScan scan) {
+    worker.loop.runUntil("the scan has finished", () -> scan.pollKeys(KEY_COUNT));
+    return scan;
+  }
+
+  private static Set<Integer> listKeys(int firstKey, int endKey) {
+    return IntStream.range(firstKey, endKey).boxed().collect(Collectors.toSet());
+  }
+}
