@@ -31,6 +31,9 @@ final class ChangeLog {
 
   private static final int MAX_KEY_BYTES = 64 << 10;
 
+  /** Earlier metadata has one forgotten stamp, which becomes the default of all owners. */
+  private static final int OWNER_STAMPS_VERSION = 4;
+
   /** The last change of a key. */
   private record Change(byte[] key, long stamp) {}
 
@@ -51,12 +54,17 @@ final class ChangeLog {
   private long lastStamp;
   private int keyBytes;
 
-  ChangeLog(int epoch, TaskSettings settings, KeyRouter router, Optional<ByteReader> metadata) {
+  ChangeLog(
+      int epoch,
+      TaskSettings settings,
+      KeyRouter router,
+      Optional<ByteReader> metadata,
+      int metadataVersion) {
     this.router = router;
     maxKeyCount = Math.min(MAX_KEY_COUNT, settings.spillRowCount());
     lastStamp = Math.multiplyExact(epoch, 1L << CHANGE_BITS);
     stampLimit = lastStamp + (1L << CHANGE_BITS) - 1;
-    metadata.ifPresent(this::restoreFrom);
+    metadata.ifPresent(fields -> restoreFrom(fields, metadataVersion));
   }
 
   long getLastStamp() {
@@ -96,6 +104,7 @@ final class ChangeLog {
   }
 
   void captureMetadata(ByteWriter metadata) {
+    metadata.writeVarLong(forgottenStamps.defaultReturnValue());
     metadata.writeVarLong(forgottenStamps.size());
     for (Int2LongMap.Entry forgotten : forgottenStamps.int2LongEntrySet()) {
       metadata.writeVarLong(forgotten.getIntKey());
@@ -108,8 +117,10 @@ final class ChangeLog {
     }
   }
 
-  private void restoreFrom(ByteReader metadata) {
-    for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
+  private void restoreFrom(ByteReader metadata, int metadataVersion) {
+    forgottenStamps.defaultReturnValue(metadata.readVarLong());
+    int ownerCount = metadataVersion >= OWNER_STAMPS_VERSION ? metadata.readCount() : 0;
+    for (int remaining = ownerCount; remaining > 0; remaining--) {
       forgottenStamps.put(metadata.readVarInt(), metadata.readVarLong());
     }
     for (int remaining = metadata.readCount(); remaining > 0; remaining--) {

@@ -67,11 +67,8 @@ final class ExpiryReplication {
 
   /** Returns {@code metadata} if its format has the fields for backups. */
   static Optional<ByteReader> selectBackupFields(TaskStore store, Optional<ByteReader> metadata) {
-    return metadata.filter(unused -> hasBackupFields(store));
-  }
-
-  static boolean hasBackupFields(TaskStore store) {
-    return Checkpointer.getMetadataVersion(store) >= BACKUP_METADATA_VERSION;
+    return metadata.filter(
+        unused -> Checkpointer.getMetadataVersion(store) >= BACKUP_METADATA_VERSION);
   }
 
   void captureMetadata(ByteWriter metadata) {
@@ -183,7 +180,10 @@ final class ExpiryReplication {
     if (backupMillis > appliedMillis && newest.orElseThrow().sinkCount() < sinkCount) {
       checkLossIsAccepted("an added sink may lack the windows that were about to expire");
     }
-    lossDetector.restoreState(new ByteReader(newest.orElseThrow().resultState()));
+    byte[] resultState = newest.orElseThrow().resultState();
+    if (resultState.length > 0) {
+      lossDetector.restoreState(new ByteReader(resultState));
+    }
     long[] includedCounts = newest.orElseThrow().includedCounts();
     if (includedCounts.length == 0 || !expiredCount.hasIncludedCounts()) {
       checkLossIsAccepted("the number of events in its expired windows is unknown");

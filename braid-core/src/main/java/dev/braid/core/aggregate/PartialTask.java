@@ -79,7 +79,8 @@ public final class PartialTask implements Task, Checkpointer.Subject {
             context.getEpoch(),
             context.getSettings(),
             context.getRouter(),
-            ResidentRowMigration.selectLazyRowFields(store, metadata));
+            ResidentRowMigration.selectLazyRowFields(store, metadata),
+            Checkpointer.getMetadataVersion(store));
     this.output =
         new PartialOutput(context, store, ownerIds, layout, changes, deltas::copyCursors, expiry);
     this.owners = output.getSender();

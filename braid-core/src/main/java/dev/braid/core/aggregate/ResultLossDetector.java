@@ -8,8 +8,10 @@ import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
+import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +30,8 @@ import org.slf4j.LoggerFactory;
 final class ResultLossDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultLossDetector.class);
 
+  private static final int FIRST_METADATA_VERSION = 4;
+
   private record SinkPartition(int sink, int partition) {}
 
   private final TaskContext context;
@@ -36,6 +40,11 @@ final class ResultLossDetector {
 
   ResultLossDetector(TaskContext context) {
     this.context = context;
+  }
+
+  /** Returns whether the format of the checkpoint that {@code store} restored has this state. */
+  static boolean hasStoredState(TaskStore store) {
+    return Checkpointer.getMetadataVersion(store) >= FIRST_METADATA_VERSION;
   }
 
   /** Returns the losses that the operator has yet to accept. */

@@ -462,7 +462,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
         StoredSinkEdge.readFrom(metadata, Checkpointer.getMetadataVersion(store));
     spilledRows.restoreEdge(edge, stored);
     settledRanges[edge] = new SettledRanges(stored.settledRanges());
-    if (expiry != null && !ExpiryReplication.hasBackupFields(store)) {
+    if (expiry != null && !ResultLossDetector.hasStoredState(store)) {
       // An earlier release has not stored where it wrote each window.
       recordConfirmedWindows(expiry, edge, Horizon.NO_TIME);
     }

@@ -36,7 +36,8 @@ final class StoredExpiryBackups {
     }
     Optional<ByteReader> fields = ExpiryReplication.selectBackupFields(store, metadata);
     for (int edge = 0; fields.isPresent() && edge < edgeCount; edge++) {
-      backups[edge] = ExpiryBackup.readNullable(fields.get());
+      backups[edge] =
+          ExpiryBackup.readNullable(fields.get(), ResultLossDetector.hasStoredState(store));
     }
     durableVersions = Collections.nCopies(edgeCount, ExpiryBackup.INITIAL.version());
     confirmedVersions = durableVersions;

@@ -20,7 +20,7 @@ import java.util.List;
  */
 record StoredMarkers(int gapCount, List<List<Entry>> entriesByCandidate) {
   /** The first version of the checkpoint metadata that has this section. */
-  static final int FIRST_VERSION = 3;
+  static final int FIRST_VERSION = 4;
 
   static StoredMarkers readFrom(ByteReader reader) {
     StoredMarkers stored = new StoredMarkers(reader.readVarInt(), new ArrayList<>());

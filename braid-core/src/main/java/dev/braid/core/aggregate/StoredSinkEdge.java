@@ -31,6 +31,9 @@ record StoredSinkEdge(
   /** The first metadata version with more than the first two components. */
   private static final int POSITION_VERSION = 3;
 
+  /** The first metadata version with the last three components. */
+  private static final int SETTLED_RANGES_VERSION = 4;
+
   static StoredSinkEdge readFrom(ByteReader metadata, int metadataVersion) {
     long[] scanOffsets = metadata.readSizedWords();
     boolean hasSpilledRows = metadata.readBoolean();
@@ -45,15 +48,16 @@ record StoredSinkEdge(
           RowPage.START,
           scanOffsets);
     }
+    boolean hasSettledRanges = metadataVersion >= SETTLED_RANGES_VERSION;
     return new StoredSinkEdge(
         scanOffsets,
         hasSpilledRows,
         metadata.readBoolean(),
         metadata.readVarLong(),
         ResultPosition.readFrom(metadata),
-        OffsetRanges.readFrom(metadata),
-        metadata.readLong(),
-        metadata.readSizedWords());
+        hasSettledRanges ? OffsetRanges.readFrom(metadata) : OffsetRanges.NONE,
+        hasSettledRanges ? metadata.readLong() : RowPage.START,
+        hasSettledRanges ? metadata.readSizedWords() : scanOffsets);
   }
 
   void writeTo(ByteWriter metadata) {

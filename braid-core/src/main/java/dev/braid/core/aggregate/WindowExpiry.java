@@ -131,7 +131,9 @@ final class WindowExpiry {
     horizonMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
     expiredCount = new ExpiredEventCount(store, slots, window, fanOut, metadata);
     lossDetector = new ResultLossDetector(context);
-    ExpiryReplication.selectBackupFields(store, metadata).ifPresent(lossDetector::restoreState);
+    if (ResultLossDetector.hasStoredState(store)) {
+      metadata.ifPresent(lossDetector::restoreState);
+    }
     replication = new ExpiryReplication(context, store, expiredCount, lossDetector, metadata);
     restoredSealedMillis = sealedMillis;
     restoredMaxHorizonMillis =

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param includedCounts the number of events in the last rows of all windows up to the horizon, by
  *     candidate and then for the owner's own deltas. It is empty if the owner does not know them.
  * @param resultState where the result topics have those last rows, and the losses of them that are
- *     not accepted yet. Only the owner decodes it.
+ *     not accepted yet. Only the owner decodes it. It is empty in an earlier release's backup.
  */
 public record ExpiryBackup(
     Version version, int sinkCount, long[] includedCounts, byte[] resultState) {
@@ -46,12 +46,16 @@ public record ExpiryBackup(
   }
 
   public static @Nullable ExpiryBackup readNullable(ByteReader reader) {
+    return readNullable(reader, /* hasResultState= */ true);
+  }
+
+  public static @Nullable ExpiryBackup readNullable(ByteReader reader, boolean hasResultState) {
     return reader.readBoolean()
         ? new ExpiryBackup(
             Version.readFrom(reader),
             reader.readVarInt(),
             reader.readSizedWords(),
-            reader.readSizedBytes())
+            hasResultState ? reader.readSizedBytes() : new byte[0])
         : null;
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateCodec {
   /** The version that this release writes. */
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   private StateCodec() {}
 
@@ -141,7 +141,7 @@ public final class StateCodec {
     return JobDefinition.parse(
         reader.readString(),
         FieldCodec.readEnum(reader, JobDefinition.Phase.class),
-        formatVersion >= 3 ? FieldCodec.readList(reader, StateCodec::readClaim) : List.of());
+        formatVersion >= 4 ? FieldCodec.readList(reader, StateCodec::readClaim) : List.of());
   }
 
   private static void writeClaim(ByteWriter writer, TopicClaim claim) {
@@ -187,7 +187,7 @@ public final class StateCodec {
         FieldCodec.readIntegers(reader),
         readSuccessor(reader),
         formatVersion >= 3 && reader.readBoolean() ? readCrash(reader) : null,
-        formatVersion >= 3 && reader.readBoolean());
+        formatVersion >= 4 && reader.readBoolean());
   }
 
   private static CrashRecord readCrash(ByteReader reader) {

@@ -52,6 +52,13 @@ public final class RejectionCounts {
     Arrays.setAll(countsByView, view -> countsByView[view] + other.countsByView[view]);
   }
 
+  /** Returns these counts without those of single views. */
+  public RejectionCounts copyTotals() {
+    RejectionCounts totals = new RejectionCounts(0, 0);
+    totals.addCounts(this);
+    return totals;
+  }
+
   public int getViewCount() {
     return countsByView.length;
   }

@@ -17,6 +17,8 @@ final class RejectionHistory {
   /** Earlier checkpoint metadata has one count, of records that all views have rejected. */
   private static final int VIEW_COUNTS_VERSION = 3;
 
+  private static final int SHARED_COUNTS_VERSION = 4;
+
   private final int partition;
   private final RejectionCounts counts;
 
@@ -37,22 +39,16 @@ final class RejectionHistory {
 
   static RejectionHistory readFrom(
       ByteReader reader, int metadataVersion, int partition, int viewCount) {
-    RejectionHistory history;
-    if (metadataVersion >= VIEW_COUNTS_VERSION) {
-      history =
-          new RejectionHistory(
-              partition,
-              RejectionCounts.readFrom(reader, viewCount),
-              RejectionCounts.readFrom(reader, 0));
-    } else {
-      // The overlap is unknown. Taking all records as shared counts none of them twice.
-      long rejectedCount = reader.readVarLong();
-      history =
-          new RejectionHistory(
-              partition,
-              new RejectionCounts(viewCount, rejectedCount),
-              new RejectionCounts(0, rejectedCount));
-    }
+    RejectionCounts counts =
+        metadataVersion >= VIEW_COUNTS_VERSION
+            ? RejectionCounts.readFrom(reader, viewCount)
+            : new RejectionCounts(viewCount, reader.readVarLong());
+    // Where the overlap is unknown, taking all records as shared counts none of them twice.
+    RejectionCounts sharedCounts =
+        metadataVersion >= SHARED_COUNTS_VERSION
+            ? RejectionCounts.readFrom(reader, 0)
+            : counts.copyTotals();
+    RejectionHistory history = new RejectionHistory(partition, counts, sharedCounts);
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       history.addRecentRejection(
           new RejectedRecord(partition, reader.readVarLong(), reader.readString()));

@@ -16,7 +16,7 @@ class ChangeLogTest {
   void keysOfOneOwnerCauseNoTableScanForAnother() {
     KeyRouter router =
         new KeyRouter(SampleTopologies.createTopology(new Parallelism(2, 2, 2), 1, 1));
-    ChangeLog log = new ChangeLog(1, TaskSettings.DEFAULT, router, Optional.empty());
+    ChangeLog log = new ChangeLog(1, TaskSettings.DEFAULT, router, Optional.empty(), 4);
     long initialStamp = log.getLastStamp();
 
     IntStream.range(0, 5000)

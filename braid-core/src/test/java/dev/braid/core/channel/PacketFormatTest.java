@@ -25,7 +25,7 @@ class PacketFormatTest {
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
         .isEqualTo(
-            "0303613a310201078006072805120401000200060800090a0a06016b020081d8040500080f0506");
+            "0403613a310201078006072805120401000200060800090a0a06016b020081d8040500080f0506");
   }
 
   @Test

@@ -40,7 +40,7 @@ class RejectionHistoryTest {
     ByteWriter metadata = new ByteWriter();
     history.writeTo(metadata);
 
-    TaskStatistics statistics = restoreStatistics(metadata.toByteArray(), 3);
+    TaskStatistics statistics = restoreStatistics(metadata.toByteArray(), 4);
 
     assertThat(statistics.values()).containsEntry(TaskMetric.REJECTED_RECORDS, 2L);
     assertThat(statistics.values()).containsEntry(TaskMetric.SHARED_REJECTED_RECORDS, 1L);

@@ -15,7 +15,7 @@ public record Handshake(String scope, String address) {
   static final int MAX_BYTES = 16 << 10;
 
   private static final int MAGIC = 0x44495242;
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   static Handshake decodeFrame(Frame frame) {
     ByteReader reader = new ByteReader(frame.payload());

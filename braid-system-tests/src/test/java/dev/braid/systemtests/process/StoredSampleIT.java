@@ -36,7 +36,7 @@ class StoredSampleIT {
   /** Every checkpoint that a sample retains is past this offset. */
   private static final long DELETED_OFFSET_COUNT = 1000;
 
-  /** The released input rules reject this amount, and the current ones accept it. */
+  /** The input rules before format version 3 reject this amount, and later ones accept it. */
   private static final String DECIMAL_PAYMENT =
       "{\"type\":\"payment\",\"seller_id\":\"hot\",\"item_id\":\"i-0\",\"amount_cents\":2.0}";
 
@@ -47,9 +47,11 @@ class StoredSampleIT {
   Path directory;
 
   @ParameterizedTest
-  @CsvSource({"3ae93be, false", "version-2, true"})
-  void jobOfAReleaseOpensWholeAndContinuesExactly(String release, boolean hasExtendedJob)
+  @CsvSource({"3ae93be, 1", "version-2, 2", "da05373, 3"})
+  void jobOfAReleaseOpensWholeAndContinuesExactly(String release, int formatVersion)
       throws Exception {
+    boolean hasExtendedJob = formatVersion >= 2;
+    boolean acceptsDecimals = formatVersion >= 3;
     Path clusterDirectory = directory.toRealPath().resolve("cluster");
     BraidScript braid = new BraidScript(directory);
     KafkaBroker broker = StoredSample.unpackSample(release, clusterDirectory);
@@ -62,7 +64,7 @@ class StoredSampleIT {
       values.forEach(value -> events.add(parseJson(value)));
       // Without these records, a task that ignored its checkpoint could not become exact.
       topics.deleteRecords("events", Map.of(0, DELETED_OFFSET_COUNT, 1, DELETED_OFFSET_COUNT));
-      sendDecimalPayments(topics, 10, Long.MAX_VALUE);
+      sendDecimalPayments(topics, 10, acceptsDecimals ? 0 : Long.MAX_VALUE);
 
       braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
 
@@ -70,13 +72,9 @@ class StoredSampleIT {
       assertExactResults(client, topics);
       assertThat(client.getPath(NAME, "sellers", "hot").partials()).isNotEmpty();
 
-      long switchOffset = waitForSwitch(client, NAME, "scheduled");
-      if (hasExtendedJob) {
-        assertThat(waitForSwitch(client, "extended", "scheduled")).isEqualTo(switchOffset);
+      if (!acceptsDecimals) {
+        assertRulesSwitch(client, topics, hasExtendedJob);
       }
-      sendDecimalPayments(topics, 5000, switchOffset);
-      assertThat(rejectedPaymentCount).isBetween(11L, 2058L);
-      assertThat(waitForSwitch(client, NAME, "reached")).isEqualTo(switchOffset);
 
       topics.sendValues("events", 0, values);
       values.forEach(value -> events.add(parseJson(value)));
@@ -98,6 +96,17 @@ class StoredSampleIT {
       braid.runCommand("cluster", "down", "--dir", "cluster");
       broker.stop();
     }
+  }
+
+  private void assertRulesSwitch(BraidClient client, Topics topics, boolean hasExtendedJob)
+      throws Exception {
+    long switchOffset = waitForSwitch(client, NAME, "scheduled");
+    if (hasExtendedJob) {
+      assertThat(waitForSwitch(client, "extended", "scheduled")).isEqualTo(switchOffset);
+    }
+    sendDecimalPayments(topics, 5000, switchOffset);
+    assertThat(rejectedPaymentCount).isBetween(11L, 2058L);
+    assertThat(waitForSwitch(client, NAME, "reached")).isEqualTo(switchOffset);
   }
 
   /** Sends to partition 1, where only the payments from {@code switchOffset} on count. */
