@@ -6,6 +6,8 @@ import dev.braid.state.table.RowMerger;
  * Identifies one epoch's store.
  *
  * @param prefix the task's object name prefix, ending with a slash; the store uses no other
+ * @param stateName identifies the job and the task. Each checkpoint holds it, and the store
+ *     restores none with another one.
  * @param merger the width and merge operation of {@link LazyTable} rows
  * @param residentWidth the number of words in a {@link ResidentTable} row
  * @param residentBlobCount the number of blobs in such a row
@@ -13,6 +15,7 @@ import dev.braid.state.table.RowMerger;
  */
 public record StoreSpecification(
     String prefix,
+    String stateName,
     int epoch,
     RowMerger merger,
     int residentWidth,
@@ -20,6 +23,6 @@ public record StoreSpecification(
     int jobId) {
   /** Specifies a store whose resident rows have only words. */
   public StoreSpecification(String prefix, int epoch, RowMerger merger, int residentWidth) {
-    this(prefix, epoch, merger, residentWidth, 0, 0);
+    this(prefix, prefix, epoch, merger, residentWidth, 0, 0);
   }
 }

@@ -23,6 +23,9 @@ public interface TaskStore {
   /** Returns the restored checkpoint, or empty if the task has never completed one. */
   Optional<RestoredCheckpoint> getRestoredCheckpoint();
 
+  /** Returns the highest epoch among the objects that opening listed, or 0 without any. */
+  int getLastStoredEpoch();
+
   /** Lists the checkpoints again. The result is true if the newest is the one that opening saw. */
   void checkNoNewerCheckpoint(Consumer<Boolean> onResult);
 
@@ -81,6 +84,14 @@ public interface TaskStore {
 
   /** Returns the bytes of the restored checkpoint that are not downloaded yet. */
   long getPendingBytes();
+
+  /**
+   * Until the download has verified the restored segments, one of them may prove corrupt. The next
+   * epoch then falls back behind all checkpoints of this one, so none of them is durable.
+   */
+  default boolean isRestoreVerified() {
+    return getPendingBytes() == 0;
+  }
 
   /** Returns the size of the current runs, which a successor would have to download. */
   long getStateBytes();

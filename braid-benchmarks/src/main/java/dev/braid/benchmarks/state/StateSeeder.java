@@ -117,7 +117,8 @@ final class StateSeeder {
             previous.residentWidth(),
             runs,
             previous.residentSections(),
-            previous.metadata());
+            previous.metadata(),
+            previous.stateName());
     putObject(
         prefix + ObjectName.ofCheckpoint(id), new CheckpointObject(id).encodeObject(manifest));
   }

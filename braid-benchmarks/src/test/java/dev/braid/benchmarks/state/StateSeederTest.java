@@ -33,7 +33,7 @@ class StateSeederTest {
       throws IOException {
     try (BlockingObjectStore store = BlockingObjectStores.openStore(root.toUri())) {
       CheckpointId id = new CheckpointId(1, 1);
-      Manifest empty = new Manifest(id, WIDTH, 1, List.of(), List.of(), new byte[] {5});
+      Manifest empty = new Manifest(id, WIDTH, 1, List.of(), List.of(), new byte[] {5}, "job/task");
       store.put(PREFIX + ObjectName.ofCheckpoint(id), new CheckpointObject(id).encodeObject(empty));
 
       new StateSeeder(TestJob.JOB, store, 16 << 10, 512).seedTasks(Map.of(0, PREFIX));

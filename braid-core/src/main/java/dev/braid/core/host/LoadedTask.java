@@ -149,11 +149,24 @@ final class LoadedTask {
             .anyMatch(sink -> sink.view() == task.stage());
   }
 
+  /**
+   * A checkpoint stays valid after a rebuild, except that of a partial task that was reset since:
+   * its owners hold those events in frozen slots, and would count them twice.
+   */
+  private static String getStateName(JobTopology topology, TaskId id) {
+    long resetCount = id.kind() == TaskKind.PARTIAL ? topology.repairs().countResets(id) : 0;
+    return topology.uniqueName()
+        + "/"
+        + topology.getTaskName(id)
+        + (resetCount == 0 ? "" : "/reset-" + resetCount);
+  }
+
   static StoreSpecification specifyStore(JobTopology topology, TaskId id, int epoch) {
     OwnedRowLayout layout = OwnedRowLayout.of(topology.plan(), id.stage());
     int residentRowCount = id.kind() == TaskKind.AGGREGATE ? topology.parallelism().fanOut() : 1;
     return new StoreSpecification(
         topology.getStoragePrefix(id),
+        getStateName(topology, id),
         epoch,
         id.kind() == TaskKind.AGGREGATE ? layout : PartialRowLayout.of(topology.plan(), id.stage()),
         residentRowCount * layout.view().getWidth(),

@@ -20,7 +20,10 @@ import java.util.List;
  * </pre>
  */
 public final class CheckpointObject {
-  private static final int FORMAT_VERSION = 1;
+  /** The version whose manifest has no {@link Manifest#stateName}. */
+  private static final int OLDEST_FORMAT_VERSION = 1;
+
+  private static final int FORMAT_VERSION = 2;
   private static final int TRAILER_BYTES = 9;
 
   private final ObjectName name;
@@ -46,7 +49,7 @@ public final class CheckpointObject {
     sections.forEach(section -> writer.writeBytes(section, 0, section.length));
     writer.writeBytes(encodedManifest.getArray(), 0, encodedManifest.size());
     writer.writeInt(sectionBytes);
-    writer.writeByte(FORMAT_VERSION);
+    writer.writeByte(manifest.stateName() == null ? OLDEST_FORMAT_VERSION : FORMAT_VERSION);
     writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.size()));
     return writer.getArray();
   }
@@ -66,15 +69,18 @@ public final class CheckpointObject {
     int version = trailer.readByte();
     Checksums.verifyChecksum(
         "checkpoint object", content, 0, content.length - Integer.BYTES, trailer.readInt());
-    if (version != FORMAT_VERSION) {
+    if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new PermanentFailureException(
-          name + " has format version " + version + ", but this release reads " + FORMAT_VERSION);
+          "%s has format version %d, but this release reads %d to %d"
+              .formatted(name, version, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
     }
     if (manifestOffset < 0 || manifestOffset > trailerOffset) {
       throw new FormatException("manifest offset " + manifestOffset + " is outside the object");
     }
     Manifest manifest =
-        Manifest.readFrom(new ByteReader(content, manifestOffset, trailerOffset - manifestOffset));
+        Manifest.readFrom(
+            new ByteReader(content, manifestOffset, trailerOffset - manifestOffset),
+            version > OLDEST_FORMAT_VERSION);
     if (!ObjectName.ofCheckpoint(manifest.id()).equals(name)) {
       throw new FormatException("checkpoint object holds the manifest of " + manifest.id());
     }

@@ -9,12 +9,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes one checkpoint.
  *
  * @param runs the lazy table's runs, newest first, each with its segments in hash order
  * @param residentSections entries of the resident table; a later section overwrites an earlier one
+ * @param stateName the {@link dev.braid.state.StoreSpecification#stateName} of the store that wrote
+ *     it, or null in format version 1
  */
 public record Manifest(
     CheckpointId id,
@@ -22,16 +25,18 @@ public record Manifest(
     int residentWidth,
     List<List<SegmentDescriptor>> runs,
     List<Section> residentSections,
-    byte[] metadata) {
+    byte[] metadata,
+    @Nullable String stateName) {
 
-  static Manifest readFrom(ByteReader reader) {
+  static Manifest readFrom(ByteReader reader, boolean hasStateName) {
     CheckpointId id = new CheckpointId(reader.readVarInt(), reader.readVarLong());
     int lazyWidth = reader.readVarInt();
     int residentWidth = reader.readVarInt();
     List<List<SegmentDescriptor>> runs = readList(reader, Manifest::readRun);
     List<Section> residentSections = readList(reader, Section::readFrom);
-    return new Manifest(
-        id, lazyWidth, residentWidth, runs, residentSections, reader.readSizedBytes());
+    byte[] metadata = reader.readSizedBytes();
+    String stateName = hasStateName ? reader.readString() : null;
+    return new Manifest(id, lazyWidth, residentWidth, runs, residentSections, metadata, stateName);
   }
 
   void writeTo(ByteWriter writer) {
@@ -47,6 +52,9 @@ public record Manifest(
     writer.writeVarLong(residentSections.size());
     residentSections.forEach(section -> section.writeTo(writer));
     writer.writeSizedBytes(metadata, 0, metadata.length);
+    if (stateName != null) {
+      writer.writeString(stateName);
+    }
   }
 
   /** Returns the resident sections and each segment's index, which is the end of the segment. */

@@ -7,6 +7,7 @@ import dev.braid.state.format.CheckpointObject;
 import dev.braid.state.format.Manifest;
 import dev.braid.state.format.ObjectName;
 import dev.braid.state.format.Section;
+import dev.braid.state.format.SegmentDescriptor;
 import dev.braid.state.table.RowMerger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -98,6 +99,13 @@ final class CheckpointLoader {
   }
 
   private void checkReferences(Checkpoint checkpoint, int attempt) {
+    String stateName = checkpoint.manifest().stateName();
+    if (stateName != null && !stateName.equals(context.specification.stateName())) {
+      rejectCandidate(
+          "%s belongs to %s, not to %s"
+              .formatted(getCandidate(), stateName, context.specification.stateName()));
+      return;
+    }
     RowMerger layout = context.specification.merger();
     int lazyWidth = checkpoint.manifest().lazyWidth();
     if (lazyWidth < layout.getOriginalWidth() || lazyWidth > layout.getWidth()) {
@@ -110,12 +118,36 @@ final class CheckpointLoader {
         rejectReference(section, "is missing or truncated");
         return;
       }
-      if (context.resources.isKnownCorrupt(context.specification.prefix(), section)) {
-        rejectReference(section, "is corrupt");
-        return;
-      }
     }
-    loadResidentSections(checkpoint, new ArrayList<>(), attempt);
+    verifySuspectSegments(checkpoint, attempt);
+  }
+
+  /**
+   * Reads the segments again that this worker found corrupt, since a backup may have replaced them.
+   */
+  private void verifySuspectSegments(Checkpoint checkpoint, int attempt) {
+    String prefix = context.specification.prefix();
+    SegmentDescriptor suspect =
+        checkpoint.manifest().runs().stream()
+            .flatMap(List::stream)
+            .filter(segment -> context.resources.wasFoundCorrupt(prefix, segment))
+            .findFirst()
+            .orElse(null);
+    if (suspect == null) {
+      loadResidentSections(checkpoint, new ArrayList<>(), attempt);
+      return;
+    }
+    SegmentVerifier.verifySegment(
+        context,
+        suspect,
+        isIntact -> {
+          if (isIntact) {
+            context.resources.recordIntactSegment(prefix, suspect);
+            verifySuspectSegments(checkpoint, attempt);
+          } else {
+            rejectReference(suspect.index(), "is corrupt");
+          }
+        });
   }
 
   private void checkWidth(String table, int storedWidth, int expectedWidth) {

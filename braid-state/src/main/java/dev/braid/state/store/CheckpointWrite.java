@@ -144,7 +144,8 @@ final class CheckpointWrite {
             context.specification.residentWidth(),
             runs.stream().map(Run::listDescriptors).toList(),
             resident.listSections(object, residentRows.entries(), residentRows.isBase()),
-            metadata);
+            metadata,
+            context.specification.stateName());
     runSet.advanceCheckpointId();
     stallNanos = context.getNanos() + STALL_NANOS;
     uploader.awaitRuns(

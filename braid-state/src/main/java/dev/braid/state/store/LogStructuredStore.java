@@ -17,6 +17,7 @@ final class LogStructuredStore implements TaskStore {
   private @Nullable RestoredStore restored;
   private Optional<RestoredCheckpoint> restoredCheckpoint = Optional.empty();
   private Optional<ObjectName> newestListedCheckpoint = Optional.empty();
+  private int lastStoredEpoch;
   private boolean isClosed;
 
   LogStructuredStore(StoreContext context) {
@@ -43,6 +44,12 @@ final class LogStructuredStore implements TaskStore {
   public Optional<RestoredCheckpoint> getRestoredCheckpoint() {
     getRestored();
     return restoredCheckpoint;
+  }
+
+  @Override
+  public int getLastStoredEpoch() {
+    getRestored();
+    return lastStoredEpoch;
   }
 
   @Override
@@ -141,6 +148,7 @@ final class LogStructuredStore implements TaskStore {
 
   private void handleLoaded(CheckpointLoader.Result loaded) {
     newestListedCheckpoint = loaded.listing().findNewestCheckpoint();
+    lastStoredEpoch = loaded.listing().findLastEpoch();
     restoredCheckpoint =
         Optional.ofNullable(loaded.checkpoint())
             .map(

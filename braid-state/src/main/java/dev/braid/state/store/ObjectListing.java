@@ -28,6 +28,11 @@ record ObjectListing(NavigableMap<ObjectName, Long> sizes) {
     return listCheckpoints().stream().findFirst();
   }
 
+  /** Returns the highest epoch that has stored an object, or 0. */
+  int findLastEpoch() {
+    return sizes.isEmpty() ? 0 : sizes.lastKey().epoch();
+  }
+
   boolean containsSection(Section section) {
     return sizes.getOrDefault(section.object(), -1L) >= section.getEndOffset();
   }

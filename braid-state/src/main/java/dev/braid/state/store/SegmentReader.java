@@ -239,8 +239,7 @@ final class SegmentReader {
 
   private void checkAttempt(Segment segment, int attempt, FormatException corruption) {
     if (attempt == MAX_READ_ATTEMPTS) {
-      context.resources.recordCorruptSection(
-          context.specification.prefix(), segment.descriptor.index());
+      context.resources.recordCorruptSegment(context.specification.prefix(), segment.descriptor);
       throw describeFailure(segment, "is corrupt: " + corruption.getMessage());
     }
   }

@@ -1,7 +1,7 @@
 package dev.braid.state.store;
 
 import dev.braid.base.memory.MemoryPool;
-import dev.braid.state.format.Section;
+import dev.braid.state.format.SegmentDescriptor;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 public final class StoreResources {
   private static final long MAX_RESTORE_BYTES_PER_SECOND = 1L << 30;
   private static final long MAX_RESTORE_REQUESTS_PER_SECOND = 2_000;
-  private static final int MAX_CORRUPT_SECTIONS = 1024;
+  private static final int MAX_CORRUPT_SEGMENTS = 1024;
 
   /** The heap's reserve covers this much metadata of segments. */
   private static final long RESERVED_METADATA_BYTES = 4 << 20;
@@ -41,12 +41,12 @@ public final class StoreResources {
   final AtomicLong pendingRestoreBytes = new AtomicLong();
   final AtomicLong segmentCount = new AtomicLong();
 
-  private final AtomicReference<List<CorruptSection>> corruptSections =
+  private final AtomicReference<List<CorruptSegment>> corruptSegments =
       new AtomicReference<>(List.of());
 
   private final AtomicBoolean isPreloadEnabled = new AtomicBoolean(true);
 
-  private record CorruptSection(String prefix, Section section) {}
+  private record CorruptSegment(String prefix, SegmentDescriptor segment) {}
 
   public StoreResources(StoreSettings settings, DiskCache diskCache) {
     this(settings, new MemoryPool(settings.memoryBudgetBytes()), diskCache);
@@ -98,17 +98,25 @@ public final class StoreResources {
     return metadataBytes > RESERVED_METADATA_BYTES ? metadataBytes : 0;
   }
 
-  /** Makes later epochs on this worker skip every checkpoint that references {@code section}. */
-  void recordCorruptSection(String prefix, Section section) {
-    corruptSections.updateAndGet(
+  /**
+   * Makes later epochs on this worker verify {@code segment} before they restore a reference to it.
+   */
+  void recordCorruptSegment(String prefix, SegmentDescriptor segment) {
+    corruptSegments.updateAndGet(
         known ->
-            Stream.concat(Stream.of(new CorruptSection(prefix, section)), known.stream())
-                .limit(MAX_CORRUPT_SECTIONS)
+            Stream.concat(Stream.of(new CorruptSegment(prefix, segment)), known.stream())
+                .limit(MAX_CORRUPT_SEGMENTS)
                 .toList());
   }
 
-  boolean isKnownCorrupt(String prefix, Section section) {
-    return Objects.requireNonNull(corruptSections.get())
-        .contains(new CorruptSection(prefix, section));
+  void recordIntactSegment(String prefix, SegmentDescriptor segment) {
+    CorruptSegment intact = new CorruptSegment(prefix, segment);
+    corruptSegments.updateAndGet(
+        known -> known.stream().filter(corrupt -> !corrupt.equals(intact)).toList());
+  }
+
+  boolean wasFoundCorrupt(String prefix, SegmentDescriptor segment) {
+    return Objects.requireNonNull(corruptSegments.get())
+        .contains(new CorruptSegment(prefix, segment));
   }
 }

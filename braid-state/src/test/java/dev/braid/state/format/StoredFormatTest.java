@@ -19,7 +19,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
-/** Pins version 1 of the stored formats, and feeds damaged copies of it to the decoders. */
+/** Pins the stored formats, and feeds damaged copies of them to the decoders. */
 class StoredFormatTest {
   private static final int WIDTH = 3;
   private static final CheckpointId ID = new CheckpointId(3, 17);
@@ -58,7 +58,8 @@ class StoredFormatTest {
             1,
             List.of(List.of(segment), List.of(olderSegment)),
             List.of(object.addSection(residentRows.encodeEntries())),
-            new byte[] {1, 2, 3});
+            new byte[] {1, 2, 3},
+            /* stateName= */ null);
 
     assertThat(object.encodeObject(manifest)).isEqualTo(GOLDEN_OBJECT);
   }
@@ -74,6 +75,17 @@ class StoredFormatTest {
     assertThat(decodeEntries(manifest.runs().get(0).get(0), GOLDEN_OBJECT))
         .containsExactlyInAnyOrder(
             "s-42 = [7, -1, 9223372036854775807]", " = [1, 0, 0]", "item-1 += [2, 300, 0]");
+  }
+
+  @Test
+  void version2AppendsTheStateNameToTheManifest() {
+    Manifest manifest = new Manifest(ID, WIDTH, 1, List.of(), List.of(), new byte[] {7}, "j/t");
+
+    byte[] content = new CheckpointObject(ID).encodeObject(manifest);
+
+    assertThat(HexFormat.of().formatHex(content, 0, content.length - Integer.BYTES))
+        .isEqualTo("0311030100000107036a2f740000000002");
+    assertThat(CheckpointObject.decodeManifest(NAME, content).stateName()).isEqualTo("j/t");
   }
 
   @Test
@@ -104,11 +116,11 @@ class StoredFormatTest {
   @Test
   void anIntactObjectOfAnotherVersionIsAPermanentFailure() {
     byte[] content = GOLDEN_OBJECT.clone();
-    content[content.length - 5] = 2;
+    content[content.length - 5] = 3;
 
     assertThatThrownBy(() -> CheckpointObject.decodeManifest(NAME, repairChecksum(content)))
         .isInstanceOf(PermanentFailureException.class)
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
   }
 
   /** The checksums are repaired, so that the mutations reach the code behind them. */

@@ -76,6 +76,35 @@ class CorruptionTest {
   }
 
   @Test
+  void aCorruptSegmentThatABackupHasReplacedIsRestoredOnTheSameWorker() {
+    byte[] backup = objects.objects.get(newestSegment).clone();
+    objects.corruptObject(newestSegment, 3);
+    TestTask failedTask = openFailingTask();
+    loop.runUntil("the task has failed", () -> failedTask.failure != null);
+    objects.objects.put(newestSegment, backup);
+
+    TestTask task = worker.restoreTask();
+
+    assertThat(task.restoredIndex).isEqualTo(newestIndex);
+    task.verifyAllRows();
+  }
+
+  @Test
+  void checkpointsOfAnotherTaskStopTheTask() {
+    for (String name : objects.listNames("")) {
+      objects.objects.put(name.replace(TestWorker.PREFIX, "other/"), objects.objects.get(name));
+    }
+
+    TestTask task = worker.openTask("other/");
+    task.isFailureExpected = true;
+    task.awaitRestore();
+
+    assertThat(task.failure)
+        .isInstanceOf(PermanentFailureException.class)
+        .hasMessageContaining("belongs to task/, not to other/");
+  }
+
+  @Test
   void corruptionInTransitCostsOnlyAnotherRead() {
     Set<Integer> seenContents = new HashSet<>();
     objects.readFilter =
