@@ -105,7 +105,7 @@ final class AggregateTranslator {
   private TypedExpression addSum(
       TypedExpression addend, Expression filter, @Nullable Long emptyValue, Syntax syntax) {
     Expression sum = row.addSum(addend.expression(), filter, emptyValue);
-    return new TypedExpression(sum, addend.type(), addend.scale(), syntax);
+    return new TypedExpression(sum, addend.type(), addend.scale(), syntax).withNumeric(true);
   }
 
   private TypedExpression addDistinctCount(
@@ -143,6 +143,7 @@ final class AggregateTranslator {
           row.addBlob(selection, blob, filter, VARCHAR), VARCHAR, call.syntax());
     }
     Expression result = row.addSelection(function, argument.expression(), time, filter);
-    return new TypedExpression(result, argument.resolveType(), argument.scale(), call.syntax());
+    return new TypedExpression(result, argument.resolveType(), argument.scale(), call.syntax())
+        .withNumeric(argument.isNumeric());
   }
 }

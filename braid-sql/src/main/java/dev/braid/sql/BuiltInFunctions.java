@@ -27,12 +27,15 @@ final class BuiltInFunctions {
   private final Syntax syntax;
   private final List<TypedExpression> arguments;
   private final RepetitionBudget repetitions;
+  private final Dialect dialect;
 
-  BuiltInFunctions(Call call, List<TypedExpression> arguments, RepetitionBudget repetitions) {
+  BuiltInFunctions(
+      Call call, List<TypedExpression> arguments, RepetitionBudget repetitions, Dialect dialect) {
     this.call = call;
     this.syntax = call.syntax();
     this.arguments = arguments;
     this.repetitions = repetitions;
+    this.dialect = dialect;
   }
 
   TypedExpression translateCall() throws JobFileException {
@@ -43,7 +46,8 @@ final class BuiltInFunctions {
         call.checkArgumentCount(1, 1);
         TypedExpression number = arguments.get(0).requireNumber();
         Expression magnitude = Expression.Call.of(Operation.ABS, number.expression());
-        yield new TypedExpression(magnitude, number.type(), number.scale(), syntax);
+        yield new TypedExpression(magnitude, number.type(), number.scale(), syntax)
+            .withNumeric(number.isNumeric());
       }
       case "MOD" -> {
         call.checkArgumentCount(2, 2);
@@ -126,17 +130,20 @@ final class BuiltInFunctions {
     int scale = (int) digitCount;
     Expression rounded = Decimals.shiftLeft(Decimals.roundNumber(number, scale, rounding), -scale);
     return new TypedExpression(
-        rounded, scale > 0 ? ColumnType.DECIMAL : number.type(), Math.max(0, scale), syntax);
+            rounded, scale > 0 ? ColumnType.DECIMAL : number.type(), Math.max(0, scale), syntax)
+        .withNumeric(true);
   }
 
-  /** Unlike {@code ||}, CONCAT skips NULL. */
+  /** Unlike {@code ||}, CONCAT skips NULL, and formats a BOOLEAN as {@code t} or {@code f}. */
   private TypedExpression translateConcat() throws JobFileException {
     call.checkArgumentCount(1, Integer.MAX_VALUE);
     List<Expression> parts = new ArrayList<>();
     for (TypedExpression argument : arguments) {
-      parts.add(
-          new Expression.Coalesce(
-              List.of(Casts.formatValue(argument), new Expression.TextLiteral(""))));
+      Expression text = Casts.formatValue(argument);
+      if (argument.type() == BOOLEAN && dialect.hasPostgresConversions()) {
+        text = Expression.Call.of(Operation.LEFT, text, new Expression.NumberLiteral(1));
+      }
+      parts.add(new Expression.Coalesce(List.of(text, new Expression.TextLiteral(""))));
     }
     return new TypedExpression(new Expression.Call(Operation.CONCAT, parts), VARCHAR, syntax);
   }

@@ -20,14 +20,18 @@ final class Casts {
 
   private Casts() {}
 
-  static TypedExpression translateCast(Syntax syntax, CastExpression cast, TypedExpression value)
+  static TypedExpression translateCast(
+      Syntax syntax, CastExpression cast, TypedExpression value, Dialect dialect)
       throws JobFileException {
     String typeText = String.valueOf(cast.getColDataType());
     syntax.checkForm(
         (cast.keyword == null ? "%s::%s" : "CAST(%s AS %s)")
             .formatted(cast.getLeftExpression(), typeText));
     DeclaredType target = parseType(typeText, syntax);
-    Expression converted = applyLimit(convertValue(value, target, syntax), target);
+    if (dialect.hasPostgresConversions() && DeclaredType.isSingleCharacter(typeText)) {
+      target = new DeclaredType(VARCHAR, 0, 0, 1);
+    }
+    Expression converted = applyLimit(convertValue(value, target, syntax, dialect), target);
     return new TypedExpression(converted, target.type(), target.scale(), syntax);
   }
 
@@ -62,7 +66,8 @@ final class Casts {
     }
   }
 
-  private static Expression convertValue(TypedExpression value, DeclaredType target, Syntax syntax)
+  private static Expression convertValue(
+      TypedExpression value, DeclaredType target, Syntax syntax, Dialect dialect)
       throws JobFileException {
     ColumnType from = value.type();
     ColumnType to = target.type();
@@ -71,7 +76,7 @@ final class Casts {
       return formatValue(value);
     }
     if (from == VARCHAR) {
-      return parseText(source, target);
+      return parseText(source, target, dialect);
     }
     if ((from == BIGINT || from == DECIMAL) && (to == BIGINT || to == DECIMAL)) {
       return checkRange(
@@ -81,10 +86,21 @@ final class Casts {
       return new Expression.Comparison(
           ComparisonOperator.NOT_EQUAL, BIGINT, source, new NumberLiteral(0));
     }
+    if (from == BIGINT && to == TIMESTAMP && dialect.detectsEpochUnit() && !statesMillis(source)) {
+      return Expression.Call.of(Operation.CONVERT_EPOCH, source);
+    }
     if (from == to || to == BIGINT || (from == BIGINT && to == TIMESTAMP)) {
       return source;
     }
     throw syntax.createError("there is no CAST from %s to %s".formatted(from, to));
+  }
+
+  /** Returns whether {@code number} is a literal or {@code seconds * 1000}, whose unit is known. */
+  private static boolean statesMillis(Expression number) {
+    return number instanceof NumberLiteral
+        || (number instanceof Expression.Call call
+            && call.operation() == Operation.MULTIPLY
+            && call.listOperands().contains(new NumberLiteral(1000)));
   }
 
   /** As in PostgreSQL, text is truncated to its length, and a time is rounded to its precision. */
@@ -101,15 +117,22 @@ final class Casts {
     return value;
   }
 
-  private static Expression parseText(Expression text, DeclaredType target) {
+  private static Expression parseText(Expression text, DeclaredType target, Dialect dialect) {
+    boolean isPostgres = dialect.hasPostgresConversions();
     Expression trimmed =
-        Expression.Call.of(Operation.LTRIM, Expression.Call.of(Operation.RTRIM, text));
+        isPostgres
+            ? Expression.Call.of(Operation.TRIM_WHITESPACE, text)
+            : Expression.Call.of(Operation.LTRIM, Expression.Call.of(Operation.RTRIM, text));
     return switch (target.type()) {
       case VARCHAR -> text;
-      case BIGINT -> Expression.Call.of(Operation.PARSE_INTEGER, trimmed);
+      case BIGINT ->
+          Expression.Call.of(
+              isPostgres ? Operation.PARSE_SIGNED_INTEGER : Operation.PARSE_INTEGER, trimmed);
       case TIMESTAMP -> Expression.Call.of(Operation.PARSE_TIMESTAMP, trimmed);
       case BOOLEAN ->
-          Expression.Call.of(Operation.PARSE_BOOLEAN, Expression.Call.of(Operation.LOWER, trimmed));
+          Expression.Call.of(
+              isPostgres ? Operation.PARSE_BOOLEAN_PREFIX : Operation.PARSE_BOOLEAN,
+              Expression.Call.of(Operation.LOWER, trimmed));
       case DECIMAL ->
           checkRange(
               new Expression.Call(

@@ -42,7 +42,8 @@ final class Decimals {
                 .formatted(scale, MAX_SCALE));
       }
       Expression product = Expression.Call.of(operation, left.expression(), right.expression());
-      return new TypedExpression(product, type, scale, syntax);
+      return new TypedExpression(product, type, scale, syntax)
+          .withNumeric(left.isNumeric() || right.isNumeric());
     }
     TypedExpression.Operands operands = TypedExpression.unifyOperands(List.of(left, right));
     return operands.assignType(new Expression.Call(operation, operands.values()), syntax);
@@ -55,7 +56,7 @@ final class Decimals {
         new Quotient(left.expression(), right.expression(), left.scale() - right.scale());
     int scale = Math.max(MIN_QUOTIENT_SCALE, Math.max(left.scale(), right.scale()));
     Expression rounded = roundQuotient(quotient, scale, Operation.DIVIDE_HALF_UP);
-    return new TypedExpression(rounded, DECIMAL, scale, syntax, quotient);
+    return new TypedExpression(rounded, DECIMAL, scale, syntax, quotient, true);
   }
 
   /**

@@ -24,6 +24,11 @@ record DeclaredType(ColumnType type, int precision, int scale, int castLimit) {
       Pattern.compile(
           "TIMESTAMP\\s*(?:\\(\\s*([0-9])\\s*\\))?\\s*WITH(?:OUT)?\\s+(?:LOCAL\\s+)?TIME\\s+ZONE");
 
+  /** Returns whether {@code typeText} is a fixed-length text type with its default length of 1. */
+  static boolean isSingleCharacter(String typeText) {
+    return typeText.strip().matches("(?i)CHAR|CHARACTER|NCHAR");
+  }
+
   static DeclaredType readType(TokenCursor tokens) throws JobFileException {
     Matcher zoned = ZONED_TIMESTAMP.matcher(tokens.peekKeyword());
     if (zoned.matches()) {

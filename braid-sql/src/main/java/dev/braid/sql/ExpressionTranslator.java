@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks the names and types of an expression, and translates it for the plan. */
 final class ExpressionTranslator {
   private final ColumnScope scope;
+  private final Dialect dialect;
   private final JobParameters parameters;
   private final Map<String, DeclaredFunction> functions;
   private final RepetitionBudget repetitions;
@@ -37,11 +38,13 @@ final class ExpressionTranslator {
 
   ExpressionTranslator(
       ColumnScope scope,
+      Dialect dialect,
       JobParameters parameters,
       Map<String, DeclaredFunction> functions,
       RepetitionBudget repetitions,
       @Nullable AggregateTranslator aggregates) {
     this.scope = scope;
+    this.dialect = dialect;
     this.parameters = parameters;
     this.functions = functions;
     this.repetitions = repetitions;
@@ -79,7 +82,8 @@ final class ExpressionTranslator {
       return translateCase(syntax, choice);
     }
     if (tree instanceof CastExpression cast) {
-      return Casts.translateCast(syntax, cast, translateChild(syntax, cast.getLeftExpression()));
+      return Casts.translateCast(
+          syntax, cast, translateChild(syntax, cast.getLeftExpression()), dialect);
     }
     if (tree instanceof ExtractExpression extract) {
       Expression time = translateChild(syntax, extract.getExpression()).convertTo(TIMESTAMP);
@@ -144,7 +148,7 @@ final class ExpressionTranslator {
     List<TypedExpression> arguments = translateValues(call.arguments());
     return declared != null
         ? declared.translateCall(call, arguments)
-        : new BuiltInFunctions(call, arguments, repetitions).translateCall();
+        : new BuiltInFunctions(call, arguments, repetitions, dialect).translateCall();
   }
 
   /** Returns null if the operator is not arithmetic. */
@@ -175,7 +179,12 @@ final class ExpressionTranslator {
       return new TypedExpression(
           Expression.Call.of(operation, left.convertTo(TIMESTAMP), millis), TIMESTAMP, syntax);
     }
-    return Decimals.applyOperator(operation, left, translateValue(right), syntax);
+    TypedExpression rightValue = translateValue(right);
+    if (operation == Operation.DIVIDE && dialect.hasPostgresConversions()) {
+      return Decimals.applyOperator(
+          operation, left.widenNumeric(), rightValue.widenNumeric(), syntax);
+    }
+    return Decimals.applyOperator(operation, left, rightValue, syntax);
   }
 
   private TypedExpression translateCase(Syntax syntax, CaseExpression choice)

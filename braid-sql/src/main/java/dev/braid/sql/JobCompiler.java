@@ -16,8 +16,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import net.sf.jsqlparser.parser.Token;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +46,19 @@ public final class JobCompiler {
   /** By name in upper case. */
   private final Map<String, DeclaredFunction> functions = new HashMap<>();
 
+  /** Finds the language version of the stored view with a name. */
+  private final Function<String, Optional<Integer>> storedVersions;
+
+  private boolean hasNewView;
   private @Nullable SourcePlan source;
 
-  private JobCompiler(String jobText, JobParameters parameters, @Nullable FunctionLibrary library)
+  private JobCompiler(
+      String jobText,
+      JobParameters parameters,
+      @Nullable FunctionLibrary library,
+      Function<String, Optional<Integer>> storedVersions)
       throws JobFileException {
+    this.storedVersions = storedVersions;
     this.library = library;
     this.tokens = new TokenCursor(JobLexer.readTokens(jobText));
     this.parameters = parameters;
@@ -67,7 +78,49 @@ public final class JobCompiler {
   public static JobPlan compileJob(
       String jobText, Map<String, String> parameters, @Nullable FunctionLibrary library)
       throws JobFileException {
-    return new JobCompiler(jobText, new JobParameters(parameters, true), library).readJob();
+    return compileJob(jobText, parameters, library, List.of());
+  }
+
+  /**
+   * Compiles an update or a resumption of the job that has {@code storedViews}. Those keep their
+   * language version, and the limit on the words for each event applies only if a view is added.
+   */
+  public static JobPlan compileJob(
+      String jobText,
+      Map<String, String> parameters,
+      @Nullable FunctionLibrary library,
+      List<ViewPlan> storedViews)
+      throws JobFileException {
+    Function<String, Optional<Integer>> storedVersions =
+        name ->
+            storedViews.stream()
+                .filter(view -> view.name().equals(name))
+                .map(ViewPlan::languageVersion)
+                .findFirst();
+    return new JobCompiler(jobText, new JobParameters(parameters, true), library, storedVersions)
+        .readJob();
+  }
+
+  /**
+   * Checks a file without the cluster's state. It throws the error of a new job, unless the file
+   * could resume a job of an earlier release, which only the cluster can decide.
+   */
+  public static void checkJob(String jobText, Map<String, String> parameters)
+      throws JobFileException {
+    try {
+      compileJob(jobText, parameters);
+    } catch (JobFileException newJobError) {
+      try {
+        new JobCompiler(
+                jobText,
+                new JobParameters(parameters, true),
+                null,
+                name -> Optional.of(Dialect.INITIAL_VERSION))
+            .readJob();
+      } catch (JobFileException storedJobError) {
+        throw storedJobError instanceof MissingLibraryException ? storedJobError : newJobError;
+      }
+    }
   }
 
   /**
@@ -77,7 +130,9 @@ public final class JobCompiler {
   public static JobPlan compileLocalJob(
       String jobText, Map<String, String> parameters, @Nullable FunctionLibrary library)
       throws JobFileException {
-    return new JobCompiler(jobText, new JobParameters(parameters, false), library).readJob();
+    return new JobCompiler(
+            jobText, new JobParameters(parameters, false), library, name -> Optional.empty())
+        .readJob();
   }
 
   private JobPlan readJob() throws JobFileException {
@@ -155,16 +210,23 @@ public final class JobCompiler {
     String name = declareName("view");
     long retentionMillis = WindowClause.readRetention(tokens, parameters);
     tokens.expectKeyword("AS");
+    Optional<Integer> storedVersion = storedVersions.apply(name);
+    hasNewView |= storedVersion.isEmpty();
     try {
       views.add(
           ViewPlanner.planView(
-              name, Query.readQuery(tokens, retentionMillis), input, parameters, functions));
+              name,
+              Query.readQuery(tokens, retentionMillis),
+              input,
+              parameters,
+              functions,
+              storedVersion.orElse(Dialect.CURRENT_VERSION)));
     } catch (StackOverflowError error) {
       // JSqlParser recurses on chains of operators, and has no limit of its own.
       throw new JobFileException(start, "an expression of view " + name + " is too complex");
     }
     long wordCount = views.stream().mapToLong(JobCompiler::countWordsPerEvent).sum();
-    if (wordCount > MAX_WORDS_PER_EVENT) {
+    if (hasNewView && wordCount > MAX_WORDS_PER_EVENT) {
       throw new JobFileException(
           start,
           "with view %s, one event updates rows of %s words in all its windows, but the limit is %s"

@@ -88,7 +88,7 @@ final class TimeFunctions {
                       + " SECOND, EPOCH), but found "
                       + quoteText(field));
         };
-    return new TypedExpression(value, ColumnType.BIGINT, syntax);
+    return new TypedExpression(value, ColumnType.BIGINT, syntax).withNumeric(true);
   }
 
   private static Expression computeWeekday(Expression time, int epochWeekday) {

@@ -17,16 +17,19 @@ import org.jspecify.annotations.Nullable;
  * @param type null for the literal NULL
  * @param scale a DECIMAL's value is that of {@code expression} divided by {@code 10^scale}
  * @param quotient the exact value that {@code expression} rounds, if it is a division or an average
+ * @param isNumeric whether PostgreSQL gives a BIGINT a type with fractions, as it does the result
+ *     of SUM, EXTRACT and the rounding functions. Only a division depends on it.
  */
 record TypedExpression(
     Expression expression,
     @Nullable ColumnType type,
     int scale,
     Syntax syntax,
-    Decimals.@Nullable Quotient quotient) {
+    Decimals.@Nullable Quotient quotient,
+    boolean isNumeric) {
 
   TypedExpression(Expression expression, @Nullable ColumnType type, int scale, Syntax syntax) {
-    this(expression, type, scale, syntax, null);
+    this(expression, type, scale, syntax, null, false);
   }
 
   TypedExpression(Expression expression, @Nullable ColumnType type, Syntax syntax) {
@@ -34,14 +37,14 @@ record TypedExpression(
   }
 
   /** Expressions that have one type and scale. */
-  record Operands(ColumnType type, int scale, List<Expression> values) {
+  record Operands(ColumnType type, int scale, List<Expression> values, boolean isNumeric) {
     Expression compareFirstWith(ComparisonOperator operator, int index) {
       return new Expression.Comparison(operator, type, values.get(0), values.get(index));
     }
 
     /** Returns {@code expression} with the type of these operands. */
     TypedExpression assignType(Expression expression, Syntax syntax) {
-      return new TypedExpression(expression, type, scale, syntax);
+      return new TypedExpression(expression, type, scale, syntax).withNumeric(isNumeric);
     }
   }
 
@@ -59,7 +62,17 @@ record TypedExpression(
     for (TypedExpression operand : operands) {
       values.add(operand.convertTo(type, scale));
     }
-    return new Operands(type, scale, List.copyOf(values));
+    return new Operands(
+        type, scale, List.copyOf(values), operands.stream().anyMatch(TypedExpression::isNumeric));
+  }
+
+  TypedExpression withNumeric(boolean newIsNumeric) {
+    return new TypedExpression(expression, type, scale, syntax, quotient, newIsNumeric);
+  }
+
+  /** Returns a BIGINT that {@link #isNumeric} as a DECIMAL, and any other expression unchanged. */
+  TypedExpression widenNumeric() {
+    return type == BIGINT && isNumeric ? new TypedExpression(expression, DECIMAL, syntax) : this;
   }
 
   /** Returns the type, which is VARCHAR for the literal NULL. */

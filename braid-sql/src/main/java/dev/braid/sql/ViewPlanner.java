@@ -42,23 +42,25 @@ final class ViewPlanner {
 
   private ViewPlanner(
       Query query,
-      SourcePlan source,
+      Dialect dialect,
       JobParameters parameters,
       Map<String, DeclaredFunction> functions)
       throws JobFileException {
     this.query = query;
+    SourcePlan source = dialect.source();
     RepetitionBudget repetitions = new RepetitionBudget();
     ColumnScope sourceScope = new ColumnScope(source, query.qualifier(), null);
     ExpressionTranslator timeTranslator =
-        new ExpressionTranslator(sourceScope, parameters, functions, repetitions, null);
+        new ExpressionTranslator(sourceScope, dialect, parameters, functions, repetitions, null);
     WindowPlan window =
         query.window() == null ? null : query.window().buildPlan(timeTranslator, parameters);
     scope = new ColumnScope(source, query.qualifier(), window);
     row = new RowBuilder(scope);
-    translator = new ExpressionTranslator(scope, parameters, functions, repetitions, null);
+    translator = new ExpressionTranslator(scope, dialect, parameters, functions, repetitions, null);
     outputTranslator =
         new ExpressionTranslator(
             scope,
+            dialect,
             parameters,
             functions,
             repetitions,
@@ -70,7 +72,8 @@ final class ViewPlanner {
       Query query,
       SourcePlan source,
       JobParameters parameters,
-      Map<String, DeclaredFunction> functions)
+      Map<String, DeclaredFunction> functions,
+      int languageVersion)
       throws JobFileException {
     if (!query.table().matchesText(source.name())) {
       throw new JobFileException(
@@ -78,10 +81,11 @@ final class ViewPlanner {
           "a view selects from the source %s, but found %s"
               .formatted(source.name(), quoteText(query.table().text())));
     }
-    return new ViewPlanner(query, source, parameters, functions).buildPlan(name);
+    return new ViewPlanner(query, new Dialect(languageVersion, source), parameters, functions)
+        .buildPlan(name, languageVersion);
   }
 
-  private ViewPlan buildPlan(String name) throws JobFileException {
+  private ViewPlan buildPlan(String name, int languageVersion) throws JobFileException {
     Expression filter = translator.translateCondition(query.where());
     addKeyColumns();
     List<TypedExpression> values =
@@ -100,7 +104,14 @@ final class ViewPlanner {
     }
     ViewPlan plan =
         new ViewPlan(
-            name, layout, filter, keyColumns, row.buildAggregates(), outputColumns, scope.window());
+            name,
+            layout,
+            filter,
+            keyColumns,
+            row.buildAggregates(),
+            outputColumns,
+            scope.window(),
+            languageVersion);
     checkRecordExpressions(plan);
     return plan;
   }

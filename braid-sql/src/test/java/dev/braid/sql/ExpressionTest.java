@@ -35,6 +35,11 @@ class ExpressionTest {
           CAST(t AS VARCHAR) ; "2027-01-06T12:20:00.123Z"
           CAST(t AS BIGINT) ; 1799238000123
           CAST(' 2027-01-06 ' AS TIMESTAMP) ; 1799193600000
+          CAST(zero + 1799238000 AS TIMESTAMP) ; 1799238000000
+          CAST(zero + 1799238000123456 AS TIMESTAMP) ; 1799238000123
+          CAST(zero + 5 AS TIMESTAMP) ; 5
+          CAST((zero + 1799238) * 1000 AS TIMESTAMP) ; 1799238000
+          CAST(1799238000 AS TIMESTAMP) ; 1799238000
           CAST('TRUE' AS BOOLEAN) ; true
           UPPER('éжɤ') ; "ÉЖɤ"
           CASE WHEN zero <> 0 THEN n / zero ELSE 5 END ; 5

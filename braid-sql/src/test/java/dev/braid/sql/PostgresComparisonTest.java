@@ -20,6 +20,8 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dbraid.seed=N} and {@code -Dbraid.queries=N} search further. */
 class PostgresComparisonTest {
@@ -100,6 +102,23 @@ class PostgresComparisonTest {
     assertThat(overflowCount).isLessThan(QUERY_COUNT * RECORD_COUNT / 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"BOOLEAN", "BIGINT", "DECIMAL(4, 1)"})
+  void castAcceptsTheSameTexts(String type) throws Exception {
+    LocalView view = compileQuery("SELECT CAST(k AS %s) AS c FROM s GROUP BY 1".formatted(type));
+    String texts =
+        "|t|TR|true|truer|f|False|y|yes|N|no|o|on|of|OFF|1|0|01|2|+5|+|+-5|-+5|++5|+ 5|007|+.5|\t1\r\n|\f0 | ";
+    for (String text : texts.split("\\|", -1)) {
+      String expected =
+          queryPostgres("SELECT evaluate(?, 0)", "CAST('%s'::text AS %s)".formatted(text, type))
+              .get(0);
+      String rejection = view.addRecord(MAPPER.createObjectNode().put("k", text).toString());
+      assertThat(rejection != null ? FAILURE : normalizeRow(view.takeRows().get(0)).get(0))
+          .as("'%s'", text)
+          .isEqualTo(expected.equals(FAILURE) ? FAILURE : normalizeRow(expected).get(0));
+    }
+  }
+
   @Test
   void queriesHaveTheSameRows() throws Exception {
     int rowCount = 0;
@@ -164,7 +183,7 @@ class PostgresComparisonTest {
     List<String> texts =
         List.of(
             "", "a", " a b ", "aaa-b-", "Éé😀a", "A_b%", "\\", "\",]", "12", " -7 ", "1.25",
-            "-.05e1", "Жß");
+            "-.05e1", "Жß", "+5", "\t1\n", "Y", "of");
     List<String> times =
         List.of(
             "2027-01-06T12:20:00.123",

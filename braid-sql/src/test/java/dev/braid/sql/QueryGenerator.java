@@ -40,6 +40,15 @@ final class QueryGenerator {
       CASE @i WHEN 1 THEN @# WHEN @i THEN @# ELSE @# END
       """;
 
+  /** The forms of {@code @N}, a whole number that is a {@code numeric} in PostgreSQL. */
+  private static final String NUMERIC_RULES =
+      """
+      [ROUND;TRUNC](@I, -1)
+      EXTRACT([YEAR;QUARTER;MONTH;DAY;DOY;DOW;ISODOW;HOUR;MINUTE] FROM @T)
+      [ABS;-](EXTRACT(MINUTE FROM @T) [+;-;*] @i)
+      [COALESCE;GREATEST](@I, EXTRACT(DOY FROM @T) % 7)
+      """;
+
   /** Sums and products get no parentheses, so that precedence is compared too. */
   private static final Map<String, String> RULES =
       Map.of(
@@ -51,11 +60,9 @@ final class QueryGenerator {
           ABS(@I)
           @I [/;%] NULLIF(@i, 0)
           MOD(@I, [3;-7])
-          ROUND((@I){::numeric}, -1){::bigint}
           CAST(@D AS BIGINT)
           LENGTH(@S){::bigint}
           POSITION(['a';'';'é'] IN (@S)){::bigint}
-          EXTRACT([YEAR;QUARTER;MONTH;DAY;DOY;DOW;ISODOW;HOUR;MINUTE] FROM @T){::bigint}
           CAST(@B AS INT){::bigint}
           """,
           "D",
@@ -71,11 +78,15 @@ final class QueryGenerator {
           (@D)::DECIMAL(18, [0;2])
           EXTRACT([SECOND;EPOCH] FROM @T)
           NULLIF(@d, [0;0.5])
+          @N
+          (@N) / [2;8;(-100)]
+          (@I) / (ROUND(8{::numeric}))
           """,
           "S",
           """
           (@S || [@S;(@I);@d])
-          CONCAT(@S, [@S;@I])
+          CONCAT(@S, [@S;@I;@B])
+          CAST(CAST(@i AS CHAR) AS TEXT)
           [LOWER;UPPER;TRIM;LTRIM;RTRIM](@S)
           SUBSTRING(@S[, 2;, -1, 3; FROM 2 FOR 2; FROM 0])
           [LEFT;RIGHT;SUBSTR](@S, (@i % 5){::int})
@@ -109,7 +120,7 @@ final class QueryGenerator {
    */
   private static final Map<String, String> FAILING_RULES =
       Map.of(
-          "I", "@i [/;%] @i\nCAST(@s AS BIGINT)\n",
+          "I", "@i [/;%] @i\nCAST(@s AS BIGINT)\nCAST(CAST(@s AS BOOLEAN) AS INT){::bigint}\n",
           "D", "CAST([@s;@d;@i] AS DECIMAL(4, 1))\n@d % @d\n",
           "S", "SUBSTR(@s, 2, (@i % 5){::int})\nSPLIT_PART(@s, '-', (@i % 3){::int})\n");
 
@@ -168,6 +179,7 @@ final class QueryGenerator {
         List.of(
             "COUNT([*;VALUE])FILTER",
             "SUM(NUMBER)FILTER",
+            "[SUM(m);COALESCE(SUM(n), 0);MAX(m);COUNT(*);MIN(EXTRACT(DAY FROM t))] / [8;100]",
             "COALESCE(SUM(NUMBER)FILTER, [0;-1;0.5])",
             "[MIN;MAX](VALUE)FILTER",
             "«AVG(m)FILTER»{ROUND(AVG(m::numeric(99, 40))FILTER, 6)}",
@@ -203,6 +215,9 @@ final class QueryGenerator {
   }
 
   private String expandSymbol(String symbol, int depth, boolean mayFail) {
+    if (symbol.equals("N")) {
+      return expand(pickOne(NUMERIC_RULES.strip(), "\n"), depth, mayFail);
+    }
     if (!TYPES.contains(symbol)) {
       return expand(COLUMNS.get(symbol.toUpperCase(Locale.ROOT)), 0, false);
     }

@@ -49,7 +49,7 @@ public final class JobFileOptions {
   /** Compiles the file, and reports a mistake as {@code FILE:line:column: cause}. */
   public void checkJob(Map<String, String> defaultParameters) {
     try {
-      JobCompiler.compileJob(getText(), mergeParameters(defaultParameters));
+      JobCompiler.checkJob(getText(), mergeParameters(defaultParameters));
     } catch (MissingLibraryException e) {
       // Only the cluster has the jars, so it checks the rest of the file.
     } catch (JobFileException e) {

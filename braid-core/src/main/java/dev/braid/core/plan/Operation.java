@@ -32,6 +32,14 @@ public enum Operation {
   PARSE_DECIMAL(Group.CONVERSION),
   PARSE_TIMESTAMP(Group.CONVERSION),
   PARSE_BOOLEAN(Group.CONVERSION),
+  /** Like {@link #PARSE_INTEGER}, but also accepts a plus sign. */
+  PARSE_SIGNED_INTEGER(Group.CONVERSION),
+  /** Accepts each unambiguous prefix of true, yes, on, 1, false, no, off and 0. */
+  PARSE_BOOLEAN_PREFIX(Group.CONVERSION),
+  /** Removes ASCII whitespace from both ends. */
+  TRIM_WHITESPACE(Group.CONVERSION),
+  /** Detects the unit of an epoch number as a TIMESTAMP column does, and returns milliseconds. */
+  CONVERT_EPOCH(Group.CONVERSION),
 
   CONCAT(Group.TEXT),
   LOWER(Group.TEXT),

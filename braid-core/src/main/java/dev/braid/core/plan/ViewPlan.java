@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param filter the WHERE clause; a record belongs to the view if it is true
  * @param aggregates define the words of {@code layout} that follow the version
  * @param window null if the view has no windows
+ * @param languageVersion the version of the SQL dialect that compiled the view, and that compiles
+ *     its text again in an update or a resumption. It is zero before release 0.4.0.
  */
 public record ViewPlan(
     String name,
@@ -23,7 +25,8 @@ public record ViewPlan(
     List<KeyColumn> keyColumns,
     List<Aggregate> aggregates,
     List<OutputColumn> outputColumns,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WindowPlan window) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WindowPlan window,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int languageVersion) {
   public ViewPlan {
     keyColumns = List.copyOf(keyColumns);
     aggregates = List.copyOf(aggregates);

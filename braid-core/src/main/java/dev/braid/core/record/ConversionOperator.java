@@ -3,12 +3,16 @@ package dev.braid.core.record;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.Operation;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of CAST that arithmetic does not cover. */
 final class ConversionOperator implements Operator {
+  private static final byte[][] TRUE_WORDS = encodeWords("true", "yes", "on", "1");
+  private static final byte[][] FALSE_WORDS = encodeWords("false", "no", "off", "0");
+
   private final Operation operation;
   private final InputRules rules;
   private final Value source;
@@ -34,8 +38,22 @@ final class ConversionOperator implements Operator {
               ? null
               : "a number has more digits than the DECIMAL type of its CAST";
       case FORMAT_NUMBER, FORMAT_TIMESTAMP -> formatText();
-      case PARSE_INTEGER ->
-          JsonText.parseInteger(result) ? null : "CAST got text that is not a 64-bit integer";
+      case TRIM_WHITESPACE -> {
+        trimWhitespace();
+        yield null;
+      }
+      case CONVERT_EPOCH -> {
+        result.number = EpochNumbers.convertToMillis(source.number);
+        yield null;
+      }
+      case PARSE_BOOLEAN_PREFIX -> {
+        result.setBoolean(isSourcePrefixOfAny(TRUE_WORDS));
+        yield result.isTrue() != isSourcePrefixOfAny(FALSE_WORDS)
+            ? null
+            : "CAST got text that is not a BOOLEAN, such as 'true', 'no' or '1'";
+      }
+      case PARSE_INTEGER, PARSE_SIGNED_INTEGER ->
+          parseInteger() ? null : "CAST got text that is not a 64-bit integer";
       case PARSE_DECIMAL ->
           DecimalText.parseRounded(result, (int) parameter.number)
               ? null
@@ -48,6 +66,45 @@ final class ConversionOperator implements Operator {
             : "CAST got text that is neither 'true' nor 'false'";
       }
     };
+  }
+
+  private void trimWhitespace() {
+    while (result.length > 0 && isWhitespace(result.bytes[result.getEnd() - 1])) {
+      result.length--;
+    }
+    while (result.length > 0 && isWhitespace(result.bytes[result.offset])) {
+      result.setText(result.bytes, result.offset + 1, result.length - 1);
+    }
+  }
+
+  private static boolean isWhitespace(byte character) {
+    return character == ' ' || (character >= '\t' && character <= '\r');
+  }
+
+  private boolean parseInteger() {
+    if (operation == Operation.PARSE_SIGNED_INTEGER
+        && source.length > 1
+        && source.bytes[source.offset] == '+'
+        && source.bytes[source.offset + 1] != '-') {
+      result.setText(source.bytes, source.offset + 1, source.length - 1);
+    }
+    return JsonText.parseInteger(result);
+  }
+
+  private boolean isSourcePrefixOfAny(byte[][] words) {
+    for (byte[] word : words) {
+      if (source.length <= word.length
+          && Arrays.equals(source.bytes, source.offset, source.getEnd(), word, 0, source.length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static byte[][] encodeWords(String... words) {
+    return Arrays.stream(words)
+        .map(word -> word.getBytes(StandardCharsets.UTF_8))
+        .toArray(byte[][]::new);
   }
 
   private boolean parseTimestamp() {

@@ -1,6 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.core.plan.TimestampUnit;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,14 @@ final class EpochNumbers {
     return unit == null
         || unit == TimestampUnit.MILLISECONDS
         || DecimalText.parseFloor(value, unit.getMillisExponent());
+  }
+
+  /** Returns {@code number} as epoch milliseconds, which it already is if no unit is detected. */
+  static long convertToMillis(long number) {
+    TimestampUnit unit = detectUnit(number);
+    return unit == null || unit == TimestampUnit.MILLISECONDS
+        ? number
+        : BigDecimal.valueOf(number, -unit.getMillisExponent()).longValue();
   }
 
   private static boolean isInRange(long number, long unitsPerSecond) {

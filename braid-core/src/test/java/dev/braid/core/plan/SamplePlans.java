@@ -50,7 +50,8 @@ public final class SamplePlans {
             new OutputColumn.Count("carts", 2),
             new OutputColumn.Count("payments", 3),
             new OutputColumn.Sum("revenue_cents", 4, RowLayout.VERSION, 0L)),
-        null);
+        null,
+        0);
   }
 
   private static Expression createTypeFilter(String type) {

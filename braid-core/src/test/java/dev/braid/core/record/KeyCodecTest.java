@@ -72,6 +72,6 @@ class KeyCodecTest {
         Arrays.stream(types).map(type -> new KeyColumn("c", type, Expression.TRUE, 0)).toList();
     return new KeyCodec(
         new ViewPlan(
-            "v", new RowLayout(1, 0), Expression.TRUE, columns, List.of(), List.of(), null));
+            "v", new RowLayout(1, 0), Expression.TRUE, columns, List.of(), List.of(), null, 0));
   }
 }

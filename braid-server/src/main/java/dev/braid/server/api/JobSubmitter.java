@@ -62,14 +62,19 @@ final class JobSubmitter {
 
   CompletableFuture<JobTopology> submitJob(byte[] body) {
     return runOperation(
-        cluster -> prepareSubmission(SubmitRequest.parseBody(body, null, functions), cluster));
+        cluster ->
+            prepareSubmission(
+                SubmitRequest.parseBody(body, null, functions, cluster.jobs()), cluster));
   }
 
   CompletableFuture<JobTopology> updateJob(JobTopology job, byte[] body) {
     return runOperation(
         cluster -> {
           JobUpdate update =
-              prepareUpdate(job, SubmitRequest.parseBody(body, job.name(), functions), cluster);
+              prepareUpdate(
+                  job,
+                  SubmitRequest.parseBody(body, job.name(), functions, cluster.jobs()),
+                  cluster);
           return (coordinator, callback) -> coordinator.updateJob(update, callback);
         });
   }

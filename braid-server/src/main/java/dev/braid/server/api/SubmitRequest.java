@@ -1,10 +1,12 @@
 package dev.braid.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
@@ -13,6 +15,7 @@ import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,7 @@ record SubmitRequest(
    * HttpException}.
    */
   static SubmitRequest parseBody(
-      byte[] body, @Nullable String pathName, FunctionLibrary functions) {
+      byte[] body, @Nullable String pathName, FunctionLibrary functions, List<JobStatus> jobs) {
     JsonNode root = Json.parseObject(body);
     String name = pathName != null ? pathName : getText("name", root.path("name"));
     JobSubmission.checkName(name);
@@ -42,7 +45,15 @@ record SubmitRequest(
       String text = root.get("parallelism").toString();
       aggregateCount = (int) Request.parseLong("parallelism", text, 1, MAX_AGGREGATE_COUNT);
     }
-    JobPlan plan = compileJob(getText("sql", root.path("sql")), getParameters(root), functions);
+    List<ViewPlan> storedViews =
+        jobs.stream()
+            .filter(
+                job ->
+                    job.topology().name().equals(name) && job.state() != JobStatus.State.DELETING)
+            .flatMap(job -> job.topology().plan().views().stream())
+            .toList();
+    JobPlan plan =
+        compileJob(getText("sql", root.path("sql")), getParameters(root), functions, storedViews);
     long startMillis = plan.source().startMillis();
     if (startMillis == SourcePlan.STATED_EARLIEST) {
       plan =
@@ -53,9 +64,12 @@ record SubmitRequest(
   }
 
   private static JobPlan compileJob(
-      String sql, Map<String, String> parameters, FunctionLibrary functions) {
+      String sql,
+      Map<String, String> parameters,
+      FunctionLibrary functions,
+      List<ViewPlan> storedViews) {
     try {
-      return JobCompiler.compileJob(sql, parameters, functions);
+      return JobCompiler.compileJob(sql, parameters, functions, storedViews);
     } catch (JobFileException mistake) {
       String message = String.valueOf(mistake.getMessage());
       JobFileError error =

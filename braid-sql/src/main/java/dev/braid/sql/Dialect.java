@@ -1,0 +1,27 @@
+package dev.braid.sql;
+
+import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.TimestampUnit;
+
+/**
+ * The meaning of the expressions that differ between language versions. A stored view resumes only
+ * if its text compiles to the stored plan, so a released version never changes.
+ *
+ * @param languageVersion a {@link dev.braid.core.plan.ViewPlan#languageVersion}
+ */
+record Dialect(int languageVersion, SourcePlan source) {
+  static final int INITIAL_VERSION = 0;
+  static final int POSTGRES_CONVERSIONS_VERSION = 1;
+  static final int CURRENT_VERSION = POSTGRES_CONVERSIONS_VERSION;
+
+  /** Returns whether quotients and conversions to and from text follow PostgreSQL. */
+  boolean hasPostgresConversions() {
+    return languageVersion >= POSTGRES_CONVERSIONS_VERSION;
+  }
+
+  /** Returns whether a CAST from BIGINT to TIMESTAMP detects the unit, as a column does. */
+  boolean detectsEpochUnit() {
+    return languageVersion > INITIAL_VERSION
+        && source.timestampUnit() != TimestampUnit.MILLISECONDS;
+  }
+}

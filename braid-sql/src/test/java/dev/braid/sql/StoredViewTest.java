@@ -1,0 +1,77 @@
+package dev.braid.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.OutputColumn;
+import dev.braid.core.plan.ViewPlan;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Compiles the files of stored jobs. The compiler of da05373 wrote initial-dialect.json. */
+class StoredViewTest {
+  private static final Path RESOURCES = Path.of("src/test/resources");
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  @Test
+  void storedViewKeepsItsPlanWhileAnAddedViewGetsTheCurrentDialect() throws Exception {
+    String text = Files.readString(RESOURCES.resolve("initial-dialect.sql"));
+    JobPlan stored =
+        MAPPER.readValue(RESOURCES.resolve("initial-dialect.json").toFile(), JobPlan.class);
+    String updatedText =
+        text
+            + "CREATE MATERIALIZED VIEW added AS SELECT SUM(n) / 100 AS quotient FROM s GROUP BY k";
+
+    JobCompiler.checkJob(updatedText, Map.of());
+    JobPlan updated = JobCompiler.compileJob(updatedText, Map.of(), null, stored.views());
+
+    assertThat(JobCompiler.compileJob(text, Map.of(), null, stored.views())).isEqualTo(stored);
+    assertThat(updated.views())
+        .extracting(view -> ((OutputColumn.Computed) view.outputColumns().get(0)).type())
+        .containsExactly(ColumnType.BIGINT, ColumnType.DECIMAL);
+    JobPlan restored = MAPPER.readValue(MAPPER.writeValueAsBytes(updated), JobPlan.class);
+    assertThat(JobCompiler.compileJob(updatedText, Map.of(), null, restored.views()))
+        .isEqualTo(updated);
+  }
+
+  @Test
+  void storedJobAboveTheWordLimitResumesButGetsNoFurtherView() throws Exception {
+    String source =
+        "CREATE SOURCE s (n BIGINT, t TIMESTAMP) WITH (bootstrap_servers = 'h:1', topic = 't');";
+    StringBuilder views = new StringBuilder();
+    List<ViewPlan> storedViews = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      views.append(formatWideView(index));
+      storedViews.addAll(JobCompiler.compileJob(source + formatWideView(index), Map.of()).views());
+    }
+
+    JobCompiler.checkJob(source + views, Map.of());
+    assertThat(JobCompiler.compileJob(source + views, Map.of(), null, storedViews).views())
+        .isEqualTo(storedViews);
+    assertThatThrownBy(() -> JobCompiler.compileJob(source + views, Map.of()))
+        .hasMessageContaining("the limit is 1500000");
+    assertThatThrownBy(
+            () ->
+                JobCompiler.compileJob(
+                    source + formatWideView(6) + views, Map.of(), null, storedViews))
+        .hasMessageContaining("the limit is 1500000");
+  }
+
+  private static String formatWideView(int index) {
+    String sums =
+        IntStream.range(0, 60)
+            .mapToObj("SUM(n + %1$d) AS s%1$d"::formatted)
+            .collect(Collectors.joining(", "));
+    return "CREATE MATERIALIZED VIEW v%d AS SELECT %s FROM HOP(s, t, INTERVAL '1' MINUTE, INTERVAL '1' DAY) GROUP BY window_start;"
+        .formatted(index, sums);
+  }
+}
