@@ -17,34 +17,39 @@ final class StartOffsets {
     if (startMillis == SourcePlan.EARLIEST || startMillis == SourcePlan.STATED_EARLIEST) {
       return session.listOffsets(topic, OffsetSpec.earliest());
     }
-    // The last stable offset precedes the open transactions, whose events are acknowledged later.
-    List<Long> offsets =
-        new ArrayList<>(
-            session.listOffsets(topic, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED));
     if (startMillis == SourcePlan.LATEST) {
-      return List.copyOf(offsets);
+      // The last stable offset precedes the open transactions, whose events are acknowledged later.
+      return session.listOffsets(topic, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     }
     Instant startTime = Instant.ofEpochMilli(startMillis);
     if (startTime.isAfter(Instant.now())) {
       throw TopicException.ofRefusal("start_from " + startTime + " is in the future");
     }
+    // READ_COMMITTED would hide a match in or after an open transaction. The end offsets are read
+    // first, so that without a match all records before them are earlier than startMillis.
+    List<Long> offsets =
+        new ArrayList<>(
+            session.listOffsets(topic, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED));
     List<Long> foundOffsets =
         session.listOffsets(
-            topic, OffsetSpec.forTimestamp(startMillis), IsolationLevel.READ_COMMITTED);
+            topic, OffsetSpec.forTimestamp(startMillis), IsolationLevel.READ_UNCOMMITTED);
     List<Long> earliestOffsets = session.listOffsets(topic, OffsetSpec.earliest());
     for (int partition = 0; partition < offsets.size(); partition++) {
       long foundOffset = foundOffsets.get(partition);
       long earliestOffset = earliestOffsets.get(partition);
-      if (foundOffset < 0) {
-        continue;
-      }
-      if (earliestOffset > 0 && foundOffset <= earliestOffset) {
+      long startOffset = foundOffset < 0 ? offsets.get(partition) : foundOffset;
+      if (earliestOffset > 0 && startOffset <= earliestOffset) {
         throw TopicException.ofRefusal(
             ("start_from %s is not after the oldest record of partition %d of topic '%s', whose offsets"
-                    + " before %d were deleted; use a later time or 'earliest'")
-                .formatted(startTime, partition, topic.name(), earliestOffset));
+                    + " before %d were deleted; use %s or 'earliest'")
+                .formatted(
+                    startTime,
+                    partition,
+                    topic.name(),
+                    earliestOffset,
+                    foundOffset < 0 ? "'latest'" : "a later time"));
       }
-      offsets.set(partition, foundOffset);
+      offsets.set(partition, startOffset);
     }
     return List.copyOf(offsets);
   }
