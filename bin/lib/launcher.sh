@@ -141,6 +141,12 @@ launch_module() {
   # The JVM decodes arguments and file names by the locale, and the default locale has only ASCII.
   case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in
     C | POSIX) export LC_ALL=C.UTF-8 ;;
+    # The JVM also gets the default locale if any category names one that is not installed.
+    *)
+      case $(locale charmap 2>&1 || true) in
+        *LC_ALL* | *ANSI_X3.4* | *ASCII*) export LC_ALL=C.UTF-8 ;;
+      esac
+      ;;
   esac
   exec "$java_command" ${jvm_options[@]+"${jvm_options[@]}"} ${user_options[@]+"${user_options[@]}"} \
     -cp "$class_path" "$main_class" "$@"

@@ -40,6 +40,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     versionProvider = Braid.VersionProvider.class)
 public final class Braid {
+  /** The JVM substitutes this for the bytes of an argument that it cannot decode. */
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           DemoCommand.class,
@@ -79,6 +82,14 @@ public final class Braid {
   public static int executeCommand(
       Object command, PrintWriter output, PrintWriter errors, String... arguments) {
     try {
+      for (int index = 0; index < arguments.length; index++) {
+        if (arguments[index].indexOf(REPLACEMENT_CHARACTER) >= 0) {
+          errors.printf(
+              "braid: argument %d is not valid in the locale's encoding %s; set LC_ALL to an installed locale with the terminal's encoding%n",
+              index + 1, System.getProperty("native.encoding"));
+          return ExitCode.USAGE;
+        }
+      }
       return new CommandLine(command)
           .registerConverter(Duration.class, new DurationConverter())
           // A key may start with '@'.

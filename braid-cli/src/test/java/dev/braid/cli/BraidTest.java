@@ -33,6 +33,13 @@ class BraidTest {
   }
 
   @Test
+  void argumentThatTheJvmCouldNotDecodeIsRefused() {
+    assertThat(executeBraid("get job view Jos\ufffd --url " + node.getUrl())).isEqualTo(2);
+    assertThat(errors.toString()).contains("argument 4 is not valid in the locale's encoding");
+    assertThat(node.listRequests()).isEmpty();
+  }
+
+  @Test
   void jsonKeysAreSentAsValues() {
     node.addResponse(200, "{'results':[]}");
 

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExecutionCondition;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The distribution archive, unpacked outside the checkout. */
 class InstallationIT {
@@ -46,6 +48,25 @@ class InstallationIT {
 
     assertThat(result.expectSuccess()).contains("{\"view\":\"sellers\",", "{\"view\":\"items\",");
     assertThat(result.errors()).contains("rejected 0 of 1000 records");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LANG=xx_XX.UTF-8", "LC_CTYPE=UTF-8", "LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8"})
+  void argumentIsDecodedUnderALocaleThatIsNotInstalled(String variables) throws IOException {
+    Files.writeString(
+        directory.resolve("city.sql"),
+        """
+        CREATE SOURCE s (n BIGINT) WITH (bootstrap_servers = 'h:1', topic = 't');
+        CREATE MATERIALIZED VIEW v AS SELECT '${city}' AS city FROM s GROUP BY 1
+        """);
+    String script =
+        """
+        unset LANG "${!LC_@}"
+        echo '{"n":1}' | %s bin/braid run "$TMPDIR/city.sql" --input - --set city=$'S\\xc3\\xa3o'
+        """
+            .formatted(variables);
+
+    assertThat(runScript(script).expectSuccess()).contains("\"city\":\"São\"");
   }
 
   @Test
