@@ -63,7 +63,7 @@ record DeclaredFunction(FunctionReference reference, Signature signature, boolea
 
   private static Signature getSignature(FunctionReference reference) {
     try {
-      Signature signature = reference.resolveFunction().getSignature();
+      Signature signature = reference.resolveSignature();
       Objects.requireNonNull(signature.resultType(), "resultType");
       return signature;
     } catch (Throwable failure) {

@@ -2,6 +2,7 @@ package dev.braid.connectors.function;
 
 import dev.braid.api.UserFunction;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.function.ContextClassLoader;
 import dev.braid.core.function.FunctionLibrary;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,7 +55,12 @@ public final class FunctionDirectory implements FunctionLibrary {
         throw new PermanentFailureException(
             subject + " implements neither ScalarFunction nor AggregateFunction");
       }
-      return type.asSubclass(UserFunction.class).getConstructor().newInstance();
+      ContextClassLoader context = ContextClassLoader.setLoaderOf(type);
+      try {
+        return type.asSubclass(UserFunction.class).getConstructor().newInstance();
+      } finally {
+        context.restoreLoader();
+      }
     } catch (ReflectiveOperationException | LinkageError | SecurityException failure) {
       Throwable cause = failure instanceof InvocationTargetException ? failure.getCause() : failure;
       throw new PermanentFailureException(

@@ -2,10 +2,20 @@ package dev.braid.connectors.function;
 
 import dev.braid.api.UserFunction;
 import java.io.ByteArrayInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class JarClassLoader extends ClassLoader {
   private static final String API_PREFIX = UserFunction.class.getPackageName() + ".";
+
+  private static final String URL_PROTOCOL = "braid-jar";
 
   private final Map<String, byte[]> entries = new HashMap<>();
 
@@ -46,6 +58,27 @@ final class JarClassLoader extends ClassLoader {
   }
 
   @Override
+  // The replacement of this constructor needs Java 20.
+  @SuppressWarnings("deprecation")
+  protected @Nullable URL findResource(String name) {
+    if (!entries.containsKey(name)) {
+      return null;
+    }
+    try {
+      String path = new URI(null, null, "/" + name, null).getRawPath();
+      return new URL(URL_PROTOCOL, "", -1, path, new EntryHandler());
+    } catch (URISyntaxException | MalformedURLException failure) {
+      throw new IllegalArgumentException(
+          "entry " + name + " of " + getName() + " has no URL", failure);
+    }
+  }
+
+  @Override
+  protected Enumeration<URL> findResources(String name) {
+    return Collections.enumeration(Stream.ofNullable(findResource(name)).toList());
+  }
+
+  @Override
   protected Class<?> findClass(String className) throws ClassNotFoundException {
     if (className.startsWith(API_PREFIX)) {
       return UserFunction.class.getClassLoader().loadClass(className);
@@ -59,5 +92,26 @@ final class JarClassLoader extends ClassLoader {
 
   private static String getEntryName(String className) {
     return className.replace('.', '/') + ".class";
+  }
+
+  /** Opens the entry that a URL's path names, so that relative URLs resolve within the jar. */
+  private final class EntryHandler extends URLStreamHandler {
+    @Override
+    protected URLConnection openConnection(URL entryUrl) throws IOException {
+      String name = URI.create(entryUrl.getPath()).getPath().substring(1);
+      InputStream input = getResourceAsStream(name);
+      if (input == null) {
+        throw new FileNotFoundException(name + " is not in " + getName());
+      }
+      return new URLConnection(entryUrl) {
+        @Override
+        public void connect() {}
+
+        @Override
+        public InputStream getInputStream() {
+          return input;
+        }
+      };
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.braid.connectors.function;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -9,10 +10,23 @@ import dev.braid.api.ScalarFunction;
 import dev.braid.api.Signature;
 import dev.braid.api.SqlType;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.function.FunctionReference;
+import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.InputRules;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.KeyColumn;
+import dev.braid.core.plan.RowLayout;
+import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.RecordEvaluator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceLoader;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -44,6 +58,25 @@ class FunctionDirectoryTest {
   /** Needs a library that Braid has and the jar lacks. */
   public static final class NeedsLibrary extends ObjectMapper {}
 
+  /** Counts the providers in its jar, by its own class loader and by the thread's. */
+  public static final class ProviderCount implements ScalarFunction {
+    private final long initialCount = ServiceLoader.load(Other.class).stream().count();
+
+    @Override
+    public Signature getSignature() {
+      return Signature.of(SqlType.VARCHAR);
+    }
+
+    @Override
+    public Object computeResult(Arguments arguments) {
+      return "%d %d %d"
+          .formatted(
+              ServiceLoader.load(Other.class, getClass().getClassLoader()).stream().count(),
+              initialCount,
+              ServiceLoader.load(Other.class).stream().count());
+    }
+  }
+
   /** Is no function. */
   public static final class Other {}
 
@@ -61,6 +94,46 @@ class FunctionDirectoryTest {
     assertRefused(
         () -> callFunction(new FunctionDirectory(directory), first),
         "has the SHA-256 " + second + ", but the job was submitted with " + first);
+  }
+
+  @Test
+  void serviceLoaderFindsTheProvidersInTheJar() throws IOException {
+    writeJar(1);
+    FunctionDirectory library = new FunctionDirectory(directory);
+    FunctionReference function =
+        new FunctionReference(
+            new FunctionReference.Declaration(
+                "f", ProviderCount.class.getName(), "a.jar", library.computeDigest("a.jar")));
+    function.linkTo(library);
+    KeyColumn column =
+        new KeyColumn("k", ColumnType.VARCHAR, new Expression.UserCall(function, List.of()), 0);
+    ViewPlan view =
+        new ViewPlan(
+            "v",
+            new RowLayout(1, 0, 0, 0, List.of()),
+            Expression.TRUE,
+            List.of(column),
+            List.of(),
+            List.of(),
+            null,
+            0);
+    JobPlan plan =
+        new JobPlan(new SourcePlan("s", "h:1", "t", List.of(), false), List.of(view), List.of());
+    ClassLoader threadLoader = Thread.currentThread().getContextClassLoader();
+    List<String> keys = new ArrayList<>();
+
+    String rejection =
+        new RecordEvaluator(plan, InputRules.V2)
+            .evaluateRecord(
+                "{}".getBytes(UTF_8),
+                0,
+                2,
+                (viewIndex, key, offset, length, words, blobs) ->
+                    keys.add(new String(key, offset, length, UTF_8)));
+
+    assertThat(rejection).isNull();
+    assertThat(keys).containsExactly("1 1 1");
+    assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(threadLoader);
   }
 
   @Test
@@ -100,13 +173,18 @@ class FunctionDirectoryTest {
   private void writeJar(int resourceLength) throws IOException {
     try (ZipOutputStream jar =
         new ZipOutputStream(Files.newOutputStream(directory.resolve("a.jar")))) {
-      for (Class<?> type : new Class<?>[] {ResourceLength.class, NeedsLibrary.class, Other.class}) {
+      for (Class<?> type :
+          new Class<?>[] {
+            ResourceLength.class, NeedsLibrary.class, Other.class, ProviderCount.class
+          }) {
         String name = type.getName().replace('.', '/') + ".class";
         jar.putNextEntry(new ZipEntry(name));
         try (InputStream input = type.getResourceAsStream("/" + name)) {
           input.transferTo(jar);
         }
       }
+      jar.putNextEntry(new ZipEntry("META-INF/services/" + Other.class.getName()));
+      jar.write(Other.class.getName().getBytes(UTF_8));
       jar.putNextEntry(new ZipEntry("data"));
       jar.write(new byte[resourceLength]);
     }

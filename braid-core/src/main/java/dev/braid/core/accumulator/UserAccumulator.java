@@ -3,6 +3,7 @@ package dev.braid.core.accumulator;
 import dev.braid.api.AggregateFunction;
 import dev.braid.api.Arguments;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.function.ContextClassLoader;
 import dev.braid.core.function.FunctionReference;
 import dev.braid.core.function.StoredValues;
 import java.nio.charset.StandardCharsets;
@@ -21,20 +22,26 @@ public record UserAccumulator(FunctionReference function) implements Accumulator
   @Override
   public byte[] mergeBlobs(byte[] left, byte[] right) {
     AggregateFunction<?> aggregate = resolveAggregate();
+    ContextClassLoader context = ContextClassLoader.setLoaderOf(aggregate.getClass());
     try {
       return mergeEncoded(aggregate, left, right);
     } catch (Throwable failure) {
       throw function.createFailure("a merge", failure);
+    } finally {
+      context.restoreLoader();
     }
   }
 
   @Override
   public byte @Nullable [] computeResult(byte[] blob) {
     AggregateFunction<?> aggregate = resolveAggregate();
+    ContextClassLoader context = ContextClassLoader.setLoaderOf(aggregate.getClass());
     try {
       return encodeResult(aggregate, blob);
     } catch (Throwable failure) {
       throw function.createFailure("the computation of a result", failure);
+    } finally {
+      context.restoreLoader();
     }
   }
 

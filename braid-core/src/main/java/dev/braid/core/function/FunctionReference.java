@@ -2,6 +2,7 @@ package dev.braid.core.function;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.braid.api.Signature;
 import dev.braid.api.UserFunction;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
@@ -48,6 +49,17 @@ public final class FunctionReference {
       function = resolved;
     }
     return resolved;
+  }
+
+  /** Returns the function's signature, and passes on whatever the function throws. */
+  public Signature resolveSignature() {
+    UserFunction resolved = resolveFunction();
+    ContextClassLoader context = ContextClassLoader.setLoaderOf(resolved.getClass());
+    try {
+      return resolved.getSignature();
+    } finally {
+      context.restoreLoader();
+    }
   }
 
   /** Returns the failure that stops a task because {@code method} has thrown {@code cause}. */

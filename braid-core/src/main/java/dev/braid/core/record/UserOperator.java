@@ -7,6 +7,7 @@ import dev.braid.api.Signature;
 import dev.braid.api.SqlType;
 import dev.braid.api.UserFunction;
 import dev.braid.core.accumulator.UserAccumulator;
+import dev.braid.core.function.ContextClassLoader;
 import dev.braid.core.function.FunctionReference;
 import dev.braid.core.function.StoredValues;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +26,7 @@ final class UserOperator implements Operator {
   UserOperator(FunctionReference reference, Value[] arguments, Value result) {
     this.reference = reference;
     this.function = reference.resolveFunction();
-    this.signature = function.getSignature();
+    this.signature = reference.resolveSignature();
     this.arguments = arguments;
     this.result = result;
   }
@@ -44,6 +45,7 @@ final class UserOperator implements Operator {
               ? new String(argument.bytes, argument.offset, argument.length, StandardCharsets.UTF_8)
               : StoredValues.decodeNumber(type, argument.number);
     }
+    ContextClassLoader context = ContextClassLoader.setLoaderOf(function.getClass());
     try {
       callFunction(Arguments.of(values));
       return null;
@@ -52,6 +54,8 @@ final class UserOperator implements Operator {
     } catch (Error failure) {
       // A stack overflow or a lack of memory depends on the worker, so it must not reject (R1).
       throw reference.createFailure("a call", failure);
+    } finally {
+      context.restoreLoader();
     }
   }
 

@@ -1,0 +1,27 @@
+package dev.braid.core.function;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a function's jar the thread's context class loader while its code runs. Libraries find
+ * their resources through that loader, as {@code ServiceLoader.load(Class)} does.
+ */
+public final class ContextClassLoader {
+  private final @Nullable ClassLoader previousLoader =
+      Thread.currentThread().getContextClassLoader();
+
+  private ContextClassLoader() {}
+
+  /**
+   * Sets the loader of {@code functionClass}, until the same thread calls {@link #restoreLoader}.
+   */
+  public static ContextClassLoader setLoaderOf(Class<?> functionClass) {
+    ContextClassLoader context = new ContextClassLoader();
+    Thread.currentThread().setContextClassLoader(functionClass.getClassLoader());
+    return context;
+  }
+
+  public void restoreLoader() {
+    Thread.currentThread().setContextClassLoader(previousLoader);
+  }
+}
