@@ -23,6 +23,12 @@ public interface TaskStore {
   /** Returns the restored checkpoint, or empty if the task has never completed one. */
   Optional<RestoredCheckpoint> getRestoredCheckpoint();
 
+  /**
+   * Returns whether a checkpoint was restored that {@link RestoredCheckpoint#isLastBefore} this
+   * epoch.
+   */
+  boolean isRestoredFromPredecessor();
+
   /** Returns the highest epoch among the objects that opening listed, or 0 without any. */
   int getLastStoredEpoch();
 

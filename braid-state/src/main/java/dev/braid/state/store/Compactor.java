@@ -52,6 +52,12 @@ final class Compactor {
     settledRuns = List.of();
   }
 
+  /** Replaces {@code run} by a copy under new names, as soon as no other compaction uses it. */
+  void rewriteRun(Run run) {
+    run.needsRewrite = true;
+    settledRuns = List.of();
+  }
+
   /** Starts the compactions that are due, and returns the time of the next call. */
   long startCompactions(long nowNanos) {
     if (nowNanos < nextAttemptNanos) {
@@ -59,6 +65,13 @@ final class Compactor {
     }
     while (running.size() < MAX_RUNNING_COMPACTIONS && haveRunsChanged()) {
       List<Run> inputs = policy.chooseInputs(runSet.getRuns(), nowNanos);
+      if (inputs.isEmpty()) {
+        inputs =
+            runSet.getRuns().stream()
+                .filter(run -> run.needsRewrite && run.isCompactable)
+                .limit(1)
+                .toList();
+      }
       if (inputs.isEmpty() && horizon != null) {
         inputs = expiredRuns.chooseInputs(runSet.getRuns(), horizon);
       }
@@ -131,6 +144,9 @@ final class Compactor {
       runSet.recordExpiry();
     }
     for (Run input : compaction.inputs) {
+      if (input.needsRewrite) {
+        runSet.recordRewrite();
+      }
       for (Segment segment : input.segments) {
         segments.retireSegment(segment);
         blocks.handleRetirement(segment);

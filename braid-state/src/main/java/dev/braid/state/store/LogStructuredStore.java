@@ -47,6 +47,13 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
+  public boolean isRestoredFromPredecessor() {
+    return getRestoredCheckpoint()
+        .filter(checkpoint -> checkpoint.isLastBefore(context.specification.epoch()))
+        .isPresent();
+  }
+
+  @Override
   public int getLastStoredEpoch() {
     getRestored();
     return lastStoredEpoch;

@@ -36,6 +36,7 @@ final class RestoredStore {
   private final RowExpirer expirer;
   private final RunDownloader downloader;
   private final Compactor compactor;
+  private final RunScrubber scrubber;
   private final GarbageCollector collector;
   private @Nullable CheckpointWrite runningWrite;
   private @Nullable Manifest unconfirmedManifest;
@@ -69,6 +70,7 @@ final class RestoredStore {
     this.evictor = new RowEvictor(table, context.memory, this::reportMemory);
     this.downloader = new RunDownloader(context, table, segments, blocks, runs);
     this.compactor = new Compactor(context, runSet, uploader, segments, blocks);
+    this.scrubber = new RunScrubber(context, runSet, compactor);
     this.expirer = new RowExpirer(table);
     this.collector = new GarbageCollector(context);
     if (!runs.isEmpty()) {
@@ -91,6 +93,7 @@ final class RestoredStore {
     }
     if (mayWrite) {
       deadline = Math.min(deadline, compactor.startCompactions(nowNanos));
+      deadline = Math.min(deadline, scrubber.verifyNextSegment(nowNanos));
     }
     cache.submitReads();
     deadline = Math.min(deadline, segments.startFetches(nowNanos));
@@ -154,6 +157,7 @@ final class RestoredStore {
   boolean isCheckpointNeeded() {
     reportMemory();
     return table.getDirtyBytes() > MAX_DIRTY_BYTES
+        || runSet.hasCorruptCheckpoint()
         || (context.memory.isUnderPressure() && hasManyDirtyRows());
   }
 

@@ -21,6 +21,9 @@ final class Run {
   /** False while the run is being written, downloaded or compacted. */
   boolean isCompactable;
 
+  /** Whether the object store lacks an intact copy of one of the segments. */
+  boolean needsRewrite;
+
   /** An estimate of the median time of its keys, once {@link ExpiredRuns} has sampled them. */
   long medianTime = Horizon.NO_TIME;
 

@@ -18,6 +18,9 @@ final class RunSet {
   /** From this checkpoint on, neither of the retained ones predates the last expiry. */
   private long expirySequence;
 
+  /** From this checkpoint on, neither of the retained ones references a run that was rewritten. */
+  private long rewriteSequence;
+
   RunSet(int epoch, long restoredSequence, List<Run> restoredRuns) {
     this.epoch = epoch;
     this.lastSequence = restoredSequence;
@@ -54,6 +57,15 @@ final class RunSet {
 
   boolean hasExpiredObjects() {
     return lastSequence < expirySequence;
+  }
+
+  /** Declares that the checkpoints so far reference a corrupt run that later ones will not. */
+  void recordRewrite() {
+    rewriteSequence = lastSequence + 2;
+  }
+
+  boolean hasCorruptCheckpoint() {
+    return lastSequence < rewriteSequence;
   }
 
   /** Returns the id of the first checkpoint whose manifest has not been built. */

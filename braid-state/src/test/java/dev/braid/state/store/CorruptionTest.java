@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CorruptionTest {
   private final TestWorker worker = new TestWorker(1, TestWorker.SMALL_SEGMENTS);
@@ -87,6 +89,35 @@ class CorruptionTest {
 
     assertThat(task.restoredIndex).isEqualTo(newestIndex);
     task.verifyAllRows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunThatBothCheckpointsReferenceIsRewrittenFromTheDiskCache(boolean isDeleted) {
+    TestTask task = worker.restoreTask();
+    loop.runFor(TestLoop.SECOND);
+    task.completeCheckpoint();
+    task.completeCheckpoint();
+    loop.runFor(TestLoop.SECOND);
+    for (String name : objects.listNames(".run")) {
+      if (isDeleted) {
+        objects.objects.remove(name);
+      } else {
+        objects.corruptObject(name, 3);
+      }
+    }
+
+    for (int minute = 0; minute < 120; minute++) {
+      loop.runFor(60 * TestLoop.SECOND);
+      while (task.store.isCheckpointNeeded()) {
+        task.completeCheckpoint();
+      }
+    }
+
+    task.close();
+    worker.replaceMachine(TestWorker.SMALL_SEGMENTS);
+    objects.corruptObject(objects.findNewestCheckpoint(), 3);
+    worker.restoreTask().verifyAllRows();
   }
 
   @Test
