@@ -259,11 +259,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [name, state, has_final_checkpoint]
+                required: [name, state, has_final_checkpoint, has_delivered_rows]
                 properties:
                   name: { type: string }
                   state: { const: cancelled }
                   has_final_checkpoint: { type: boolean, description: Whether the job's state covers all that it has published. }
+                  has_delivered_rows: { type: boolean, description: Whether the result topics are known to hold all that it has published. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/jobs/{job}/overview:

@@ -23,8 +23,9 @@ true. The coordinator counts only reports of current epochs, and the compare-and
 
 For that reason a resumption cannot abort the phase: a stale `COMPLETE` of the first cancellation could end a second one. It waits.
 
-Sinks do not take part. Their unconfirmed keys are in the owners' checkpoints (R10), and waiting for them would make a blocked sink
-block the cancellation, which is what an operator tries first.
+An owner reports `DELIVERED` once its slots cover its cursors and its sinks have confirmed every row. That report can be older than a source's last
+deltas, so it carries the sum of the owner's cursors, which the coordinator compares with the sum of the sources' positions. A failed sink is not
+awaited. A blocked one is, and `--force` then keeps what the final checkpoints have achieved.
 
 A failed task never reports. Refusing the cancellation would save nothing, because its memory is gone and retention goes on either way. So the
 others report `SAVED` when their own state is stored, the job stops, and the reply says that the state is incomplete.
@@ -33,9 +34,13 @@ A source that restarts during the phase reads up to Kafka's end offset, or to it
 
 ## Stopping a cluster
 
-`cluster down` had the same fault. A stored phase does not suit it, since the jobs must run again when the nodes start. It therefore sets
-the same flag in each worker's memory, through an internal route, and waits until the workers' counts of complete tasks add up. If the command is
-interrupted, the flag expires after 30 s and the tasks restart with new epochs.
+A stored phase does not suit a whole cluster, since the jobs must run again when the nodes start. A coordinator therefore keeps the shutdown in memory
+(`ShutdownTracker`), and sends a notice with each grant. It does so while its own exit would end the majority, or while an exiting worker's tasks have no
+other worker. It judges the reports as it does for a cancellation (`JobStop`), and tells the workers and its peers the outcome. A worker that knows
+the outcome starts no new epoch, since that could publish more.
+
+Tasks continue, in the same epochs, once a lease is granted 2 s after the last notice. So every report names the request that it answers, and a
+coordinator chooses an id above all that it has seen.
 
 ## Cost
 

@@ -28,8 +28,6 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 - A task that ends its worker without a report is never failed: a native crash, `Runtime.halt`, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)). A function that hangs on a background thread is not detected.
-- Only `braid cluster down` writes final checkpoints when all nodes stop, and on a secured cluster only from a shell with a token. SIGTERM to every node of
-  another deployment does not ([final checkpoints](final-checkpoints.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release still takes its storage ([second cluster](second-cluster.md)).
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
 - A crash report that arrives after the second revocation costs a third worker before the task fails.

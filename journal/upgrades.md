@@ -26,9 +26,8 @@ safe, but it is an outage, and the manual says so.
 
 ## SIGTERM
 
-A worker drains through the public route, so the shutdown adds no protocol. It gives up at once if its first request fails,
-because otherwise stopping a whole cluster would wait for the timeout. For the same reason `cluster down` stops the
-coordinators first.
+A worker first drained through the public route, which names a worker and not its session. It now asks with a control message, and
+[stops all jobs](final-checkpoints.md#stopping-a-cluster) if no other worker takes its tasks.
 
 ## Consumer-group offsets
 

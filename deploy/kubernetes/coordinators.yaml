@@ -14,6 +14,8 @@ spec:
     metadata:
       labels: { app.kubernetes.io/name: braid, app.kubernetes.io/component: coordinator }
     spec:
+      # The last majority of coordinators waits for final checkpoints, for at most 5 minutes.
+      terminationGracePeriodSeconds: 330
       automountServiceAccountToken: false
       # Their variables, such as BRAID_PORT, would share the prefix of the node's options.
       enableServiceLinks: false

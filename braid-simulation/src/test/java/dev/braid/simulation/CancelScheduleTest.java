@@ -5,12 +5,13 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
-import dev.braid.core.worker.WorkerAgent;
+import dev.braid.core.placement.JobDefinition;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.RemoteService;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Cancellations under faults. Kafka then deletes all that was published, and the job resumes. */
 class CancelScheduleTest {
@@ -142,21 +144,50 @@ class CancelScheduleTest {
     assertResumes();
   }
 
-  @Test
-  void jobContinuesIfTheClusterDoesNotStopAfterItsFinalCheckpoints() {
-    simulation
-        .getCluster()
-        .listWorkers()
-        .forEach(worker -> worker.callAgent(WorkerAgent::prepareShutdown));
-    simulation.runFor(3 * SECOND);
-    long position = job.getInputLog().getEndOffset();
-    job.runWithLoad(SECOND);
+  @ParameterizedTest
+  @EnumSource(
+      value = TaskKind.class,
+      names = {"PARTIAL", "AGGREGATE"})
+  void cancellationWaitsUntilTheLastRowsAreInTheTopic(TaskKind senderKind) {
+    var frames =
+        job.holdPackets(
+            MessageType.ROW_FRAME,
+            senderKind == TaskKind.PARTIAL ? job.partials : List.of(job.owner));
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE);
+    simulation.runFor(200 * MILLISECOND);
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(5 * SECOND);
+    assertThat(outcomes).as("outcomes while rows are on their way").isEmpty();
+    frames.releaseItems();
+    assertThat(waitForOutcome()).isEqualTo(true);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
 
-    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION)).isEqualTo(position);
-    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.CHECKPOINTED_OFFSET))
-        .isEqualTo(position);
-    expectNewEpochs();
+    resumeJob();
     job.assertConverges();
+
+    assertThat(job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN)).isZero();
+  }
+
+  @Test
+  void forcedCancellationOfABlockedSinkKeepsTheFinalCheckpoint() {
+    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    job.produceKeyEvents(1);
+    simulation.runFor(200 * MILLISECOND);
+    requestCancellation(CancelMode.CHECKPOINT);
+    assertThat(waitForOutcome()).asString().contains("waits for the sinks to write the rows");
+    outcomes.clear();
+
+    requestCancellation(CancelMode.FORCE);
+
+    assertThat(waitForOutcome()).isEqualTo(true);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
+    frames.dropItems();
+    deletePublishedInput();
+    assertResumes();
+  }
+
+  private JobDefinition.Phase getPhase() {
+    return observer.getClusterState().findJob(name).getDefinition().phase();
   }
 
   private Interceptor<RemoteService.Request>.Hold holdCheckpoints() {
@@ -194,12 +225,16 @@ class CancelScheduleTest {
   }
 
   private void assertResumes() {
+    resumeJob();
+    job.runWithLoad(SECOND);
+    job.assertConverges();
+  }
+
+  private void resumeJob() {
     expectNewEpochs();
     observer.callCoordinator(
         coordinator ->
             coordinator.resumeJob(
                 simulation.getTopology(), Callback.of(outcomes::add, outcomes::add)));
-    job.runWithLoad(SECOND);
-    job.assertConverges();
   }
 }

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -156,22 +155,6 @@ public final class BraidClient {
   public JsonNode forceCancellation(String job) {
     return transport.sendRequest(
         new ApiRequest("DELETE", formatJobPath(job) + "?force=true", null, true, CHANGE_TIMEOUT));
-  }
-
-  /**
-   * Asks one worker for final checkpoints. Returns its progress, or nothing if it does not answer.
-   */
-  public Optional<JsonNode> prepareShutdown(URI worker) {
-    try {
-      ApiRequest.Response response =
-          new ApiRequest("POST", "/internal/v1/prepare-shutdown", "", true, Duration.ofSeconds(2))
-              .sendTo(worker, credentials);
-      return response.statusCode() == HttpURLConnection.HTTP_OK
-          ? Optional.of(Json.MAPPER.readTree(response.body()))
-          : Optional.empty();
-    } catch (IOException unreachable) {
-      return Optional.empty();
-    }
   }
 
   /** Returns the response that {@link #listTasks} parses, with all of its fields. */

@@ -1,5 +1,7 @@
 package dev.braid.cli.cluster;
 
+import dev.braid.cli.CommandException;
+import dev.braid.core.control.StopOutcome;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,16 +32,9 @@ public final class ClusterCommand {
       name = "down",
       description = "Checkpoints all jobs, and stops all nodes. Their data stays.")
   void stopCluster(@Mixin DirectoryOption directory) {
-    LocalCluster cluster = LocalCluster.openCluster(directory.path);
-    try {
-      if (!cluster.writeFinalCheckpoints()) {
-        spec.commandLine()
-            .getErr()
-            .println(
-                "Not all tasks wrote a final checkpoint. Kafka must keep the records since their last checkpoints until the cluster runs again.");
-      }
-    } finally {
-      cluster.stopCluster();
+    StopOutcome outcome = LocalCluster.openCluster(directory.path).stopCluster();
+    if (outcome != StopOutcome.COMPLETE) {
+      throw new CommandException("the cluster has stopped. " + outcome.describeShutdown());
     }
   }
 

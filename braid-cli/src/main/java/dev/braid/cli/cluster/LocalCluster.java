@@ -1,17 +1,17 @@
 package dev.braid.cli.cluster;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.CommandException;
-import dev.braid.cli.Deadline;
 import dev.braid.cli.SecretSource;
 import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.node.ShutdownOutcomeFile;
+import dev.braid.core.control.StopOutcome;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,7 +20,10 @@ import java.util.Optional;
  * number of instances and commands can work on it. Every failure is a {@link CommandException}.
  */
 public final class LocalCluster {
-  private static final Duration FINAL_CHECKPOINT_TIMEOUT = Duration.ofSeconds(15);
+  /** Exceeds the time for which a coordinator waits for final checkpoints. */
+  private static final Duration COORDINATOR_EXIT_TIMEOUT = Duration.ofSeconds(330);
+
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterDirectory directory;
 
@@ -88,7 +91,11 @@ public final class LocalCluster {
     runLocked(
         () -> {
           ClusterLayout layout = applySecurity(directory.readLayout());
-          NodeStarter.startNodes(List.of(openNode(layout, layout.findNode(id))));
+          NodeProcess node = openNode(layout, layout.findNode(id));
+          if (!isKafka(node)) {
+            deleteOutcomes(layout);
+          }
+          NodeStarter.startNodes(List.of(node));
           directory.writeLayout(layout);
           writeManifest(layout, readManifest().nodes());
         });
@@ -108,56 +115,47 @@ public final class LocalCluster {
   }
 
   /**
-   * Makes all jobs stop reading and checkpoint what they have published, so that a restart needs
-   * none of that input. Returns false if no task has completed its checkpoint for a while.
+   * Stops the nodes that run, and returns what their jobs have saved. Coordinators stop first,
+   * since they wait for the final checkpoints, and Kafka last, so that the workers can close their
+   * clients.
    */
-  public boolean writeFinalCheckpoints() {
-    ClusterLayout layout = directory.readLayout();
-    List<URI> workers =
-        openNodes(layout).stream()
-            .filter(
-                node ->
-                    node.getLayout().role() == NodeRole.WORKER
-                        && NodeSignals.findProcess(node).isPresent())
-            .map(node -> URI.create(layout.formatUrl(node.getLayout())))
-            .toList();
-    if (workers.isEmpty()) {
-      return true;
-    }
-    BraidClient client = new BraidClient(workers);
-    Deadline deadline = new Deadline(FINAL_CHECKPOINT_TIMEOUT);
-    int highestCount = 0;
-    do {
-      List<JsonNode> replies =
-          workers.stream().flatMap(worker -> client.prepareShutdown(worker).stream()).toList();
-      int completedCount =
-          replies.stream().mapToInt(reply -> reply.path("completed_task_count").asInt()).sum();
-      if (!replies.isEmpty()
-          && replies.stream()
-              .allMatch(reply -> reply.path("cluster_task_count").asInt() == completedCount)) {
-        return true;
-      }
-      if (completedCount > highestCount) {
-        highestCount = completedCount;
-        deadline = new Deadline(FINAL_CHECKPOINT_TIMEOUT);
-      }
-    } while (deadline.waitForRetry());
-    return false;
-  }
-
-  /**
-   * Stops the nodes that run. Coordinators stop first, so that workers do not drain into each
-   * other, and Kafka last, so that the workers can close their clients.
-   */
-  public void stopCluster() {
+  public StopOutcome stopCluster() {
     List<NodeProcess> nodes = openNodes(directory.readLayout());
+    List<NodeProcess> runningNodes =
+        nodes.stream().filter(node -> NodeSignals.findProcess(node).isPresent()).toList();
     runLocked(
         () -> {
+          NodeSignals.sendSignal(nodes, "CONT");
           for (NodeRole role : List.of(NodeRole.COORDINATOR, NodeRole.WORKER, NodeRole.KAFKA)) {
             NodeSignals.stopNodes(
-                nodes.stream().filter(node -> node.getLayout().role() == role).toList());
+                nodes.stream().filter(node -> node.getLayout().role() == role).toList(),
+                role == NodeRole.COORDINATOR ? COORDINATOR_EXIT_TIMEOUT : EXIT_TIMEOUT);
           }
         });
+    return runningNodes.isEmpty()
+        ? StopOutcome.COMPLETE
+        : readBestOutcome(runningNodes)
+            .or(() -> readBestOutcome(nodes))
+            .orElse(StopOutcome.INCOMPLETE_CHECKPOINTS);
+  }
+
+  /** Ends all nodes without final checkpoints. */
+  void killCluster() {
+    runLocked(() -> NodeSignals.killNodes(openNodes(directory.readLayout())));
+  }
+
+  /** A node that has missed the outcome reports a worse one. */
+  private static Optional<StopOutcome> readBestOutcome(List<NodeProcess> nodes) {
+    return nodes.stream()
+        .flatMap(node -> new ShutdownOutcomeFile(node.getDataDirectory()).readOutcome().stream())
+        .max(Comparator.naturalOrder());
+  }
+
+  /** The start of any node can make the jobs publish again. */
+  private void deleteOutcomes(ClusterLayout layout) throws IOException {
+    for (NodeProcess node : openNodes(layout)) {
+      new ShutdownOutcomeFile(node.getDataDirectory()).deleteOutcome();
+    }
   }
 
   private void startAllNodes(ClusterSettings settings) throws IOException {
@@ -169,6 +167,7 @@ public final class LocalCluster {
                 .orElseGet(() -> ClusterLayout.createLayout(settings)));
     directory.prepareStorage(settings, storedLayout.isEmpty());
     directory.writeLayout(layout);
+    deleteOutcomes(layout);
     try {
       NodeStarter.startNodes(openNodes(layout));
     } catch (CommandException e) {

@@ -11,17 +11,17 @@ import java.util.stream.Collectors;
 
 /** Stops, kills, pauses and resumes nodes. Nodes that do not run are skipped. */
 final class NodeSignals {
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
 
   private NodeSignals() {}
 
-  /** Lets the nodes shut down, paused ones too, and kills those that take too long. */
-  static void stopNodes(List<NodeProcess> nodes) {
+  /** Lets the nodes shut down, paused ones too, and kills those that exceed {@code timeout}. */
+  static void stopNodes(List<NodeProcess> nodes, Duration timeout) {
     List<RunningNode> running = listRunningNodes(nodes);
     running.forEach(node -> node.process().destroy());
     sendSignal(nodes, "CONT");
-    if (!waitForExit(running, SHUTDOWN_TIMEOUT)) {
+    if (!waitForExit(running, timeout)) {
       killNodes(nodes);
     }
   }

@@ -44,7 +44,7 @@ public final class TemporaryCluster implements Closeable {
   public void close() throws IOException {
     // An interrupt would end the wait for the nodes, which outlive this JVM.
     var unused = Thread.interrupted();
-    cluster.stopCluster();
+    cluster.killCluster();
     directory.close();
   }
 }

@@ -1,6 +1,7 @@
 package dev.braid.cli.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
 import dev.braid.cli.client.ApiException;
 import dev.braid.cli.client.BraidClient;
@@ -47,15 +48,27 @@ public final class CancelCommand implements Runnable {
   @Override
   public void run() {
     JsonNode response = cancelJob(clientOptions.openClient());
-    if (!deleteState && !response.path("has_final_checkpoint").asBoolean()) {
-      printWarning(
-          "Job "
-              + job
-              + " has no complete final checkpoint. To resume it, Kafka must keep the records since its last checkpoints.");
-    }
+
     String outcome = deleteState ? "Its state is deleted." : "Its state is kept.";
     outputOptions.printResult(
         response, output -> output.println("Job " + job + " is cancelled. " + outcome));
+    if (deleteState) {
+      return;
+    }
+    if (!response.path("has_final_checkpoint").asBoolean()) {
+      reportIncompleteStop(
+          "has no complete final checkpoint. To resume it, Kafka must keep the records since its last checkpoints.");
+    } else if (!response.path("has_delivered_rows").asBoolean()) {
+      reportIncompleteStop(
+          "may have rows that its result topics lack. Resuming the job writes them.");
+    }
+  }
+
+  private void reportIncompleteStop(String problem) {
+    if (!isForced) {
+      throw new CommandException("job " + job + " " + problem);
+    }
+    printWarning("Job " + job + " " + problem);
   }
 
   /** A request times out long before {@link #timeout}, while the cancellation continues. */

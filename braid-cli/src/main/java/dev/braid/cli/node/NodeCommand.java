@@ -1,6 +1,7 @@
 package dev.braid.cli.node;
 
 import dev.braid.cli.CommandException;
+import dev.braid.core.control.StopOutcome;
 import dev.braid.server.node.ListenAddress;
 import dev.braid.server.node.Node;
 import dev.braid.server.node.NodeOptions;
@@ -8,7 +9,9 @@ import dev.braid.server.transport.NameCache;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
@@ -91,9 +94,8 @@ abstract class NodeCommand implements Callable<Integer> {
 
   abstract Node startNode(NodeOptions options) throws IOException;
 
-  /** Runs on SIGTERM and SIGINT. */
-  void stopNode(Node node) {
-    node.close();
+  Duration getExitTimeout() {
+    return Duration.ofMinutes(5);
   }
 
   @Override
@@ -119,5 +121,25 @@ abstract class NodeCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "node-shutdown"));
     node.awaitClose();
     return ExitCode.OK;
+  }
+
+  /** Runs on SIGTERM and SIGINT. */
+  private void stopNode(Node node) {
+    Optional<StopOutcome> outcome = node.prepareExit(getExitTimeout());
+    outcome.ifPresent(this::writeOutcome);
+    node.close();
+    if (outcome.isPresent() && outcome.get() != StopOutcome.COMPLETE) {
+      // In a shutdown hook, nothing else can replace the signal's exit code.
+      Runtime.getRuntime().halt(ExitCode.SOFTWARE);
+    }
+  }
+
+  private void writeOutcome(StopOutcome outcome) {
+
+    try {
+      new ShutdownOutcomeFile(dataDirectory).writeOutcome(outcome);
+    } catch (IOException e) {
+      System.err.println("Cannot write the shutdown's outcome to " + dataDirectory + ": " + e);
+    }
   }
 }

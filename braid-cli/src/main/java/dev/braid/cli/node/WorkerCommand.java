@@ -36,9 +36,8 @@ public final class WorkerCommand extends NodeCommand {
   private Duration drainTimeout;
 
   @Override
-  void stopNode(Node node) {
-    node.drainTasks(drainTimeout);
-    node.close();
+  Duration getExitTimeout() {
+    return drainTimeout;
   }
 
   @Override

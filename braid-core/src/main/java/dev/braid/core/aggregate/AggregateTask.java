@@ -173,7 +173,20 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   @Override
   public FinalCheckpoint prepareFinalCheckpoint() {
-    return deltas.prepareFinalCheckpoint();
+    FinalCheckpoint progress = deltas.prepareFinalCheckpoint();
+    boolean isDelivered =
+        progress == FinalCheckpoint.COMPLETE && (outputs.length == 0 || hasDeliveredAllRows());
+    return isDelivered ? FinalCheckpoint.DELIVERED : progress;
+  }
+
+  @Override
+  public void abandonFinalCheckpoint() {
+    deltas.abandonFinalCheckpoint();
+  }
+
+  @Override
+  public long sumInputOffsets() {
+    return Arrays.stream(deltas.copyCursors()).sum();
   }
 
   @Override
@@ -260,6 +273,12 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     for (SinkOutput output : outputs) {
       output.handleConfirmation();
     }
+  }
+
+  private boolean hasDeliveredAllRows() {
+    return isPublishingAllKeys()
+        && partialInput.hasAllSplitEvents()
+        && Arrays.stream(outputs).noneMatch(SinkOutput::hasUnconfirmedRows);
   }
 
   private int applyEntries(int partition, ByteReader entries) {

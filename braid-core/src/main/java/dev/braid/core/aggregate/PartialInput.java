@@ -68,6 +68,9 @@ final class PartialInput implements RowReceiver.Listener {
   /** For each edge, the {@link ChangeLog} stamp up to which the slots include every change. */
   private final long[] coveredStamps;
 
+  /** For each open edge, the last {@link RowFrame#coveredCursors}, or null. */
+  private final long[] @Nullable [] coveredCursors;
+
   private ExpiryBackup.Version sentBackupVersion = ExpiryBackup.INITIAL.version();
   private boolean hasCaughtUp;
 
@@ -96,6 +99,7 @@ final class PartialInput implements RowReceiver.Listener {
     Arrays.setAll(candidatesByEdge, edge -> candidates.indexOf(receiver.getSender(edge)));
     this.reportedEpochs = new int[candidates.size()];
     this.closeNanos = new long[candidates.size()];
+    this.coveredCursors = new long[candidates.size()][];
     this.coveredStamps =
         ResidentRowMigration.selectLazyRowFields(store, metadata)
             .map(ByteReader::readSizedWords)
@@ -121,6 +125,19 @@ final class PartialInput implements RowReceiver.Listener {
   /** Returns whether the deltas, and then the rows of all edges with markers, have been current. */
   boolean hasCaughtUp() {
     return hasCaughtUp;
+  }
+
+  /**
+   * Returns whether the slots include every split event before the owner's cursors. A marker
+   * outlasts that moment if its block is incomplete.
+   */
+  boolean hasAllSplitEvents() {
+    long[] cursors = deltas.copyCursors();
+    return IntStream.range(0, candidatesByEdge.length)
+        .allMatch(
+            edge ->
+                !hasMarkers(candidatesByEdge[edge])
+                    || Arrays.equals(coveredCursors[edge], cursors));
   }
 
   CompleteThroughTimes getCompleteThroughTimes() {
@@ -234,6 +251,7 @@ final class PartialInput implements RowReceiver.Listener {
       return closeNanos[edge];
     }
     receiver.closeEdge(edge);
+    coveredCursors[edge] = null;
     return Clock.NEVER;
   }
 
@@ -326,6 +344,7 @@ final class PartialInput implements RowReceiver.Listener {
     if (frame.isSnapshotComplete() && frame.coveredCursors().length > 0) {
       markers.removeCoveredMarkers(candidate, frame.coveredCursors());
       completeThrough.forgetUnmarkedKeys(candidate);
+      coveredCursors[edge] = frame.coveredCursors();
     }
     completeThrough.recordReport(candidate, frame.completeThroughMillis());
     reportedEpochs[edge] = getSenderEpoch(edge);

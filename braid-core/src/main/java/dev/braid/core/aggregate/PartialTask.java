@@ -157,7 +157,14 @@ public final class PartialTask implements Task, Checkpointer.Subject {
 
   @Override
   public FinalCheckpoint prepareFinalCheckpoint() {
+    owners.setStopping(true);
     return deltas.prepareFinalCheckpoint();
+  }
+
+  @Override
+  public void abandonFinalCheckpoint() {
+    owners.setStopping(false);
+    deltas.abandonFinalCheckpoint();
   }
 
   @Override

@@ -224,6 +224,12 @@ final class SinkOutput implements UnconfirmedRows.Table {
     return spilledRows.needsCheckpoint(readyEdges);
   }
 
+  boolean hasUnconfirmedRows() {
+    return countRows() > 0
+        || !rows.getSpilledEdges().isEmpty()
+        || (fill != null && !fill.isFinished());
+  }
+
   boolean needsFillLimit() {
     return fill != null && fill.needsCheckpoint();
   }

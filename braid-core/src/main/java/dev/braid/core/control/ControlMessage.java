@@ -96,6 +96,17 @@ public sealed interface ControlMessage {
   record CrashReport(int session, int jobId, TaskId task, int epoch, String cause)
       implements ControlMessage {}
 
+  /** A worker is about to exit. It repeats this with each heartbeat. */
+  record ExitRequest(int session) implements ControlMessage {}
+
+  /**
+   * A coordinator tells a worker, with each grant, that the whole cluster is stopping. The other
+   * coordinators get the outcome too.
+   *
+   * @param requestId is above that of every task report that the sender had when the shutdown began
+   */
+  record ShutdownNotice(long requestId, StopOutcome outcome) implements ControlMessage {}
+
   /** A coordinator tells the others of a change that it has stored, and of the object's new tag. */
   record StoredChange(StateChange change, String tag) implements ControlMessage {}
 

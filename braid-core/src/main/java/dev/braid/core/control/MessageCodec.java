@@ -6,6 +6,7 @@ import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.control.ControlMessage.CrashReport;
 import dev.braid.core.control.ControlMessage.EarlySuccessor;
+import dev.braid.core.control.ControlMessage.ExitRequest;
 import dev.braid.core.control.ControlMessage.Grant;
 import dev.braid.core.control.ControlMessage.Heartbeat;
 import dev.braid.core.control.ControlMessage.JoinRequest;
@@ -14,12 +15,14 @@ import dev.braid.core.control.ControlMessage.PeerStatus;
 import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.RuleSwitchRequest;
 import dev.braid.core.control.ControlMessage.SessionEnded;
+import dev.braid.core.control.ControlMessage.ShutdownNotice;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.health.WorkerHealth;
+import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.ResultLoss;
@@ -29,7 +32,6 @@ import dev.braid.core.lease.SendTime;
 import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.placement.FieldCodec;
 import dev.braid.core.placement.StateCodec;
-import dev.braid.core.task.FinalCheckpoint;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -126,6 +128,19 @@ public final class MessageCodec {
                 writer.writeString(stored.tag());
               },
               reader -> new StoredChange(StateCodec.readChange(reader), reader.readString())),
+          new Format<>(
+              ExitRequest.class,
+              (writer, request) -> writer.writeVarLong(request.session()),
+              reader -> new ExitRequest(reader.readVarInt())),
+          new Format<>(
+              ShutdownNotice.class,
+              (writer, notice) -> {
+                writer.writeVarLong(notice.requestId());
+                FieldCodec.writeEnum(writer, notice.outcome());
+              },
+              reader ->
+                  new ShutdownNotice(
+                      reader.readVarLong(), FieldCodec.readEnum(reader, StopOutcome.class))),
           new Format<>(CrashReport.class, MessageCodec::writeCrash, MessageCodec::readCrash),
           new Format<>(PeerStatus.class, MessageCodec::writeStatus, MessageCodec::readStatus),
           new Format<>(
@@ -251,7 +266,7 @@ public final class MessageCodec {
     if (report.state() == TaskState.FAILED) {
       report.diagnosis().writeTo(writer);
     }
-    FieldCodec.writeEnum(writer, report.finalCheckpoint());
+    report.stopProgress().writeTo(writer);
     writer.writeVarLong(report.knownSinkCount());
     writer.writeBoolean(report.needsHandover());
     writer.writeBoolean(report.needsCheckpointRecord());
@@ -271,7 +286,7 @@ public final class MessageCodec {
         reader.readVarLong(),
         reader.readBoolean() ? reader.readString() : null,
         state == TaskState.FAILED ? Diagnosis.readFrom(reader) : Diagnosis.EXTERNAL,
-        FieldCodec.readEnum(reader, FinalCheckpoint.class),
+        StopProgress.readFrom(reader),
         reader.readVarInt(),
         reader.readBoolean(),
         reader.readBoolean(),

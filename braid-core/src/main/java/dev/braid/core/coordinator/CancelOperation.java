@@ -31,11 +31,9 @@ final class CancelOperation implements Operation<Boolean> {
       return description;
     }
     return planner
-        .findAwaitedTask(job)
-        .map(
-            task ->
-                "%s, which waits for the final checkpoint of %s unless it is forced,"
-                    .formatted(description, job.getTopology().getTaskName(task.task())))
+        .evaluateStop(job)
+        .describeAwaitedStep()
+        .map(step -> "%s, which waits for %s unless it is forced,".formatted(description, step))
         .orElse(description);
   }
 
@@ -53,13 +51,13 @@ final class CancelOperation implements Operation<Boolean> {
     Phase requestedPhase =
         switch (mode) {
           case CHECKPOINT -> job.isReadingInput() ? Phase.CHECKPOINTING : phase;
-          case FORCE -> job.isRunning() ? Phase.CANCELLED : phase;
+          case FORCE -> job.isRunning() ? planner.selectFinalPhase(job) : phase;
           case DELETE_STATE -> Phase.DELETING;
         };
     if (requestedPhase != phase) {
       draft.putJob(job.getDefinition().withPhase(requestedPhase));
     } else if (mode != CancelMode.DELETE_STATE && !job.isRunning() && job.isFullyStopped()) {
-      return phase == Phase.CANCELLED_AFTER_CHECKPOINT;
+      return phase == Phase.CANCELLED_AFTER_CHECKPOINT || phase == Phase.CANCELLED_AFTER_DELIVERY;
     }
     return null;
   }

@@ -4,6 +4,7 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage;
+import dev.braid.core.control.ControlMessage.ExitRequest;
 import dev.braid.core.control.ControlMessage.Grant;
 import dev.braid.core.control.ControlMessage.Heartbeat;
 import dev.braid.core.control.ControlMessage.JoinRequest;
@@ -11,6 +12,7 @@ import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PeerStatus;
 import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.SessionEnded;
+import dev.braid.core.control.ControlMessage.ShutdownNotice;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
@@ -18,6 +20,7 @@ import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.Envelope;
 import dev.braid.core.control.Messenger;
+import dev.braid.core.control.StopOutcome;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
@@ -66,6 +69,7 @@ public final class Coordinator {
   private final ReportTable reports;
   private final PreloadTable preloads = new PreloadTable();
   private final RecoveryLog recoveries;
+  private final ShutdownTracker shutdown;
   private final Planner planner;
   private final OperationQueue operations;
   private final StatusView statusView;
@@ -118,6 +122,7 @@ public final class Coordinator {
     fenceNotifier = new FenceNotifier(messenger);
     reports = new ReportTable(clock);
     recoveries = new RecoveryLog(clock, detector, reports);
+    shutdown = new ShutdownTracker(clock, reports);
     planner =
         new Planner(
             environment,
@@ -127,6 +132,7 @@ public final class Coordinator {
             peers,
             reports,
             preloads,
+            shutdown,
             this::requestRound);
     operations = new OperationQueue(clock, replica);
     statusView = new StatusView(detector, peers, reports, preloads, planner::isQuarantined);
@@ -201,6 +207,10 @@ public final class Coordinator {
 
     } else if (message instanceof PreloadedTasks preloaded) {
       preloads.recordPreloads(preloaded, getClusterState());
+    } else if (message instanceof ExitRequest request) {
+      shutdown.recordExitRequest(request.session(), getClusterState());
+    } else if (message instanceof ShutdownNotice notice && listPeerAddresses().contains(sender)) {
+      shutdown.recordPeerNotice(notice);
     }
   }
 
@@ -287,7 +297,15 @@ public final class Coordinator {
    * stored, with the number of tasks that the worker still has.
    */
   public void drainWorker(String workerId, Callback<Integer> callback) {
-    addOperation(new DrainOperation(workerId), callback);
+    addOperation(new DrainOperation(workerId, detector), callback);
+  }
+
+  /**
+   * Makes all jobs stop reading, and save and deliver their rows. Call it several times a second
+   * until the outcome is not {@link StopOutcome#PENDING}. The jobs continue once the calls end.
+   */
+  public StopOutcome prepareShutdown() {
+    return shutdown.requestShutdown();
   }
 
   public ClusterStatus getClusterStatus() {
@@ -330,6 +348,11 @@ public final class Coordinator {
       messenger.sendMessage(sender, new VersionNotice(state.getVersion()));
       return;
     }
+    shutdown.recordHeartbeat(heartbeat);
+    ShutdownNotice notice = shutdown.findNotice();
+    if (notice != null) {
+      messenger.sendMessage(sender, notice);
+    }
     grants.recordGrant(sessionId, clock.getNanos());
     messenger.sendMessage(
         sender,
@@ -371,6 +394,7 @@ public final class Coordinator {
       if (reports.recordReports(message, state)) {
         requestRound();
       }
+      message.reports().forEach(shutdown::recordReport);
       recoveries.updatePhases(state);
     }
   }
@@ -400,6 +424,9 @@ public final class Coordinator {
       publishStatus(isTick);
       sendFenceNotices();
     }
+    if (isTick && membership.isRegistered()) {
+      updateShutdown();
+    }
     if (!replica.isStoreReachable()) {
       predecessorCheck.recordStoreOutage();
     } else if (isReady()) {
@@ -417,6 +444,13 @@ public final class Coordinator {
             : !draft.isEmpty();
     if (shouldWrite) {
       replica.writeChange(draft.createChange());
+    }
+  }
+
+  private void updateShutdown() {
+    ShutdownNotice notice = shutdown.updateOutcome(getClusterState(), reachesMajority());
+    if (notice != null) {
+      messenger.broadcastMessage(listPeerAddresses(), notice);
     }
   }
 

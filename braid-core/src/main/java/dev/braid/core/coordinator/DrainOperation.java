@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** Marks a worker as draining. The result is the number of tasks that it still has. */
 final class DrainOperation implements Operation<Integer> {
   private final String workerId;
+  private final FailureDetector detector;
 
-  DrainOperation(String workerId) {
+  DrainOperation(String workerId, FailureDetector detector) {
     this.workerId = workerId;
+    this.detector = detector;
   }
 
   @Override
@@ -31,15 +33,24 @@ final class DrainOperation implements Operation<Integer> {
                 () ->
                     new OperationException(
                         Reason.NOT_FOUND, "worker " + workerId + " is not in the cluster"));
-    if (session.isDraining()) {
-      return state.countTasksBySession().getOrDefault(session.id(), 0);
+    int taskCount = state.countTasksBySession().getOrDefault(session.id(), 0);
+    if (session.isDraining() && (taskCount == 0 || state.canPlaceTasks())) {
+      return taskCount;
     }
-    if (sessions.stream().allMatch(other -> other.isDraining() || other.id() == session.id())) {
+    // In a rolling upgrade, the workers of the earlier release have sessions but no leases.
+    if (sessions.stream().noneMatch(other -> other.id() != session.id() && canTakeTasks(other))) {
+      if (!detector.hasObservedAllWorkers()) {
+        return null;
+      }
       throw new OperationException(
           Reason.CONFLICT,
           "worker " + workerId + " cannot be drained: no other worker takes tasks");
     }
     draft.drainSession(session);
     return null;
+  }
+
+  private boolean canTakeTasks(WorkerSession session) {
+    return !session.isDraining() && detector.hasSentHeartbeat(session.id());
   }
 }

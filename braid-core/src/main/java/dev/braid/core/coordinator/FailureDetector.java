@@ -239,6 +239,12 @@ final class FailureDetector {
         && !isUnreachable(liveness, now);
   }
 
+  /** Returns whether this process has ever received a heartbeat of the session. */
+  boolean hasSentHeartbeat(int sessionId) {
+    Liveness liveness = sessions.get(sessionId);
+    return liveness != null && liveness.lastHeartbeatNanos != NO_HEARTBEAT;
+  }
+
   /** Returns whether the session was already alive before the last revoked one went silent. */
   boolean isSurvivor(int sessionId) {
     Liveness liveness = sessions.get(sessionId);

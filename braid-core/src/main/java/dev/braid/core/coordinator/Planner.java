@@ -27,6 +27,7 @@ final class Planner {
   private final RuleSwitchPlanner ruleSwitches = new RuleSwitchPlanner();
   private final MovePlanner moves;
   private final CancelPlanner cancellations;
+  private final ShutdownTracker shutdown;
   private final CrashPlanner crashes;
   private final EarlySuccessorPlanner earlySuccessors;
   private final FailoverWarmUp warmUp;
@@ -41,11 +42,13 @@ final class Planner {
       PeerTracker peers,
       ReportTable reports,
       PreloadTable preloads,
+      ShutdownTracker shutdown,
       Runnable onProgress) {
     Clock clock = environment.clock();
     ControlSettings settings = environment.settings();
     this.peers = peers;
     this.reports = reports;
+    this.shutdown = shutdown;
     health = new HealthTracker(clock);
     sessions = new SessionPlanner(clock, settings, detector, peers, health);
     loads = new LoadTable(clock, detector::measureMembershipNanos);
@@ -124,6 +127,7 @@ final class Planner {
     health.updateVerdict(state);
     cleaner.editDraft(draft);
     cancellations.editDraft(draft);
+    shutdown.editDraft(draft, state);
     sessions.editDraft(draft, state);
     crashes.editDraft(draft, state);
     earlySuccessors.editDraft(draft);

@@ -60,7 +60,7 @@ final class StatusView {
           case RUNNING ->
               runningCount == tasks.size() ? JobStatus.State.RUNNING : classifyIncompleteJob(tasks);
           case CHECKPOINTING -> JobStatus.State.CANCELLING;
-          case CANCELLED, CANCELLED_AFTER_CHECKPOINT ->
+          case CANCELLED, CANCELLED_AFTER_CHECKPOINT, CANCELLED_AFTER_DELIVERY ->
               job.isFullyStopped() ? JobStatus.State.CANCELLED : JobStatus.State.CANCELLING;
           case DELETING -> JobStatus.State.DELETING;
         };

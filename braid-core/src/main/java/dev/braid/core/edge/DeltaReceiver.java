@@ -237,6 +237,10 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     return FinalCheckpoint.of(cursors.areRetained(), hasPassedBarrier());
   }
 
+  public void abandonFinalCheckpoint() {
+    isStopping = false;
+  }
+
   public void collectStatistics(TaskStatistics statistics) {
     statistics.values().put(TaskMetric.DELTAS_APPLIED, deltaCount);
   }

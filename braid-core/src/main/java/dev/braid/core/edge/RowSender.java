@@ -68,6 +68,7 @@ public final class RowSender {
   private int maxFrameBytes;
   private boolean isCurrent;
   private boolean isFilling;
+  private boolean isStopping;
   private long nextNoticeNanos;
   private long nextLoadPollNanos;
   private long nextFullPollNanos;
@@ -215,6 +216,11 @@ public final class RowSender {
     this.isFilling = isFilling;
   }
 
+  /** While the job stops, every edge gets notices, because owners wait for the cursors in them. */
+  public void setStopping(boolean isStopping) {
+    this.isStopping = isStopping;
+  }
+
   /** Declares that the task is current, which the edges pass on to receivers that are lagging. */
   public void markCurrent() {
     if (!isCurrent) {
@@ -260,7 +266,10 @@ public final class RowSender {
             !isLoadPollDue || !sendFrame(edge, completeThroughMillis, maxUnloadedCount);
         hasPolled = true;
       } else if (isNoticeDue
-          && (isAwaiting || completeThroughMillis > 0 || edgesWithLaggingReceiver.get(edge))) {
+          && (isStopping
+              || isAwaiting
+              || completeThroughMillis > 0
+              || edgesWithLaggingReceiver.get(edge))) {
         sendNotice(edge, completeThroughMillis);
       }
     }

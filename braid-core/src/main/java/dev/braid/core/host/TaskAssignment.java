@@ -8,7 +8,8 @@ import dev.braid.core.job.TaskId;
  * @param isFenced whether every earlier epoch is fenced (R6); until then the task only loads and
  *     replays
  * @param isHandingOver whether the epoch is to stop as soon as that is cheap for its successor
- * @param needsFinalCheckpoint whether the whole job is about to stop
+ * @param stopRequestId names the request to stop the whole job, or is {@link
+ *     StopProgress#NO_REQUEST}
  */
 public record TaskAssignment(
     int jobId,
@@ -16,9 +17,13 @@ public record TaskAssignment(
     int epoch,
     boolean isFenced,
     boolean isHandingOver,
-    boolean needsFinalCheckpoint) {
+    long stopRequestId) {
   public TaskAssignment(
       int jobId, TaskId task, int epoch, boolean isFenced, boolean isHandingOver) {
-    this(jobId, task, epoch, isFenced, isHandingOver, false);
+    this(jobId, task, epoch, isFenced, isHandingOver, StopProgress.NO_REQUEST);
+  }
+
+  public boolean needsFinalCheckpoint() {
+    return stopRequestId != StopProgress.NO_REQUEST;
   }
 }

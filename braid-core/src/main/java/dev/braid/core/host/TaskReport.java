@@ -3,7 +3,6 @@ package dev.braid.core.host;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.task.FinalCheckpoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ public record TaskReport(
     long restoredBytes,
     @Nullable String cause,
     Diagnosis diagnosis,
-    FinalCheckpoint finalCheckpoint,
+    StopProgress stopProgress,
     int knownSinkCount,
     boolean needsHandover,
     boolean needsCheckpointRecord,
@@ -45,7 +44,7 @@ public record TaskReport(
         restoredBytes,
         cause,
         Diagnosis.EXTERNAL,
-        FinalCheckpoint.PENDING,
+        StopProgress.NONE,
         0,
         false,
         false,

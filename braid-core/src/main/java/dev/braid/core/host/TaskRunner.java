@@ -51,7 +51,7 @@ final class TaskRunner {
   private long restoredBytes;
   private @Nullable String endCause;
   private Diagnosis diagnosis = Diagnosis.EXTERNAL;
-  private FinalCheckpoint finalCheckpoint = FinalCheckpoint.PENDING;
+  private StopProgress stopProgress = StopProgress.NONE;
   private List<ResultLoss> resultLosses = List.of();
   private long deadlineNanos;
   private long holdEndNanos;
@@ -117,17 +117,18 @@ final class TaskRunner {
     }
     if (newAssignment.needsFinalCheckpoint() && !assignment.needsFinalCheckpoint()) {
       holdEndNanos = 0;
-    } else if (assignment.needsFinalCheckpoint()
-        && !newAssignment.needsFinalCheckpoint()
-        && !hasEnded()) {
-      // An epoch never continues after its final checkpoint, so its reports of that stay true.
-      restart(0, "the cluster did not stop after its final checkpoints");
+    } else if (assignment.needsFinalCheckpoint() && !newAssignment.needsFinalCheckpoint()) {
+      Task task = loaded == null ? null : loaded.getTask();
+      if (task != null) {
+        handleEvent(task::abandonFinalCheckpoint);
+      }
     }
     boolean hasGainedSink =
         LoadedTask.hasGainedSink(
             assignment.task(), placement.getTopology(), newPlacement.getTopology());
     assignment = newAssignment;
     placement = newPlacement;
+    setStopProgress(stopProgress.withRequestId(assignment.stopRequestId()));
     replays.handlePlacement(newPlacement);
     handleLoadedEvent(current -> current.handlePlacement(newPlacement));
     if (!isRestored() && loaded != null && loaded.isOutdated()) {
@@ -265,8 +266,13 @@ final class TaskRunner {
       return;
     }
     FinalCheckpoint progress = task.prepareFinalCheckpoint();
-    if (progress != finalCheckpoint && state != TaskState.RESTORING) {
-      finalCheckpoint = progress;
+    long offsetSum = progress.compareTo(FinalCheckpoint.COMPLETE) < 0 ? 0 : task.sumInputOffsets();
+    setStopProgress(new StopProgress(assignment.stopRequestId(), progress, offsetSum));
+  }
+
+  private void setStopProgress(StopProgress progress) {
+    if (!progress.equals(stopProgress) && state != TaskState.RESTORING && !hasEnded()) {
+      stopProgress = progress;
       sendReport();
     }
   }
@@ -375,7 +381,7 @@ final class TaskRunner {
     replays.prepareSourceEnd(finalState, diagnosis);
     discardLoadedTask();
     endCause = cause;
-    finalCheckpoint = FinalCheckpoint.PENDING;
+    stopProgress = StopProgress.NONE;
     setState(finalState);
   }
 
@@ -412,7 +418,7 @@ final class TaskRunner {
                 getRestoredBytes(),
                 endCause,
                 state == TaskState.FAILED ? diagnosis : Diagnosis.EXTERNAL,
-                finalCheckpoint,
+                stopProgress,
                 placement.getTopology().results().size(),
                 needsHandover(),
                 needsCheckpointRecord,

@@ -79,6 +79,12 @@ public final class ClusterState {
     return sessions.values().stream().filter(session -> !session.isRevoked()).toList();
   }
 
+  /** Returns whether some active session is not draining. */
+  public boolean canPlaceTasks() {
+    return sessions.values().stream()
+        .anyMatch(session -> !session.isRevoked() && !session.isDraining());
+  }
+
   public List<NodeInfo> listWorkerNodes() {
     return listActiveSessions().stream().map(WorkerSession::getNode).toList();
   }

@@ -29,7 +29,9 @@ public record JobDefinition(
     /** The job reads no new input. Its tasks run, and recover, until they have checkpointed. */
     CHECKPOINTING,
     /** The tasks stop, and their checkpoints cover all that the job has published. */
-    CANCELLED_AFTER_CHECKPOINT
+    CANCELLED_AFTER_CHECKPOINT,
+    /** The result topics hold all of that too. */
+    CANCELLED_AFTER_DELIVERY
   }
 
   /**

@@ -18,6 +18,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.store.DiskCache;
@@ -73,6 +74,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   /** The number of first frames whose position is being looked up. */
   private int positionCheckCount;
 
+  private boolean isStopping;
   private long leaderCheckNanos;
   private long initializeNanos;
   private long lingerEndNanos;
@@ -187,6 +189,18 @@ public final class SinkTask implements Task, RowReceiver.Listener {
         || state == SinkState.IDLE;
   }
 
+  /** The job's stop waits for the last rows, so they do not wait for the commit interval. */
+  @Override
+  public FinalCheckpoint prepareFinalCheckpoint() {
+    isStopping = true;
+    return FinalCheckpoint.COMPLETE;
+  }
+
+  @Override
+  public void abandonFinalCheckpoint() {
+    isStopping = false;
+  }
+
   @Override
   public void collectStatistics(TaskStatistics statistics) {
     statistics.values().put(TaskMetric.ROWS_WRITTEN, writtenRowCount);
@@ -289,7 +303,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
       return Clock.NEVER;
     }
     boolean mayGetMoreFrames = readyFrames.size() + committedFrames.size() < owners.getEdgeCount();
-    if (mayGetMoreFrames && nowNanos < lingerEndNanos) {
+    if (mayGetMoreFrames && nowNanos < lingerEndNanos && !isStopping) {
       return lingerEndNanos;
     }
     List<SinkFrame> frames = List.copyOf(readyFrames);
@@ -347,7 +361,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     if (committedFrames.isEmpty()) {
       return Clock.NEVER;
     }
-    if (nowNanos < nextConfirmationNanos) {
+    if (nowNanos < nextConfirmationNanos && !isStopping) {
       return nextConfirmationNanos;
     }
     nextConfirmationNanos = nowNanos + commitIntervalNanos;

@@ -229,6 +229,16 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   }
 
   @Override
+  public void abandonFinalCheckpoint() {
+    isStopping = false;
+  }
+
+  @Override
+  public long sumInputOffsets() {
+    return reader.getPosition();
+  }
+
+  @Override
   public void collectStatistics(TaskStatistics statistics) {
     Map<TaskMetric, Long> values = statistics.values();
     values.put(TaskMetric.POSITION, JobOffsets.toKafkaOffset(reader.getPosition()));

@@ -10,7 +10,9 @@ public enum FinalCheckpoint {
   /** Both retained checkpoints hold all that the task has, but it waits for other tasks. */
   SAVED,
   /** They also cover all that any epoch has published. A source's receivers have saved it too. */
-  COMPLETE;
+  COMPLETE,
+  /** The result topics also hold an owner's rows for all events before its cursors. */
+  DELIVERED;
 
   public static FinalCheckpoint of(boolean isSaved, boolean coversOutput) {
     if (!isSaved) {

@@ -63,6 +63,14 @@ public interface Task {
     return FinalCheckpoint.COMPLETE;
   }
 
+  /** Ends the effect of {@link #prepareFinalCheckpoint}, because the job continues after all. */
+  default void abandonFinalCheckpoint() {}
+
+  /** Returns a source's position, or the sum of an owner's cursors. */
+  default long sumInputOffsets() {
+    return 0;
+  }
+
   /** Returns whether the cluster state is to record that this task has checkpoints (R13). */
   default boolean needsCheckpointRecord() {
     return false;

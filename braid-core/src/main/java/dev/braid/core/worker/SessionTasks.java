@@ -2,17 +2,16 @@ package dev.braid.core.worker;
 
 import dev.braid.core.control.ControlMessage.TaskReports;
 import dev.braid.core.host.PreloadAssignment;
+import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.CrashRecord;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
-import dev.braid.core.task.FinalCheckpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +91,7 @@ final class SessionTasks {
 
   /** Returns what each event loop is to run in {@code state}, and withdraws all other tasks. */
   List<List<TaskAssignment>> assignTasks(
-      ClusterState state, int loopCount, boolean isClusterStopping) {
+      ClusterState state, int loopCount, WorkerShutdown shutdown) {
     List<List<TaskAssignment>> loops = createLoopLists(loopCount);
     for (LocalTask task : List.copyOf(tasks.values())) {
       JobState job = state.findJob(task.placement.jobId());
@@ -107,6 +106,9 @@ final class SessionTasks {
           refuseStart(task, current, crash, job.getTopology());
           continue;
         }
+        if (!task.isStarted && shutdown.forbidsNewEpochs()) {
+          continue;
+        }
         task.isStarted = true;
         loops
             .get(current.loop())
@@ -117,7 +119,9 @@ final class SessionTasks {
                     current.epoch(),
                     fencedSessionIds.containsAll(current.unfencedSessions()),
                     current.isHandingOver(),
-                    isClusterStopping || job.needsFinalCheckpoint()));
+                    job.needsFinalCheckpoint()
+                        ? StopProgress.CANCELLATION
+                        : shutdown.getRequestId()));
       }
     }
     return loops;
@@ -150,15 +154,8 @@ final class SessionTasks {
     }
   }
 
-  /** Returns how many tasks with state have completed their final checkpoints. */
-  int countFinalCheckpoints() {
-    return (int)
-        reports.values().stream()
-            .filter(
-                report ->
-                    report.task().kind() != TaskKind.SINK
-                        && report.finalCheckpoint() == FinalCheckpoint.COMPLETE)
-            .count();
+  int countTasks() {
+    return tasks.size();
   }
 
   long getLastSequence() {

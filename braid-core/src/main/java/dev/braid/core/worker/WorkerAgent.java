@@ -1,15 +1,16 @@
 package dev.braid.core.worker;
 
-import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlMessage.EarlySuccessor;
+import dev.braid.core.control.ControlMessage.ExitRequest;
 import dev.braid.core.control.ControlMessage.Grant;
 import dev.braid.core.control.ControlMessage.Heartbeat;
 import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.SessionEnded;
+import dev.braid.core.control.ControlMessage.ShutdownNotice;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.VersionNotice;
@@ -27,7 +28,6 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.MajorityLease;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.load.LoadMeasurement;
@@ -45,7 +45,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,14 +59,12 @@ import org.slf4j.LoggerFactory;
 public final class WorkerAgent {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerAgent.class);
 
-  /** Tasks resume after this time, in case whoever meant to stop the cluster was interrupted. */
-  private static final long SHUTDOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-
   private final ControlEnvironment environment;
   private final StoreResources storeResources;
   private final AssignmentListener listener;
   private final Messenger messenger;
   private final HealthMonitor health;
+  private final WorkerShutdown shutdown;
   private final List<String> configuredAddresses;
   private final Set<String> coordinatorAddresses;
 
@@ -78,7 +75,7 @@ public final class WorkerAgent {
   private volatile @Nullable Session session;
   private boolean hasNewAssignments;
   private boolean isDrained;
-  private long shutdownDeadlineNanos = Clock.NEVER;
+
   private long sentReportSequence;
   private long nextHeartbeatNanos;
   private long nextStateRequestNanos;
@@ -100,6 +97,7 @@ public final class WorkerAgent {
     this.configuredAddresses = List.copyOf(coordinatorAddresses);
     this.coordinatorAddresses = new LinkedHashSet<>(coordinatorAddresses);
     messenger = new Messenger(environment.transport(), node.address());
+    shutdown = new WorkerShutdown(environment.clock());
     health =
         new HealthMonitor(
             environment.clock(),
@@ -144,6 +142,8 @@ public final class WorkerAgent {
       handleFenceNotice(ended);
     } else if (envelope.message() instanceof EarlySuccessor request) {
       handleEarlySuccessor(request);
+    } else if (envelope.message() instanceof ShutdownNotice notice) {
+      hasNewAssignments |= shutdown.recordNotice(notice);
     }
   }
 
@@ -180,19 +180,15 @@ public final class WorkerAgent {
   }
 
   /**
-   * Makes this worker's tasks stop reading and write final checkpoints. Call it until they have.
+   * Asks the coordinators to move this session's tasks away, or to stop all jobs if no other worker
+   * takes tasks. Call it until the result {@link ExitProgress#isFinished}.
    */
-  public ShutdownProgress prepareShutdown() {
-    hasNewAssignments |= shutdownDeadlineNanos == Clock.NEVER;
-    shutdownDeadlineNanos = environment.clock().getNanos() + SHUTDOWN_TIMEOUT_NANOS;
-    long clusterTaskCount =
-        state.listRunningJobs().stream()
-            .flatMap(job -> job.getTopology().listTasks().stream())
-            .filter(task -> task.kind() != TaskKind.SINK)
-            .count();
+  public ExitProgress prepareExit() {
+    isDrained = true;
     Session current = session;
-    return new ShutdownProgress(
-        current == null ? 0 : current.tasks().countFinalCheckpoints(), (int) clusterTaskCount);
+    return current == null
+        ? shutdown.prepareExit(state, WorkerSession.NONE, 0, false)
+        : shutdown.prepareExit(state, current.id(), current.tasks().countTasks(), isReady());
   }
 
   /** Tells the coordinators that {@code task} is ending this process, and how. */
@@ -234,10 +230,7 @@ public final class WorkerAgent {
 
   /** Hands out new assignments, sends what is due, and returns the next deadline on the clock. */
   public long step() {
-    if (environment.clock().getNanos() >= shutdownDeadlineNanos) {
-      shutdownDeadlineNanos = Clock.NEVER;
-      hasNewAssignments = true;
-    }
+
     Session current = session;
     if (current != null) {
       hasNewAssignments |=
@@ -245,6 +238,7 @@ public final class WorkerAgent {
               .tasks()
               .getEarlySuccessors()
               .removeExpiredRequests(environment.clock().getNanos());
+      hasNewAssignments |= shutdown.removeExpiredNotice(current.lease());
       maybePublishAssignments(current);
       maybeSendReports(current);
     }
@@ -256,6 +250,9 @@ public final class WorkerAgent {
       if (current == null) {
         broadcastMessage(new JoinRequest(registration));
       } else {
+        if (shutdown.isExiting()) {
+          broadcastMessage(new ExitRequest(current.id()));
+        }
         SendTime sendTime = SendTime.readClock(environment.clock());
         broadcastMessage(
             new Heartbeat(
@@ -388,9 +385,7 @@ public final class WorkerAgent {
     List<JobPlacement> jobs = state.listRunningJobs();
 
     List<List<TaskAssignment>> loops =
-        current
-            .tasks()
-            .assignTasks(state, registration.loopCount(), shutdownDeadlineNanos != Clock.NEVER);
+        current.tasks().assignTasks(state, registration.loopCount(), shutdown);
     List<List<PreloadAssignment>> preloads =
         current.tasks().assignPreloads(state, registration.loopCount());
     for (int loop = 0; loop < loops.size(); loop++) {

@@ -9,6 +9,7 @@ import dev.braid.core.channel.DecoderFuzzer;
 import dev.braid.core.health.ExternalService;
 import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.health.WorkerThread;
+import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
@@ -105,6 +106,8 @@ class MessageCodecTest {
         new ControlMessage.SessionEnded(9, -5),
         new ControlMessage.EarlySuccessor(9, 1L << 40, 3, 7),
         new ControlMessage.VersionNotice(5),
+        new ControlMessage.ExitRequest(9),
+        new ControlMessage.ShutdownNotice(3, StopOutcome.UNDELIVERED_ROWS),
         new ControlMessage.LoadReport(
             9,
             new LoadMeasurement(
@@ -131,7 +134,7 @@ class MessageCodecTest {
                     0,
                     null,
                     Diagnosis.EXTERNAL,
-                    FinalCheckpoint.PENDING,
+                    new StopProgress(StopProgress.CANCELLATION, FinalCheckpoint.DELIVERED, -7),
                     2,
                     true,
                     true,

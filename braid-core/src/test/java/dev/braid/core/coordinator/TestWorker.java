@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.PreloadAssignment;
+import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
@@ -171,7 +172,9 @@ final class TestWorker extends TestProcess {
             7,
             cause,
             Diagnosis.EXTERNAL,
-            FinalCheckpoint.of(task.needsFinalCheckpoint() && state == TaskState.RUNNING, true),
+            task.needsFinalCheckpoint() && state == TaskState.RUNNING
+                ? new StopProgress(task.stopRequestId(), FinalCheckpoint.DELIVERED, 0)
+                : StopProgress.NONE,
             0,
             false,
             false,

@@ -7,6 +7,8 @@ import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition;
+import dev.braid.core.placement.JobState;
 import dev.braid.server.api.OverviewCache.Observation;
 import dev.braid.server.api.RejectionLedger.PartitionRejections;
 import dev.braid.server.http.HttpException;
@@ -28,7 +30,8 @@ public final class CoordinatorRoutes {
   /** The usual time in which a coordinator learns of a job that another one has stored. */
   private static final long PROPAGATION_DELAY_MILLIS = 300;
 
-  private record Cancellation(String name, String state, boolean hasFinalCheckpoint) {}
+  private record Cancellation(
+      String name, String state, boolean hasFinalCheckpoint, boolean hasDeliveredRows) {}
 
   record Drain(String worker, int taskCount) {}
 
@@ -136,11 +139,21 @@ public final class CoordinatorRoutes {
     return access
         .<Boolean>runOperation(
             (coordinator, callback) -> coordinator.cancelJob(name, mode, callback))
-        .thenApply(
+        .thenCompose(
             hasFinalCheckpoint ->
-                Response.ofJson(
-                    new Cancellation(
-                        name, Labels.formatEnum(JobStatus.State.CANCELLED), hasFinalCheckpoint)));
+                access.submitQuery(
+                    coordinator -> describeCancellation(coordinator, name, hasFinalCheckpoint)))
+        .thenApply(Response::ofJson);
+  }
+
+  private static Cancellation describeCancellation(
+      Coordinator coordinator, String name, boolean hasFinalCheckpoint) {
+    JobState job = coordinator.getClusterState().findJob(name);
+    return new Cancellation(
+        name,
+        Labels.formatEnum(JobStatus.State.CANCELLED),
+        hasFinalCheckpoint,
+        job != null && job.getDefinition().phase() == JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
   }
 
   private CompletableFuture<Response> listTasks(Request request) {

@@ -80,7 +80,10 @@ final class Forwarder implements Router.Handler {
     List<CompletableFuture<Boolean>> probes =
         nodes.stream()
             .limit(MAX_PROBE_COUNT)
-            .map(node -> probeNode(node).thenApply(isReady -> isReady && firstReady.complete(node)))
+            .map(
+                node ->
+                    probeNode(client, node)
+                        .thenApply(isReady -> isReady && firstReady.complete(node)))
             .toList();
     Futures.joinAll(probes)
         .thenRun(
@@ -91,7 +94,7 @@ final class Forwarder implements Router.Handler {
     return firstReady;
   }
 
-  private CompletableFuture<Boolean> probeNode(NodeInfo node) {
+  static CompletableFuture<Boolean> probeNode(NodeClient client, NodeInfo node) {
     return client
         .sendRequest(
             node,

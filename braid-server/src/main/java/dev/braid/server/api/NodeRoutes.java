@@ -10,6 +10,7 @@ import dev.braid.server.http.Json;
 import dev.braid.server.http.Response;
 import dev.braid.server.http.Router;
 import dev.braid.server.metrics.NodeMetrics;
+import dev.braid.server.runtime.Futures;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
@@ -23,6 +24,17 @@ public final class NodeRoutes {
   private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(5);
 
   private NodeRoutes() {}
+
+  /**
+   * Blocks until all {@code nodes} have answered a probe or timed out, and counts the ready ones.
+   */
+  public static long countReadyNodes(NodeClient client, List<NodeInfo> nodes) {
+    return Futures.joinAll(nodes.stream().map(node -> Forwarder.probeNode(client, node)).toList())
+        .join()
+        .stream()
+        .filter(isReady -> isReady)
+        .count();
+  }
 
   public static void addRoutes(
       Router router, String nodeId, Supplier<Readiness> readiness, NodeMetrics metrics) {

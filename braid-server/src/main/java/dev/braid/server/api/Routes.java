@@ -59,7 +59,7 @@ final class Routes {
   static final Route RESTART_LOCAL_TASK =
       Route.ofCommand(POST, "/internal/v1/jobs/{job}/tasks/{task}/restart")
           .withParameters("hold_ms");
-  static final Route PREPARE_SHUTDOWN = Route.ofCommand(POST, "/internal/v1/prepare-shutdown");
+
   static final Route GET_KNOWN_REJECTIONS =
       Route.ofQuery(GET, "/internal/v1/jobs/{job}/rejections");
 

@@ -3,7 +3,6 @@ package dev.braid.server.api;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.ClusterState;
-import dev.braid.core.worker.ShutdownProgress;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
@@ -43,13 +42,6 @@ public final class WorkerRoutes {
     router.addRoute(
         Routes.GET_SAMPLED_STATISTICS, request -> getStatistics(request, JobOverview::selectTasks));
     router.addRoute(Routes.RESTART_LOCAL_TASK, this::restartTask);
-  }
-
-  /** Adds the route by which {@code braid cluster down} asks for final checkpoints. */
-  public static void addShutdownRoute(
-      Router router, Supplier<CompletableFuture<ShutdownProgress>> prepareShutdown) {
-    router.addRoute(
-        Routes.PREPARE_SHUTDOWN, request -> prepareShutdown.get().thenApply(Response::ofJson));
   }
 
   private CompletableFuture<Response> getStatistics(

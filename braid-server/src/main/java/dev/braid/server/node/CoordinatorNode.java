@@ -1,11 +1,13 @@
 package dev.braid.server.node;
 
+import dev.braid.core.control.StopOutcome;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.server.api.CoordinatorAccess;
 import dev.braid.server.api.CoordinatorRoutes;
 import dev.braid.server.api.DeliveryTracker;
+import dev.braid.server.api.NodeRoutes;
 import dev.braid.server.api.Readiness;
 import dev.braid.server.api.ResultTopicMonitor;
 import dev.braid.server.api.TopicClaimKeeper;
@@ -20,7 +22,9 @@ import dev.braid.server.transport.Handshake;
 import dev.braid.server.transport.Transport;
 import dev.braid.server.transport.TransportOwner;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Runs a {@link Coordinator} and its connections on one loop, and HTTP on another. */
 public final class CoordinatorNode {
@@ -35,6 +39,8 @@ public final class CoordinatorNode {
   private volatile ClusterState clusterState = ClusterState.EMPTY;
 
   private volatile Readiness readiness = Readiness.NOT_READY;
+  private volatile boolean hasBeenReady;
+  private volatile boolean isExiting;
 
   private CoordinatorNode(
       NodeRuntime runtime, List<String> coordinatorAddresses, CoordinatorSettings settings) {
@@ -98,7 +104,27 @@ public final class CoordinatorNode {
             runtime.startPool("submission", SUBMISSION_THREAD_COUNT))
         .addRoutes(router);
     return runtime.startServing(
-        router, List.of(runtime.startLoop("http-io")), () -> readiness, timeout -> {});
+        router,
+        List.of(runtime.startLoop("http-io")),
+        () -> isExiting ? Readiness.NOT_READY : readiness,
+        this::prepareExit);
+  }
+
+  /**
+   * Fails its own readiness probe before it probes the others. So if several coordinators exit
+   * together, a majority of them stays for the final checkpoints.
+   */
+  private Optional<StopOutcome> prepareExit(Duration timeout) {
+    isExiting = true;
+    ClusterState state = clusterState;
+    if (!hasBeenReady
+        || NodeRoutes.countReadyNodes(runtime.client, state.listCoordinatorNodes())
+            >= state.getMajorityCount()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        NodeExit.waitForShutdown(
+            () -> loop.submitQuery(coordinator::prepareShutdown).join(), timeout));
   }
 
   private boolean offerMessage(byte[] message) {
@@ -109,6 +135,9 @@ public final class CoordinatorNode {
     long deadlineNanos = coordinator.step();
     clusterState = coordinator.getClusterState();
     readiness = Readiness.of(coordinator.isReady(), coordinator.isCutOff());
+    if (coordinator.isReady()) {
+      hasBeenReady = true;
+    }
     return deadlineNanos;
   }
 

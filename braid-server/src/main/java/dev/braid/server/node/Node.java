@@ -1,6 +1,8 @@
 package dev.braid.server.node;
 
+import dev.braid.core.control.StopOutcome;
 import java.time.Duration;
+import java.util.Optional;
 
 /** A running worker or coordinator. */
 public interface Node extends AutoCloseable {
@@ -17,10 +19,13 @@ public interface Node extends AutoCloseable {
   boolean isReady();
 
   /**
-   * Moves a worker's tasks to other workers. Returns when that is done, when the cluster cannot do
-   * it, or after {@code timeout}. A coordinator has nothing to move.
+   * Moves a worker's tasks to other workers. If the cluster cannot continue without this node, it
+   * makes all jobs save and deliver their rows instead. Returns at the latest after {@code
+   * timeout}.
+   *
+   * @return the outcome of the cluster's shutdown, or nothing if this exit does not end the cluster
    */
-  void drainTasks(Duration timeout);
+  Optional<StopOutcome> prepareExit(Duration timeout);
 
   /** Blocks until {@link #close} has finished. */
   void awaitClose() throws InterruptedException;

@@ -4,6 +4,7 @@ import dev.braid.connectors.function.FunctionDirectory;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.storage.BlockingObjectStores;
 import dev.braid.connectors.storage.ObjectStorePool;
+import dev.braid.core.control.StopOutcome;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.server.api.NodeClient;
 import dev.braid.server.api.NodeRoutes;
@@ -27,9 +28,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -162,7 +164,7 @@ final class NodeRuntime {
       Router router,
       List<EventLoop> loops,
       Supplier<Readiness> readiness,
-      Consumer<Duration> drain) {
+      Function<Duration, Optional<StopOutcome>> exit) {
     NodeRoutes.addRoutes(router, info.id(), readiness, metrics);
     BooleanSupplier isReady = () -> readiness.get() == Readiness.READY;
     metrics.addSampler(
@@ -176,6 +178,6 @@ final class NodeRuntime {
     }
     NodeRoutes.warmUp(client, info);
     LOG.info("{} serves nodes at {} and HTTP at {}", info.id(), info.address(), info.url());
-    return new RunningNode(info, isReady, drain, resources);
+    return new RunningNode(info, isReady, exit, resources);
   }
 }

@@ -1,10 +1,10 @@
 package dev.braid.server.node;
 
+import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
-import dev.braid.core.task.FinalCheckpoint;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +28,7 @@ final class TaskLog {
           default -> null;
         };
     JobState job = cluster.findJob(report.jobId());
-    if (event != null && job != null && report.finalCheckpoint() == FinalCheckpoint.PENDING) {
+    if (event != null && job != null && report.stopProgress().equals(StopProgress.NONE)) {
       JobTopology topology = job.getTopology();
       LOG.info(
           "Task {}/{} epoch {} {}",

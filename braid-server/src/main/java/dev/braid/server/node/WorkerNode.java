@@ -23,7 +23,6 @@ import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.core.worker.WorkerAgent;
 import dev.braid.server.api.Readiness;
-import dev.braid.server.api.SelfDrain;
 import dev.braid.server.api.WorkerRoutes;
 import dev.braid.server.exit.ExitWatcher;
 import dev.braid.server.http.Router;
@@ -33,7 +32,6 @@ import dev.braid.server.metrics.ViewMetrics;
 import dev.braid.server.node.TaskLoops.HostLoop;
 import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.EventLoop;
-import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.StolenTimeMeter;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.runtime.TaskAttribution;
@@ -50,6 +48,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -192,9 +191,9 @@ public final class WorkerNode {
     Router router = new Router();
     new WorkerRoutes(taskLoops, agent::getClusterState, runtime.client, runtime.httpExecutor)
         .addRoutes(router, agent::isCutOff);
-    WorkerRoutes.addShutdownRoute(router, () -> heartbeatLoop.submitQuery(agent::prepareShutdown));
+
     List<EventLoop> loops = taskLoops.hostLoops().stream().map(HostLoop::loop).toList();
-    SelfDrain drain = new SelfDrain(runtime.info.id(), runtime.client, agent::getClusterState);
+
     CrashReporter crashes =
         new CrashReporter(
             attribution,
@@ -206,13 +205,14 @@ public final class WorkerNode {
         router,
         loops,
         () -> Readiness.of(agent.isReady(), agent.isCutOff()),
-        timeout -> {
-          // A drain would preload a faulty source, and so run it, on another worker.
-          FatalErrors.waitForPendingHalt();
-          if (!crashes.reportExitingTask()) {
-            drain.drainTasks(timeout);
-          }
-        });
+        // A drain would preload a faulty source, and so run it, on another worker.
+        timeout ->
+            crashes.reportExitingTask()
+                ? Optional.empty()
+                : NodeExit.waitForWorker(
+                    runtime.info.id(),
+                    () -> heartbeatLoop.submitQuery(agent::prepareExit).join(),
+                    timeout));
   }
 
   private void applyAssignment(int loopIndex, HostAssignment assignment) {

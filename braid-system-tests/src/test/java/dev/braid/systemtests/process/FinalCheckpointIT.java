@@ -3,8 +3,17 @@ package dev.braid.systemtests.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.cluster.LocalCluster;
+import dev.braid.cli.cluster.NodeEntry;
+import dev.braid.cli.cluster.NodeRole;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A job that was stopped on purpose resumes without any of the input that it had published. */
 class FinalCheckpointIT {
@@ -30,15 +39,82 @@ class FinalCheckpointIT {
   void stoppedClusterCoversWhatItHadPublished() throws Exception {
     PaymentJob job = PaymentJob.startJob(CLUSTER, "stopped");
 
-    BraidScript.Result stop = CLUSTER.runClusterCommand("down");
-    stop.expectSuccess();
+    CLUSTER.runClusterCommand("down").expectSuccess();
+
+    assertResumesWithoutItsInput(job, "stopped");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"coordinators_first, COORDINATOR, WORKER", "workers_first, WORKER, COORDINATOR"})
+  void sigtermToEveryNodeCoversWhatWasPublished(
+      String name, NodeRole firstRole, NodeRole secondRole) throws Exception {
+    PaymentJob job = PaymentJob.startJob(CLUSTER, name);
+
+    terminateNodes(firstRole);
+    terminateNodes(secondRole);
+
+    assertResumesWithoutItsInput(job, name);
+  }
+
+  @Test
+  void clusterDownFailsAfterAllWorkersWereKilled() throws Exception {
+    PaymentJob job = PaymentJob.startJob(CLUSTER, "killed");
+    CLUSTER.openNodes().killNode("worker-0");
+    CLUSTER.openNodes().killNode("worker-1");
+
+    BraidScript.Result result = CLUSTER.runClusterCommand("down");
+    CLUSTER.runClusterCommand("up").expectSuccess();
+
+    assertThat(result.expectFailure()).contains("Not all tasks wrote a final checkpoint");
+    job.assertExactTotals();
+  }
+
+  @Test
+  void securedClusterStopsWithoutAToken(@TempDir Path directory) throws Exception {
+    BraidScript plain = new BraidScript(directory);
+    String token = "a".repeat(32);
+    Path caFile = directory.resolve("ca.pem");
+    BraidScript node =
+        plain
+            .withVariable("BRAID_CLUSTER_SECRET", "s".repeat(32))
+            .withVariable("BRAID_ADMIN_TOKEN", token);
+    Files.writeString(caFile, node.runCommand("ca-certificate").expectSuccess());
+    BraidScript secured =
+        node.withVariable("BRAID_CA_FILE", caFile.toString()).withVariable("BRAID_TOKEN", token);
+    BraidScript.Result result;
+    try {
+      String command =
+          "cluster up --dir secured --workers 1 --coordinators 3 --worker-memory 512m --worker-threads 1 --kafka "
+              + CLUSTER.readManifest().kafka();
+      secured.runCommand(command.split(" ")).expectSuccess();
+      new Topics(CLUSTER.readManifest().kafka()).createTopic("secured", 1);
+      Files.writeString(directory.resolve("secured.sql"), PaymentJob.SQL);
+      secured
+          .runCommand("submit", "secured.sql", "--timeout=2m", "--set=topic=secured")
+          .expectSuccess();
+    } finally {
+      result = plain.runCommand("cluster", "down", "--dir", "secured");
+    }
+
+    result.expectSuccess();
+    assertThat(result.errors()).doesNotContain("final checkpoint");
+  }
+
+  private static void terminateNodes(NodeRole role) {
+    LocalCluster cluster = CLUSTER.openNodes();
+    List<NodeEntry> nodes = CLUSTER.readManifest().listNodes(role);
+    nodes.forEach(node -> cluster.findProcess(node.id()).orElseThrow().destroy());
+    Polling.waitUntilAsserted(
+        () -> assertThat(nodes).allMatch(node -> cluster.findProcess(node.id()).isEmpty()));
+  }
+
+  private static void assertResumesWithoutItsInput(PaymentJob job, String name) throws Exception {
     CLUSTER.runClusterCommand("start-node", "kafka-0").expectSuccess();
     job.deleteAllInput();
     job.sendPayments();
     CLUSTER.runClusterCommand("up").expectSuccess();
 
-    CLUSTER.openNodes().openClient().waitUntilRunning("stopped", Polling.TIMEOUT);
+    CLUSTER.openNodes().openClient().waitUntilRunning(name, Polling.TIMEOUT);
     job.assertExactTotals();
-    assertThat(stop.errors()).doesNotContain("final checkpoint");
   }
 }

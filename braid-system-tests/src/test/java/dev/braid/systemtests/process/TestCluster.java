@@ -2,7 +2,6 @@ package dev.braid.systemtests.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.cli.Deadline;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClusterManifest;
 import dev.braid.cli.cluster.LocalCluster;
@@ -12,7 +11,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -103,19 +101,6 @@ final class TestCluster
     return LocalCluster.openCluster(getDirectory());
   }
 
-  /**
-   * Sends SIGTERM, and SIGKILL after {@code stopTimeout}, as a service manager does. Then starts
-   * the node from this JVM's class path.
-   */
-  void replaceNode(String id, Duration stopTimeout) {
-    LocalCluster nodes = openNodes();
-    nodes.findProcess(id).orElseThrow().destroy();
-    if (!new Deadline(stopTimeout).waitUntil(() -> nodes.findProcess(id).isEmpty())) {
-      nodes.killNode(id);
-    }
-    nodes.startNode(id);
-  }
-
   /** Sends SIGTERM, waits for the exit, and starts the node from this JVM's class path. */
   void restartNode(String id) {
     LocalCluster nodes = openNodes();
@@ -163,7 +148,11 @@ final class TestCluster
     }
   }
 
+  /** A test may leave failed tasks or killed nodes behind, which cannot save their rows. */
   private void stopNodes() {
-    runClusterCommand("down").expectSuccess();
+    BraidScript.Result result = runClusterCommand("down");
+    if (!result.errors().contains("braid: the cluster has stopped.")) {
+      result.expectSuccess();
+    }
   }
 }

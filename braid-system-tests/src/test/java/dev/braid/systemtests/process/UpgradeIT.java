@@ -11,7 +11,6 @@ import dev.braid.systemtests.OmittedTests;
 import dev.braid.systemtests.process.MainJob.Load;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExecutionCondition;
@@ -42,8 +41,7 @@ class UpgradeIT {
         VersionMonitor monitor = job.monitorVersions(load)) {
       for (NodeRole role : List.of(NodeRole.COORDINATOR, NodeRole.WORKER)) {
         for (NodeEntry node : CLUSTER.readManifest().listNodes(role)) {
-          // An old worker cannot finish its drain once the coordinators are new.
-          CLUSTER.replaceNode(node.id(), Duration.ofSeconds(5));
+          CLUSTER.restartNode(node.id());
         }
       }
 

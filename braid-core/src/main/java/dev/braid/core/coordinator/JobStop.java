@@ -1,0 +1,133 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.control.StopOutcome;
+import dev.braid.core.host.StopProgress;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.task.FinalCheckpoint;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How far a job's tasks are with one stop request, at one instant. A failed task has no memory left
+ * to save, so with one of those the others only save what they have. See
+ * journal/final-checkpoints.md.
+ */
+final class JobStop {
+  private final JobState job;
+  private final List<TaskPlacement> tasks;
+  private final ReportTable reports;
+  private final long requestId;
+  private final boolean canPlaceTasks;
+  private final BitSet viewsWithFailedSink = new BitSet();
+  private final long[] sourceOffsetSumsByGroup;
+  private boolean hasLostState;
+
+  /** Unless {@code canPlaceTasks}, a task without a worker counts as failed. */
+  JobStop(JobState job, ReportTable reports, long requestId, boolean canPlaceTasks) {
+    this.job = job;
+    this.tasks = job.listPlacements();
+    this.reports = reports;
+    this.requestId = requestId;
+    this.canPlaceTasks = canPlaceTasks;
+    sourceOffsetSumsByGroup = new long[job.getTopology().countGroups()];
+    for (TaskPlacement placement : tasks) {
+      TaskId task = placement.task();
+      if (task.kind() == TaskKind.SOURCE) {
+        sourceOffsetSumsByGroup[task.stage()] += getProgress(placement).offsetSum();
+      }
+      if (task.kind() != TaskKind.SINK) {
+        hasLostState |= hasFailed(placement);
+      } else if (hasFailed(placement)) {
+        viewsWithFailedSink.set(job.getTopology().plan().sinks().get(task.stage()).view());
+      }
+    }
+  }
+
+  /** Returns the outcome if the tasks stopped now. */
+  StopOutcome computeOutcome() {
+    if (hasLostState || findUnsavedTask().isPresent()) {
+      return StopOutcome.INCOMPLETE_CHECKPOINTS;
+    }
+    return tasks.stream().anyMatch(this::hasUndeliveredRows)
+        ? StopOutcome.UNDELIVERED_ROWS
+        : StopOutcome.COMPLETE;
+  }
+
+  /** Names what the stop waits for, or returns nothing if waiting cannot improve its outcome. */
+  Optional<String> describeAwaitedStep() {
+    return findUnsavedTask()
+        .map(task -> "the final checkpoint of " + getName(task))
+        .or(
+            () ->
+                findDeliveringOwner()
+                    .map(task -> "the sinks to write the rows of " + getName(task)));
+  }
+
+  /** Returns a number that rises whenever a task advances. */
+  long measureProgress() {
+    return Arrays.stream(FinalCheckpoint.values())
+        .mapToLong(
+            stage ->
+                tasks.stream()
+                    .filter(task -> getProgress(task).checkpoint().compareTo(stage) > 0)
+                    .count())
+        .sum();
+  }
+
+  /** A sink has no state: the owners' checkpoints hold the keys that it has not confirmed (R10). */
+  private Optional<TaskPlacement> findUnsavedTask() {
+    FinalCheckpoint required = hasLostState ? FinalCheckpoint.SAVED : FinalCheckpoint.COMPLETE;
+    return tasks.stream()
+        .filter(task -> task.task().kind() != TaskKind.SINK && !hasFailed(task))
+        .filter(task -> getProgress(task).checkpoint().compareTo(required) < 0)
+        .min(Comparator.comparing(task -> getProgress(task).checkpoint()));
+  }
+
+  private Optional<TaskPlacement> findDeliveringOwner() {
+    return hasLostState
+        ? Optional.empty()
+        : tasks.stream()
+            .filter(
+                task -> hasUndeliveredRows(task) && !viewsWithFailedSink.get(task.task().stage()))
+            .findFirst();
+  }
+
+  /** An owner's report can be older than its sources' last deltas, which its offsets reveal. */
+  private boolean hasUndeliveredRows(TaskPlacement task) {
+    if (task.task().kind() != TaskKind.AGGREGATE) {
+      return false;
+    }
+    StopProgress progress = getProgress(task);
+    long sourceOffsetSum =
+        sourceOffsetSumsByGroup[job.getTopology().findGroup(task.task().stage())];
+    // The sums can overflow, so only their difference has a meaning.
+    return progress.checkpoint() != FinalCheckpoint.DELIVERED
+        || progress.offsetSum() - sourceOffsetSum < 0;
+  }
+
+  private boolean hasFailed(TaskPlacement task) {
+    TaskReport report = reports.findReport(task);
+    return report == null
+        ? !task.isAssigned() && !canPlaceTasks
+        : report.state() == TaskState.FAILED;
+  }
+
+  private StopProgress getProgress(TaskPlacement task) {
+    TaskReport report = reports.findReport(task);
+    return report == null || report.stopProgress().requestId() < requestId
+        ? StopProgress.NONE
+        : report.stopProgress();
+  }
+
+  private String getName(TaskPlacement task) {
+    return job.getTopology().getTaskName(task.task());
+  }
+}

@@ -1,0 +1,154 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.ControlMessage.Heartbeat;
+import dev.braid.core.control.ControlMessage.ShutdownNotice;
+import dev.braid.core.control.StopOutcome;
+import dev.braid.core.host.StopProgress;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.WorkerSession;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drains the workers that are about to exit, and stops all jobs while the cluster shuts down. That
+ * is the case while this process asks for it, or while an exiting worker's tasks have no other
+ * worker. Nothing is stored, since the jobs must run again when the nodes start.
+ */
+final class ShutdownTracker {
+  private static final Logger LOG = LoggerFactory.getLogger(ShutdownTracker.class);
+  private static final long REQUEST_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** Without a majority there are no leases, and so no checkpoints. */
+  private static final long MAJORITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final Clock clock;
+  private final ReportTable reports;
+  private final Set<Integer> exitingSessionIds = new TreeSet<>();
+  private long highestRequestId;
+  private long requestId;
+  private long expiryNanos = Long.MIN_VALUE;
+  private long highestProgress;
+  private long progressNanos;
+  private long majorityNanos;
+
+  /** It outlasts the shutdown until a task publishes again, for the nodes that exit later. */
+  private StopOutcome outcome = StopOutcome.PENDING;
+
+  ShutdownTracker(Clock clock, ReportTable reports) {
+    this.clock = clock;
+    this.reports = reports;
+  }
+
+  /** Begins or prolongs the shutdown, and returns its outcome so far. */
+  StopOutcome requestShutdown() {
+    long nowNanos = clock.getNanos();
+    if (!isActive()) {
+      requestId = ++highestRequestId;
+      highestProgress = 0;
+      progressNanos = nowNanos;
+      majorityNanos = nowNanos;
+      outcome = outcome == StopOutcome.COMPLETE ? outcome : StopOutcome.PENDING;
+    }
+    expiryNanos = nowNanos + REQUEST_LIFETIME_NANOS;
+    return outcome;
+  }
+
+  @Nullable ShutdownNotice findNotice() {
+    return isActive() ? new ShutdownNotice(requestId, outcome) : null;
+  }
+
+  void recordExitRequest(int sessionId, ClusterState state) {
+    if (state.isSessionActive(sessionId)) {
+      exitingSessionIds.add(sessionId);
+      if (!state.canPlaceTasks()) {
+        requestShutdown();
+      }
+    }
+  }
+
+  void recordPeerNotice(ShutdownNotice notice) {
+    if (notice.outcome().compareTo(outcome) > 0) {
+      outcome = notice.outcome();
+    }
+  }
+
+  /** A report that is missing may say that a task publishes again. */
+  void recordHeartbeat(Heartbeat heartbeat) {
+    if (!isActive()
+        && reports.getReceivedSequence(heartbeat.session()) < heartbeat.reportSequence()) {
+      outcome = StopOutcome.PENDING;
+    }
+  }
+
+  void recordReport(TaskReport report) {
+    long answeredId = report.stopProgress().requestId();
+    if (answeredId != StopProgress.CANCELLATION) {
+      highestRequestId = Math.max(highestRequestId, answeredId);
+    }
+    if (answeredId == StopProgress.NO_REQUEST && report.state().isPublishing()) {
+      outcome = StopOutcome.PENDING;
+    }
+  }
+
+  /** Drains even the last worker, so that the others stop moving their tasks to it. */
+  void editDraft(StateDraft draft, ClusterState state) {
+    exitingSessionIds.removeIf(sessionId -> !state.isSessionActive(sessionId));
+    for (int sessionId : exitingSessionIds) {
+      WorkerSession session = Objects.requireNonNull(state.findSession(sessionId));
+      if (!session.isDraining()) {
+        draft.drainSession(session);
+      }
+    }
+  }
+
+  /** Returns the notice of the outcome, if this call has determined it. */
+  @Nullable ShutdownNotice updateOutcome(ClusterState state, boolean reachesMajority) {
+    if (!isActive() || outcome != StopOutcome.PENDING) {
+      return null;
+    }
+    long nowNanos = clock.getNanos();
+    List<JobStop> stops =
+        state.getJobs().stream()
+            .filter(JobState::isRunning)
+            .map(job -> new JobStop(job, reports, requestId, state.canPlaceTasks()))
+            .toList();
+    long progress = stops.stream().mapToLong(JobStop::measureProgress).sum();
+    if (progress > highestProgress) {
+      highestProgress = progress;
+      progressNanos = nowNanos;
+    }
+    majorityNanos = reachesMajority ? nowNanos : majorityNanos;
+    Optional<String> awaitedStep =
+        stops.stream().flatMap(stop -> stop.describeAwaitedStep().stream()).findFirst();
+    if (awaitedStep.isPresent()) {
+      if (nowNanos - progressNanos < PROGRESS_TIMEOUT_NANOS
+          && nowNanos - majorityNanos < MAJORITY_TIMEOUT_NANOS) {
+        return null;
+      }
+      LOG.warn("The shutdown has timed out while waiting for {}", awaitedStep.get());
+    }
+    outcome =
+        stops.stream()
+            .map(JobStop::computeOutcome)
+            .min(Comparator.naturalOrder())
+            .orElse(StopOutcome.COMPLETE);
+    return new ShutdownNotice(requestId, outcome);
+  }
+
+  private boolean isActive() {
+    return clock.getNanos() < expiryNanos;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.braid.core.host;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.placement.FieldCodec;
+import dev.braid.core.task.FinalCheckpoint;
+
+/**
+ * A task's answer to a request to prepare for the stop of its job.
+ *
+ * @param requestId the {@link TaskAssignment#stopRequestId} that it answers. A task continues after
+ *     an abandoned shutdown, so an answer to an earlier request proves nothing.
+ * @param offsetSum the sum of the input offsets that a complete {@code checkpoint} covers, or 0
+ */
+public record StopProgress(long requestId, FinalCheckpoint checkpoint, long offsetSum) {
+  public static final long NO_REQUEST = 0;
+
+  /** A cancellation is never withdrawn, so its answers count for every shutdown too. */
+  public static final long CANCELLATION = Long.MAX_VALUE;
+
+  public static final StopProgress NONE = new StopProgress(NO_REQUEST, FinalCheckpoint.PENDING, 0);
+
+  public static StopProgress readFrom(ByteReader reader) {
+    return new StopProgress(
+        reader.readVarLong(),
+        FieldCodec.readEnum(reader, FinalCheckpoint.class),
+        reader.readSignedVarLong());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(requestId);
+    FieldCodec.writeEnum(writer, checkpoint);
+    writer.writeSignedVarLong(offsetSum);
+  }
+
+  /** Returns the same progress as an answer to {@code newRequestId}. */
+  StopProgress withRequestId(long newRequestId) {
+    return newRequestId == NO_REQUEST
+        ? NONE
+        : new StopProgress(newRequestId, checkpoint, offsetSum);
+  }
+}

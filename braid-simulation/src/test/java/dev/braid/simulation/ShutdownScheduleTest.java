@@ -1,0 +1,162 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.control.StopOutcome;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.worker.ExitProgress;
+import dev.braid.simulation.cluster.CoordinatorProcess;
+import dev.braid.simulation.cluster.WorkerProcess;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that are told to exit, alone or together with the whole cluster. */
+class ShutdownScheduleTest {
+  private final ScriptedJob job =
+      new ScriptedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+  private final Simulation simulation = job.simulation;
+  private final List<CoordinatorProcess> coordinators = simulation.getCluster().listCoordinators();
+  private final List<WorkerProcess> workers = simulation.getCluster().listWorkers();
+
+  @BeforeEach
+  void publishEvents() {
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE + 3);
+    job.runWithLoad(SECOND);
+    job.readUntilKeyIsCurrent();
+  }
+
+  @Test
+  void tasksKeepTheirEpochsIfTheClusterDoesNotStopAfterItsFinalCheckpoints() {
+    assertThat(runShutdown(coordinators.get(1))).isEqualTo(StopOutcome.COMPLETE);
+    long position = job.getInputLog().getEndOffset();
+    job.runWithLoad(SECOND);
+
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION)).isEqualTo(position);
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.CHECKPOINTED_OFFSET))
+        .isEqualTo(position);
+    job.assertConverges();
+    assertThat(simulation.getTopology().listTasks()).allMatch(task -> job.getEpoch(task) == 1);
+  }
+
+  @Test
+  void secondShutdownDoesNotCountTheReportsOfTheFirst() {
+    runShutdown(coordinators.get(1));
+    job.runWithLoad(5 * SECOND);
+
+    assertThat(runShutdown(coordinators.get(2))).isEqualTo(StopOutcome.COMPLETE);
+
+    assertInputIsCheckpointed();
+  }
+
+  @Test
+  void workersThatExitTogetherSaveTheirTasks() {
+    assertThat(runExits(workers)).containsOnly(StopOutcome.COMPLETE);
+
+    assertInputIsCheckpointed();
+    workers.forEach(worker -> job.faults.crashNode(worker.getMachine(), false));
+    simulation.runFor(5 * SECOND);
+    assertThat(runShutdown(coordinators.get(0))).isEqualTo(StopOutcome.COMPLETE);
+  }
+
+  @Test
+  void workersRememberTheOutcomeAfterTheCoordinatorsHaveExited() {
+    runShutdown(coordinators.get(1));
+    simulation.runFor(500 * MILLISECOND);
+    crashCoordinators();
+
+    assertThat(runExits(workers)).containsOnly(StopOutcome.COMPLETE);
+  }
+
+  @Test
+  void workersReportAFailureAfterTheCoordinatorsHaveCrashed() {
+    crashCoordinators();
+
+    assertThat(runExits(workers)).containsOnly(StopOutcome.INCOMPLETE_CHECKPOINTS);
+  }
+
+  @Test
+  void coordinatorReportsAFailureAfterTheWorkersHaveCrashed() {
+    workers.forEach(worker -> job.faults.crashNode(worker.getMachine(), true));
+
+    assertThat(runShutdown(coordinators.get(0))).isEqualTo(StopOutcome.INCOMPLETE_CHECKPOINTS);
+  }
+
+  @Test
+  void coordinatorReportsTheRowsThatABlockedSinkHasNotWritten() {
+    job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    job.runWithLoad(SECOND);
+
+    assertThat(runShutdown(coordinators.get(0))).isEqualTo(StopOutcome.UNDELIVERED_ROWS);
+
+    assertInputIsCheckpointed();
+  }
+
+  @Test
+  void exitOfOneWorkerMovesItsTasksAndStopsNoJob() {
+    WorkerProcess worker = job.getLoop(job.owner).getWorker();
+    simulation.getCheckers().getScope().addDrainedMachine(worker.getMachine());
+
+    assertThat(runExits(List.of(worker))).isEmpty();
+
+    job.assertConverges();
+    assertThat(job.getMachine(job.owner)).isNotEqualTo(worker.getMachine());
+  }
+
+  private void crashCoordinators() {
+    simulation
+        .getCluster()
+        .listCoordinatorMachines()
+        .forEach(machine -> job.faults.crashNode(machine, false));
+    simulation.runFor(60 * SECOND);
+  }
+
+  private void assertInputIsCheckpointed() {
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.CHECKPOINTED_OFFSET))
+        .isEqualTo(job.getInputLog().getEndOffset());
+  }
+
+  private StopOutcome runShutdown(CoordinatorProcess process) {
+    AtomicReference<StopOutcome> outcome = new AtomicReference<>(StopOutcome.PENDING);
+    pollUntil(
+        () -> process.callCoordinator(coordinator -> outcome.set(coordinator.prepareShutdown())),
+        () -> outcome.get() != StopOutcome.PENDING);
+    return outcome.get();
+  }
+
+  /** Returns the outcomes of those workers whose exit ends the cluster. */
+  private List<StopOutcome> runExits(List<WorkerProcess> exitingWorkers) {
+    Map<String, ExitProgress> results = new TreeMap<>();
+    pollUntil(
+        () -> exitingWorkers.forEach(worker -> pollExit(worker, results)),
+        () -> results.size() == exitingWorkers.size());
+    return results.values().stream().map(ExitProgress::outcome).filter(Objects::nonNull).toList();
+  }
+
+  private static void pollExit(WorkerProcess worker, Map<String, ExitProgress> results) {
+    worker.callAgent(
+        agent -> {
+          ExitProgress progress = agent.prepareExit();
+          if (progress.isFinished()) {
+            results.putIfAbsent(worker.getMachine(), progress);
+          }
+        });
+  }
+
+  private void pollUntil(Runnable poll, BooleanSupplier isFinished) {
+    long deadlineNanos = job.getNanos() + 20 * SECOND;
+    while (!isFinished.getAsBoolean()) {
+      assertThat(job.getNanos()).as("time until the exit").isLessThan(deadlineNanos);
+      poll.run();
+      simulation.runFor(100 * MILLISECOND);
+    }
+  }
+}
