@@ -2,6 +2,7 @@ package dev.braid.systemtests.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -13,7 +14,7 @@ class LongKeysIT {
       new TestCluster(
           "--workers 1 --coordinators 1 --partitions 8 --worker-memory 256m --worker-threads 2");
 
-  private static final int KEY_COUNT = 10_000;
+  private static final int KEY_COUNT = 20_000;
   private static final int PARTITION_COUNT = 8;
   private static final int NUMBER_LENGTH = 5;
   private static final String KEY_SUFFIX = "x".repeat(16_370);
@@ -29,7 +30,11 @@ class LongKeysIT {
         .contains("40 tasks");
 
     for (String topic : List.of("seller-counters", "item-counters")) {
-      Polling.waitUntilAsserted(() -> assertThat(countRowsByKey(topics, topic)).containsOnly(1));
+      Polling.waitUntilAsserted(
+          () ->
+              assertThat(countKeys(topics, topic))
+                  .as("keys with a row in %s", topic)
+                  .isEqualTo(KEY_COUNT));
     }
     assertThat(CLUSTER.openWorkerClients()).hasSize(1);
   }
@@ -39,15 +44,23 @@ class LongKeysIT {
         .formatted(index, KEY_SUFFIX);
   }
 
-  private static int[] countRowsByKey(Topics topics, String topic) {
-    int[] rowCounts = new int[KEY_COUNT];
+  /** A repeated or wrong row ends the wait at once, since no later row can undo it. */
+  private static int countKeys(Topics topics, String topic) {
+    BitSet keyNumbers = new BitSet();
     topics.visitRecords(
         topic,
         record -> {
-          assertThat(record.key()).endsWith(KEY_SUFFIX);
-          assertThat(record.value()).contains("\"clicks\":1,");
-          rowCounts[Integer.parseInt(record.key().substring(0, NUMBER_LENGTH))]++;
+          int keyNumber = Integer.parseInt(record.key().substring(0, NUMBER_LENGTH));
+          if (keyNumbers.get(keyNumber)) {
+            throw new IllegalStateException("key %d is repeated in %s".formatted(keyNumber, topic));
+          }
+          if (keyNumber >= KEY_COUNT
+              || !record.key().endsWith(KEY_SUFFIX)
+              || !record.value().contains("\"clicks\":1,")) {
+            throw new IllegalStateException("key %d is wrong in %s".formatted(keyNumber, topic));
+          }
+          keyNumbers.set(keyNumber);
         });
-    return rowCounts;
+    return keyNumbers.cardinality();
   }
 }

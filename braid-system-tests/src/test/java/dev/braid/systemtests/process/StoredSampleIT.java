@@ -69,6 +69,9 @@ class StoredSampleIT {
       braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
 
       BraidClient client = LocalCluster.openCluster(clusterDirectory).openClient();
+      if (formatVersion >= 3) {
+        takeOverResultTopics(braid, client);
+      }
       assertExactResults(client, topics);
       assertThat(client.getPath(NAME, "sellers", "hot").partials()).isNotEmpty();
 
@@ -95,6 +98,16 @@ class StoredSampleIT {
     } finally {
       braid.runCommand("cluster", "down", "--dir", "cluster");
       broker.stop();
+    }
+  }
+
+  /** From format version 3 on, a job knows that the sample was recorded in another directory. */
+  private static void takeOverResultTopics(BraidScript braid, BraidClient client) {
+    for (String job : List.of(NAME, "extended")) {
+      Polling.waitUntilAsserted(
+          () -> assertThat(client.getJob(job).get("failures").toString()).contains("--take-over"));
+      Polling.waitUntilAsserted(
+          () -> braid.runCommand("repair", job, "--take-over").expectSuccess());
     }
   }
 
