@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
  *
  * <p>It is computed in rounds, each of which needs a new report from every source, so a source that
  * is down stops it. It is the lower result of the last two rounds, so a partition whose idleness
- * has just ended has the time to say so.
+ * has just ended has the time to say so. An idle partition's report therefore counts only if it was
+ * measured after all reports of the previous round, however late it arrives.
  *
  * <p>A partition is idle once it has had no record in a number of rounds in which other partitions
  * had some. A round without any record does not count, so silence of the whole input makes no
@@ -35,6 +36,10 @@ final class InputProgress {
   private long[] lastOffsets = new long[0];
   private long[] eventMillis = new long[0];
   private long roundEndNanos;
+
+  /** The latest wall time at which a report of the last round was measured. */
+  private long lastRoundWallMillis;
+
   private long lastRoundMillis = Horizon.NO_TIME;
   private long progressMillis = Horizon.NO_TIME;
 
@@ -63,6 +68,13 @@ final class InputProgress {
     }
     reportedPartitions.set(partition);
     if (nowNanos >= roundEndNanos && reportedPartitions.nextClearBit(0) == eventMillis.length) {
+      long latestWallMillis = Arrays.stream(completeThroughMillis).reduce(0, Math::max);
+      // The last round's time is the later one only if a wall clock has been set back.
+      lastRoundWallMillis = Math.min(lastRoundWallMillis, latestWallMillis);
+      if (discardOutdatedIdleReports(completeThroughMillis)) {
+        return;
+      }
+      lastRoundWallMillis = latestWallMillis;
       countActiveRound();
       long roundMillis =
           Arrays.stream(completeThroughMillis).reduce(computeEventMillis(), Math::min);
@@ -71,6 +83,24 @@ final class InputProgress {
       roundEndNanos = nowNanos + roundNanos;
       reportedPartitions.clear();
     }
+  }
+
+  /** Returns whether the round needs another report of an idle partition. */
+  private boolean discardOutdatedIdleReports(long[] completeThroughMillis) {
+    boolean hasDiscarded = false;
+    for (int partition = 0; partition < eventMillis.length; partition++) {
+      if (isIdle(partition)
+          && !activePartitions.get(partition)
+          && completeThroughMillis[partition] < lastRoundWallMillis) {
+        reportedPartitions.clear(partition);
+        hasDiscarded = true;
+      }
+    }
+    return hasDiscarded;
+  }
+
+  private boolean isIdle(int partition) {
+    return activeRoundCount - lastActiveRounds[partition] >= idleRoundCount;
   }
 
   private void addPartitions(int partitionCount) {
@@ -94,7 +124,7 @@ final class InputProgress {
   /** Returns the time of the slowest partition that is not idle. The last active one never is. */
   private long computeEventMillis() {
     return IntStream.range(0, eventMillis.length)
-        .filter(partition -> activeRoundCount - lastActiveRounds[partition] < idleRoundCount)
+        .filter(partition -> !isIdle(partition))
         .mapToLong(partition -> eventMillis[partition])
         .min()
         .orElseThrow();

@@ -13,6 +13,7 @@ import dev.braid.state.Horizon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,9 +23,6 @@ import java.util.Optional;
  * last records have had, so no single timestamp moves it. It has no influence on routing.
  */
 final class PartitionClock {
-  /** At most this many offsets before the position are searched for records with a valid time. */
-  static final int SEARCHED_OFFSET_COUNT = 32;
-
   private static final int SAMPLE_SIZE = 5;
 
   private final Map<InputRules, EventTimeDecoder> decoders = new EnumMap<>(InputRules.class);
@@ -48,13 +46,24 @@ final class PartitionClock {
     metadata.writeSizedWords(sample.toLongArray());
   }
 
-  /** Takes the last times among the offsets {@code [fromOffset, toOffset)} of {@code records}. */
-  void observeRecords(RecordBatch records, PartitionRules rules, long fromOffset, long toOffset) {
+  /** Takes the last times among the offsets {@code [fromOffset, toOffset)} of {@code batches}. */
+  void observeRecords(
+      List<RecordBatch> batches, PartitionRules rules, long fromOffset, long toOffset) {
     int previousSize = sample.size();
+    for (int index = batches.size() - 1; index >= 0; index--) {
+      insertTimes(batches.get(index), rules, fromOffset, toOffset, previousSize);
+    }
+    sample.removeElements(0, Math.max(0, sample.size() - SAMPLE_SIZE));
+  }
+
+  /** Inserts valid times at {@code previousSize}, newest first, until they fill a whole sample. */
+  private void insertTimes(
+      RecordBatch records, PartitionRules rules, long fromOffset, long toOffset, int previousSize) {
     int firstIndex = records.findIndex(fromOffset);
     for (int index = records.findIndex(toOffset) - 1;
         index >= firstIndex && sample.size() - previousSize < SAMPLE_SIZE;
         index--) {
+      lastOffset = Math.max(lastOffset, records.offsets()[index]);
       EventTimeDecoder decoder =
           Objects.requireNonNull(decoders.get(rules.getRules(records.offsets()[index])));
       long millis =
@@ -63,13 +72,9 @@ final class PartitionClock {
               records.valueStarts()[index],
               records.valueLengths()[index]);
       if (millis != Horizon.NO_TIME) {
-        if (sample.size() == previousSize) {
-          lastOffset = records.offsets()[index];
-        }
         sample.add(previousSize, millis);
       }
     }
-    sample.removeElements(0, Math.max(0, sample.size() - SAMPLE_SIZE));
   }
 
   /**

@@ -43,11 +43,9 @@ final class PartitionClocks {
     if (clocks.isEmpty()) {
       return;
     }
-    long firstOffset = Math.max(fromOffset, toOffset - PartitionClock.SEARCHED_OFFSET_COUNT);
     PartitionRules rules = PartitionRules.of(context.getTopology(), context.getId().index());
-    for (RecordBatch batch : records.listBatches(firstOffset, toOffset)) {
-      clocks.forEach(clock -> clock.observeRecords(batch, rules, firstOffset, toOffset));
-    }
+    List<RecordBatch> batches = records.listBatches(fromOffset, toOffset);
+    clocks.forEach(clock -> clock.observeRecords(batches, rules, fromOffset, toOffset));
   }
 
   /** Returns the {@link PartitionMonitor.TimeMark#eventMillis} of a new mark. */
