@@ -15,14 +15,16 @@ import dev.braid.server.http.Response;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A request for consecutive windows of one key, and the writer of its reply.
  *
- * @param encodedKeys the key of each window, newest first
+ * @param keySegments the key without its window
  */
-record LastWindows(WindowPlan plan, long latestStartMillis, List<byte[]> encodedKeys) {
+record LastWindows(
+    WindowPlan plan, long latestStartMillis, int windowCount, List<String> keySegments) {
   private static final int DEFAULT_WINDOW_COUNT = 10;
   private static final int MAX_TOTAL_KEY_BYTES = 4 << 20;
 
@@ -31,7 +33,7 @@ record LastWindows(WindowPlan plan, long latestStartMillis, List<byte[]> encoded
     if (plan == null) {
       throw HttpException.ofBadRequest("view " + view.name() + " has no windows");
     }
-    List<@Nullable String> columns = new ArrayList<>(listKeySegments(request, view));
+    List<String> keySegments = listKeySegments(request, view);
     String last = request.findParameter("last");
     long windowCount =
         last == null
@@ -42,23 +44,38 @@ record LastWindows(WindowPlan plan, long latestStartMillis, List<byte[]> encoded
         new LastWindows(
             plan,
             plan.findLatestStart(until == null ? nowMillis : parseTime(until)),
-            new ArrayList<>());
-    columns.add(null);
-    for (int index = 0; index < windowCount; index++) {
-      columns.set(columns.size() - 1, Long.toString(windows.getStartMillis(index)));
-      byte[] key = codec.encodeKey(columns);
-      if (key.length * windowCount > MAX_TOTAL_KEY_BYTES) {
-        throw HttpException.ofBadRequest(
-            "last is %d, but the limit for a key of %d bytes is %d"
-                .formatted(windowCount, key.length, MAX_TOTAL_KEY_BYTES / key.length));
-      }
-      windows.encodedKeys.add(key);
+            (int) windowCount,
+            keySegments);
+    // Encoding the oldest and the newest key validates those between them.
+    int keyBytes =
+        Math.max(
+            windows.measureKeyBytes(codec),
+            windows.encodeKey(windows.windowCount - 1, codec).length);
+    if (keyBytes * windowCount > MAX_TOTAL_KEY_BYTES) {
+      throw HttpException.ofBadRequest(
+          "last is %d, but the limit for a key of %d bytes is %d"
+              .formatted(windowCount, keyBytes, MAX_TOTAL_KEY_BYTES / keyBytes));
     }
     return windows;
   }
 
-  /** {@code results} are those of {@link #encodedKeys}. */
-  Response formatReply(List<ReadResult> results, ViewCodec codec) {
+  int measureKeyBytes(ViewCodec codec) {
+    return encodeKey(0, codec).length;
+  }
+
+  /** Returns the key of each window, newest first. It can take milliseconds. */
+  List<byte[]> encodeKeys(ViewCodec codec) {
+    return IntStream.range(0, windowCount).mapToObj(index -> encodeKey(index, codec)).toList();
+  }
+
+  private byte[] encodeKey(int index, ViewCodec codec) {
+    List<@Nullable String> columns = new ArrayList<>(keySegments);
+    columns.add(Long.toString(getStartMillis(index)));
+    return codec.encodeKey(columns);
+  }
+
+  /** {@code results} are those of {@code encodedKeys}. */
+  Response formatReply(List<byte[]> encodedKeys, List<ReadResult> results, ViewCodec codec) {
     ByteWriter json = new ByteWriter();
     ViewCodec.writeRaw("{\"windows\":[", json);
     for (int index = 0; index < results.size(); index++) {

@@ -201,15 +201,16 @@ final class RowRoutes {
     LastWindows windows =
         LastWindows.parseRequest(
             request.http(), view, request.codec(), SystemClock.INSTANCE.getWallMillis());
-    ReadRequest read =
-        request.createRead(windows.encodedKeys(), 0, getTimeoutMillis(request.http()));
+    long timeoutMillis = getTimeoutMillis(request.http());
     return limiter.runRead(
-        read.keys().size(),
-        read.keys().size() * read.keys().get(0).length,
-        () ->
-            tasks
-                .readRows(request.http().loopIndex(), read)
-                .thenApply(results -> windows.formatReply(results, request.codec())));
+        windows.windowCount(),
+        windows.windowCount() * windows.measureKeyBytes(request.codec()),
+        () -> {
+          List<byte[]> keys = windows.encodeKeys(request.codec());
+          return tasks
+              .readRows(request.http().loopIndex(), request.createRead(keys, 0, timeoutMillis))
+              .thenApply(results -> windows.formatReply(keys, results, request.codec()));
+        });
   }
 
   private CompletableFuture<Response> exportRows(ViewRequest request) {

@@ -7,9 +7,9 @@ import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.security.NodeTls;
 import dev.braid.server.security.SecuritySettings;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +21,9 @@ public final class HttpServer {
 
   static final int MAX_HEADER_BYTES = 16 << 10;
   static final int MAX_BODY_BYTES = 16 << 20;
+
+  /** Bounds the pipelined requests that a connection buffers while its decoder is paused. */
+  private static final int MAX_SOCKET_READ_BYTES = 16 << 10;
 
   private static final int IDLE_TIMEOUT_SECONDS = 300;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -78,6 +81,14 @@ public final class HttpServer {
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(MAX_BODY_BYTES);
+    PausableRequestDecoder decoder = new PausableRequestDecoder(limits);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(
+                AdaptiveRecvByteBufAllocator.DEFAULT_MINIMUM,
+                AdaptiveRecvByteBufAllocator.DEFAULT_INITIAL,
+                MAX_SOCKET_READ_BYTES));
     if (tls != null) {
       channel.pipeline().addLast(new PlaintextRefusal(), tls.createHttpHandler());
     }
@@ -85,10 +96,10 @@ public final class HttpServer {
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(IDLE_TIMEOUT_SECONDS, 0, 0),
-            new HttpRequestDecoder(limits),
+            new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+            decoder,
             new RequestReader(
-                new ResponseQueue(channel, largeReplyBudget),
+                new ResponseQueue(channel, decoder, largeReplyBudget),
                 bodyBudget,
                 head -> router.routeRequest(head, loopIndex, connectionGuard)));
     loops.get(loopIndex).getIoLoop().register(channel);

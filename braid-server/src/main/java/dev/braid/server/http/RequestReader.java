@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Assembles one connection's requests within the size limits. Netty's aggregator is not used,
- * because its refusals overtake the replies to earlier, pipelined requests.
+ * because it has no budget across connections, and buffers the bodies of refused clients.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
@@ -85,11 +85,6 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    responses.updateAutoRead();
-  }
-
-  @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
       context.close();
@@ -122,7 +117,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
       refuseRequest(request, refusal.getResponse(), expectsContinue);
       return;
     }
-    if (expectsContinue && responses.isEmpty()) {
+    if (expectsContinue) {
       context.writeAndFlush(ResponseEncoder.encodeContinue(context.alloc()));
     }
   }

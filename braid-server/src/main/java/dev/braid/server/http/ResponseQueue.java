@@ -2,23 +2,17 @@ package dev.braid.server.http;
 
 import dev.braid.server.http.ResponseEncoder.Framing;
 import dev.braid.server.runtime.ByteBudget;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.HttpRequest;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Writes one connection's replies in the order of their requests. The connection is not read while
- * many replies are outstanding, or while the client does not read them.
+ * Writes one connection's replies. The next request is decoded only once the socket has accepted
+ * the previous reply. So a connection has at most one request in progress and one reply in memory,
+ * and no reply shows an older state than the one before it.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ResponseQueue {
-  private static final int MAX_PIPELINE_DEPTH = 256;
-
   /** From this size on, a reply counts against the node's budget until its socket has taken it. */
   private static final int LARGE_REPLY_BYTES = 1 << 10;
 
@@ -26,21 +20,16 @@ final class ResponseQueue {
       HttpException.ofUnavailable("too many large replies are waiting for their clients")
           .getResponse();
 
-  private record Exchange(CompletableFuture<Response> reply, Framing framing) {}
-
   private final Channel channel;
+  private final PausableRequestDecoder decoder;
   private final ByteBudget largeReplyBudget;
-  private final Queue<Exchange> exchanges = new ArrayDeque<>();
-  private boolean isFlushScheduled;
+  private boolean hasPendingReply;
   private boolean isClosing;
 
-  ResponseQueue(Channel channel, ByteBudget largeReplyBudget) {
+  ResponseQueue(Channel channel, PausableRequestDecoder decoder, ByteBudget largeReplyBudget) {
     this.channel = channel;
+    this.decoder = decoder;
     this.largeReplyBudget = largeReplyBudget;
-  }
-
-  boolean isEmpty() {
-    return exchanges.isEmpty();
   }
 
   /** Returns whether the last reply is queued, so that further requests must be ignored. */
@@ -50,46 +39,19 @@ final class ResponseQueue {
 
   /** Queues {@code reply}, which completes normally on any thread. */
   void addReply(HttpRequest head, CompletableFuture<Response> reply, boolean isLast) {
-    // Reserved on completion, because a reply may then wait long behind an earlier one.
-    CompletableFuture<Response> reserved = reply.thenApply(this::reserveReply);
-    exchanges.add(new Exchange(reserved, Framing.of(head, isLast)));
+    hasPendingReply = true;
     isClosing |= isLast;
-    updateAutoRead();
-    reserved.thenRun(this::handleCompletion);
+    decoder.pauseDecoding();
+    Framing framing = Framing.of(head, isLast);
+    reply.thenAccept(response -> writeReply(reserveReply(response), framing));
   }
 
-  /** Closes the connection once the queued replies are written. */
+  /** Closes the connection once the pending reply is written. */
   void closeAfterReplies() {
     isClosing = true;
-    writeCompletedReplies();
-  }
-
-  void updateAutoRead() {
-    channel.config().setAutoRead(exchanges.size() < MAX_PIPELINE_DEPTH && channel.isWritable());
-  }
-
-  private void handleCompletion() {
-    if (channel.eventLoop().inEventLoop()) {
-      writeCompletedReplies();
-    } else {
-      channel.eventLoop().execute(this::writeCompletedReplies);
+    if (!hasPendingReply) {
+      channel.close();
     }
-  }
-
-  private void writeCompletedReplies() {
-    while (!exchanges.isEmpty() && exchanges.element().reply().isDone()) {
-      writeReply(exchanges.remove());
-    }
-    if (exchanges.isEmpty() && isClosing) {
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    } else if (exchanges.isEmpty()) {
-      channel.flush();
-    } else if (!isFlushScheduled) {
-      // The next replies probably complete in this iteration of the loop, and can share one write.
-      isFlushScheduled = true;
-      channel.eventLoop().execute(this::flushReplies);
-    }
-    updateAutoRead();
   }
 
   private Response reserveReply(Response reply) {
@@ -99,22 +61,27 @@ final class ResponseQueue {
         : OVERLOADED;
   }
 
-  private void writeReply(Exchange exchange) {
-    Response reply = exchange.reply().join();
-    int sizeBytes = reply.body().length;
-    boolean isReserved = sizeBytes >= LARGE_REPLY_BYTES;
-    // A write to a closed channel fails its promise, and so releases the reservation too.
-    ChannelPromise promise =
-        isReserved || !channel.isOpen() ? channel.newPromise() : channel.voidPromise();
-    if (isReserved) {
-      promise.addListener(sent -> largeReplyBudget.release(sizeBytes));
-      promise.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  private void writeReply(Response reply, Framing framing) {
+    if (!channel.eventLoop().inEventLoop()) {
+      channel.eventLoop().execute(() -> writeReply(reply, framing));
+      return;
     }
-    channel.write(ResponseEncoder.encodeReply(channel.alloc(), reply, exchange.framing()), promise);
+    int sizeBytes = reply.body().length;
+    // A write to a closed channel fails, and so releases the reservation too.
+    channel
+        .writeAndFlush(ResponseEncoder.encodeReply(channel.alloc(), reply, framing))
+        .addListener(write -> finishReply(sizeBytes, write.isSuccess()));
   }
 
-  private void flushReplies() {
-    isFlushScheduled = false;
-    channel.flush();
+  private void finishReply(int sizeBytes, boolean isWritten) {
+    hasPendingReply = false;
+    if (sizeBytes >= LARGE_REPLY_BYTES) {
+      largeReplyBudget.release(sizeBytes);
+    }
+    if (isWritten && !isClosing) {
+      decoder.resumeDecoding();
+    } else {
+      channel.close();
+    }
   }
 }

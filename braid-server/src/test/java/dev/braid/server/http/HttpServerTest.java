@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,6 +51,14 @@ class HttpServerTest {
         request ->
             CompletableFuture.completedFuture(
                 Response.ofText("x".repeat(request.getIntSegment("{size}")))));
+    AtomicInteger version = new AtomicInteger();
+    router.addRoute(
+        Route.ofQuery(HttpMethod.GET, "/version").withParameters("delay_ms"),
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> Response.ofText("[" + version.incrementAndGet() + "]"),
+                CompletableFuture.delayedExecutor(
+                    request.getLongParameter("delay_ms", 0, 1_000), TimeUnit.MILLISECONDS)));
     SocketAcceptor acceptor =
         SocketAcceptor.bind(loop, new InetSocketAddress(NetUtil.LOCALHOST4, 0));
     HttpServer.start(acceptor, "proxy.example:80", List.of(loop), router);
@@ -112,10 +121,25 @@ class HttpServerTest {
   }
 
   @Test
-  void largeReplyCountsWhileItWaitsBehindAnEarlierOne() throws IOException {
-    String requests =
-        formatGet("/echo/a?delay_ms=500") + formatGet("/large/70000000") + formatGet("/large/2000");
-    assertThat(listStatuses(exchangeText(requests))).containsExactly("200", "200", "503");
+  void pipelinedRequestIsHandledAfterTheReplyToThePreviousOne() throws IOException {
+    String requests = formatGet("/version?delay_ms=300") + formatGet("/version").repeat(2);
+    assertThat(findAll("\\[(\\d+)]", exchangeText(requests))).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void noRequestIsHandledWhileTheSocketHasNotAcceptedThePreviousReply() throws IOException {
+    try (Socket stalled = new Socket()) {
+      stalled.connect(socket.getRemoteSocketAddress());
+      String requests = formatGet("/large/30000000") + formatGet("/version").repeat(1_000);
+      stalled.getOutputStream().write(requests.getBytes(ISO_8859_1));
+      stalled.shutdownOutput();
+      assertThat(stalled.getInputStream().read()).isEqualTo('H');
+
+      assertThat(exchangeText(formatGet("/version?delay_ms=200"))).endsWith("[1]");
+      stalled.getInputStream().skipNBytes(30_000_000);
+      assertThat(new String(stalled.getInputStream().readAllBytes(), ISO_8859_1))
+          .endsWith("[1001]");
+    }
   }
 
   @Test
