@@ -137,7 +137,8 @@ This page lists every known fault and unexplained failure until it is fixed.
 - The black-box scenario `workers-added-and-drained` fails P3 on saturated cores, during its initial load ([load placement](load-placement.md)). It passed twice on an idle machine with 8 cores.
 - The prediction of a task's load is linear. Batching makes a task cheaper on a busy worker, so a target can end up above its predicted utilization.
 - No task moves between the event loops of one worker, and an overloaded worker with packed sources is relieved only by the other source workers.
-- A drain still waits for a held or failed source or partial task before it moves the tasks that depend on that one.
+- Objects that a paused worker stores after their job was deleted stay in the store, if the first coordinator has restarted in between.
+- `braid drain`, unlike SIGTERM, waits for a held or failed source or partial task before it moves the tasks that depend on that one.
 - Placement by speed is tested only with reported values, and not on machines with different cores.
 
 ## New workers and restores

@@ -2,7 +2,6 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
-import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
@@ -26,6 +25,7 @@ final class JobCleaner {
   private final Clock clock;
   private final Runnable onProgress;
   private final Deque<String> remainingNames = new ArrayDeque<>();
+  private final SweepSchedule sweeps;
   private int requestCount;
   private long nextListingNanos;
 
@@ -36,6 +36,11 @@ final class JobCleaner {
     this.store = store;
     this.clock = clock;
     this.onProgress = onProgress;
+    sweeps = new SweepSchedule(clock);
+  }
+
+  void handleStateChange(ClusterState previous, ClusterState current) {
+    sweeps.handleStateChange(previous, current);
   }
 
   /** Lists and deletes the objects of the next job, until a listing is empty. */
@@ -48,7 +53,9 @@ final class JobCleaner {
         .filter(JobState::isFullyStopped)
         .findFirst()
         .filter(job -> job.getId() != cleanedJobId)
-        .ifPresent(job -> listObjects(job.getTopology()));
+        .ifPresentOrElse(
+            job -> listObjects(job.getTopology().uniqueName(), () -> cleanedJobId = job.getId()),
+            () -> sweeps.pollDueJob().ifPresent(uniqueName -> listObjects(uniqueName, () -> {})));
   }
 
   /** Removes the job that has no objects left. */
@@ -58,16 +65,16 @@ final class JobCleaner {
     }
   }
 
-  private void listObjects(JobTopology topology) {
+  private void listObjects(String uniqueName, Runnable onEmpty) {
     requestCount++;
     store.list(
-        "jobs/" + topology.uniqueName() + "/",
-        Callback.of(objects -> handleListing(topology.id(), objects), this::handleFailure));
+        "jobs/" + uniqueName + "/",
+        Callback.of(objects -> handleListing(objects, onEmpty), this::handleFailure));
   }
 
-  private void handleListing(int jobId, List<ObjectSummary> objects) {
+  private void handleListing(List<ObjectSummary> objects, Runnable onEmpty) {
     if (objects.isEmpty()) {
-      cleanedJobId = jobId;
+      onEmpty.run();
     }
     objects.forEach(object -> remainingNames.add(object.name()));
     completeRequest();

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -48,6 +49,7 @@ final class MovePlanner {
   private final FailureDetector detector;
   private final ReportTable reports;
   private final LoadTable loads;
+  private final IntPredicate isExiting;
   private final MoveTracker moves;
   private final AddedSinkPlanner addedSinks;
   private final OverloadPlanner overloads;
@@ -94,12 +96,14 @@ final class MovePlanner {
       FailureDetector detector,
       ReportTable reports,
       PreloadTable preloads,
-      LoadTable loads) {
+      LoadTable loads,
+      IntPredicate isExiting) {
     this.clock = clock;
     this.settings = settings;
     this.detector = detector;
     this.reports = reports;
     this.loads = loads;
+    this.isExiting = isExiting;
     moves = new MoveTracker(clock, detector, preloads);
     addedSinks = new AddedSinkPlanner(reports);
     overloads = new OverloadPlanner(clock, loads);
@@ -145,7 +149,7 @@ final class MovePlanner {
     }
     ClusterState state = draft.getState();
     List<JobState> jobs = state.getJobs().stream().filter(JobState::isRunning).toList();
-    TaskDependencies dependencies = new TaskDependencies(state, detector, reports);
+    TaskDependencies dependencies = new TaskDependencies(state, detector, reports, isExiting);
     moves.advanceMoves(draft, dependencies, impairedSessionIds);
     if (draft.isEmpty()) {
       addedSinks.planHandovers(draft, jobs, dependencies);

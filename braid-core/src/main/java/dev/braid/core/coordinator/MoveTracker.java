@@ -83,7 +83,8 @@ final class MoveTracker {
       } else if (detector.isHealthy(successor.session())
           && (isUrgent
               ? dependencies.canLeaveImpairedWorker(task)
-              : preloads.isPreloaded(task) && dependencies.canHandOver(task))) {
+              : (preloads.isPreloaded(task) || dependencies.hasFailed(task))
+                  && dependencies.canHandOver(task))) {
         dependencies.recordHandover(task);
         draft.putTask(task.withSuccessor(successor.withPhase(Successor.Phase.HANDOVER)));
       }

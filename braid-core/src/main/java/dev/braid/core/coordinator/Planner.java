@@ -53,7 +53,9 @@ final class Planner {
     sessions = new SessionPlanner(clock, settings, detector, peers, health);
     loads = new LoadTable(clock, detector::measureMembershipNanos);
     tasks = new TaskPlanner(clock, settings, detector, health, reports, loads);
-    moves = new MovePlanner(clock, coordinatorSettings, detector, reports, preloads, loads);
+    moves =
+        new MovePlanner(
+            clock, coordinatorSettings, detector, reports, preloads, loads, shutdown::isExiting);
     cancellations = new CancelPlanner(reports);
     crashes = new CrashPlanner(clock, detector);
     earlySuccessors = new EarlySuccessorPlanner(clock, settings, detector);
@@ -66,6 +68,7 @@ final class Planner {
   void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
 
     crashes.handleChange(change);
+    cleaner.handleStateChange(previous, current);
     sessions.handleStateChange(previous, current, change);
     tasks.handleStateChange(previous, current);
     loads.handleStateChange(current, change);

@@ -79,6 +79,10 @@ final class ShutdownTracker {
     }
   }
 
+  boolean isExiting(int sessionId) {
+    return exitingSessionIds.contains(sessionId);
+  }
+
   void recordPeerNotice(ShutdownNotice notice) {
     if (notice.outcome().compareTo(outcome) > 0) {
       outcome = notice.outcome();

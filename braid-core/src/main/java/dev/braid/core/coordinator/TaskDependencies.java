@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,13 +43,16 @@ final class TaskDependencies {
   private final ClusterState state;
   private final FailureDetector detector;
   private final ReportTable reports;
+  private final IntPredicate isExiting;
   private final Map<SourceGroup, Availability> sourceGroups = new HashMap<>();
   private final Set<Long> handoverKeys = new HashSet<>();
 
-  TaskDependencies(ClusterState state, FailureDetector detector, ReportTable reports) {
+  TaskDependencies(
+      ClusterState state, FailureDetector detector, ReportTable reports, IntPredicate isExiting) {
     this.state = state;
     this.detector = detector;
     this.reports = reports;
+    this.isExiting = isExiting;
   }
 
   /** Returns whether the task publishes, and its next epoch would wait for no other task. */
@@ -57,10 +61,19 @@ final class TaskDependencies {
         && findWorstDependency(task) == Availability.AVAILABLE;
   }
 
-  /** A failed task has nothing to lose, so it can always move. */
+  /**
+   * A failed task has nothing to lose, so it can always move. A blocked task of an exiting worker
+   * moves too, since it would otherwise end with the process, without a checkpoint.
+   */
   boolean canHandOver(TaskPlacement task) {
+    return hasFailed(task)
+        || canRestart(task)
+        || (isExiting.test(task.session()) && isBlocked(task));
+  }
+
+  boolean hasFailed(TaskPlacement task) {
     TaskReport report = reports.findReport(task);
-    return (report != null && report.state() == TaskState.FAILED) || canRestart(task);
+    return report != null && report.state() == TaskState.FAILED;
   }
 
   /** Returns whether the task, or one that it depends on, is down for an unknown time. */

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * Keeps this worker ready for a task that runs elsewhere: its runs are in the disk cache, and its
  * Kafka connections are open. It is no epoch and creates no task, so it cannot subscribe, publish,
  * write or acknowledge (R6).
+ *
+ * <p>A preload that throws is skipped. If the fault is real, it recurs in the next epoch and fails
+ * only that task.
  */
 final class TaskPreloader {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskPreloader.class);
@@ -35,9 +38,9 @@ final class TaskPreloader {
 
   private final HostEnvironment environment;
   private final JobTopology topology;
-  private final @Nullable StatePreloader state;
-  private final @Nullable InputPartition input;
-  private final @Nullable ResultWriter writer;
+  private @Nullable StatePreloader state;
+  private @Nullable InputPartition input;
+  private @Nullable ResultWriter writer;
   private @Nullable SourceWarmUp warmUp;
   private PreloadAssignment assignment;
   private boolean isRefreshing;
@@ -51,6 +54,10 @@ final class TaskPreloader {
     this.environment = environment;
     this.topology = topology;
     this.assignment = assignment;
+    runGuarded(this::openResources);
+  }
+
+  private void openResources() {
     TaskId task = assignment.task();
     Connectors connectors = environment.connectors();
     boolean isSink = task.kind() == TaskKind.SINK;
@@ -68,11 +75,9 @@ final class TaskPreloader {
     writer = isSink ? connectors.openResultWriter(topology, task) : null;
   }
 
-  /**
-   * Returns whether the task's next checkpoints will have wider rows than this preloader expects.
-   */
+  /** Returns whether the job's definition, which has its sinks and Kafka addresses, has changed. */
   boolean isOutdated(JobTopology current) {
-    return LoadedTask.hasGainedSink(assignment.task(), topology, current);
+    return !topology.equals(current);
   }
 
   void handleAssignment(PreloadAssignment newAssignment) {
@@ -89,6 +94,11 @@ final class TaskPreloader {
       return deadlineNanos;
     }
     deadlineNanos = Clock.NEVER;
+    runGuarded(() -> advancePreload(nowNanos));
+    return deadlineNanos;
+  }
+
+  private void advancePreload(long nowNanos) {
     if (warmUp != null && !warmUp.isFinished()) {
       if (warmUp.processRecords()) {
         requestStep();
@@ -100,7 +110,6 @@ final class TaskPreloader {
       long stateDeadline = state == null ? Clock.NEVER : state.step(nowNanos);
       deadlineNanos = Math.min(deadlineNanos, isRefreshing ? stateDeadline : nextRefreshNanos);
     }
-    return deadlineNanos;
   }
 
   void close() {
@@ -117,13 +126,34 @@ final class TaskPreloader {
     if (writer != null) {
       writer.close();
     }
+    state = null;
+    warmUp = null;
+    input = null;
+    writer = null;
+  }
+
+  /** After a failure there is nothing left to refresh, so the task is reported as ready to move. */
+  private void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException failure) {
+      LOGGER.warn(
+          "Task {}/{} is not preloaded: {}",
+          topology.name(),
+          topology.getTaskName(assignment.task()),
+          failure.toString());
+      close();
+      scheduleRefresh(0);
+    }
   }
 
   private void startRefresh() {
     isRefreshing = true;
     if (input != null && warmUp == null) {
-      input.requestOffsets(
-          Callback.of(offsets -> startWarmUp(input, offsets), this::handleFailure));
+      InputPartition partition = input;
+      partition.requestOffsets(
+          Callback.of(
+              offsets -> runGuarded(() -> startWarmUp(partition, offsets)), this::handleFailure));
     } else if (state != null) {
       state.startRefresh(Callback.of(byteCount -> handleRefresh(), this::handleFailure));
     } else {

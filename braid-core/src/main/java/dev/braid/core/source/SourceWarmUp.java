@@ -41,7 +41,10 @@ public final class SourceWarmUp {
       Runnable onAvailable) {
     this.clock = clock;
     endOffset = offsets.stableOffset();
-    long startOffset = Math.max(offsets.startOffset(), endOffset - offsetCount);
+    // The job's functions need not cope with the records before its start.
+    long firstOffset =
+        Math.max(offsets.startOffset(), topology.input().startOffsets().get(partition));
+    long startOffset = Math.max(firstOffset, endOffset - offsetCount);
     PartitionObserver observer = new PartitionObserver(topology, partition, startOffset);
     builder = new BatchBuilder(topology, partition, observer, startOffset);
     reader = input.openReader(startOffset, onAvailable);

@@ -76,6 +76,20 @@ class JobOperationsTest {
   }
 
   @Test
+  void objectsThatArriveAfterTheDeletionAreDeletedToo() {
+    String lateName = "jobs/" + topology.uniqueName() + "/late.run";
+    cluster.cancelJob(true);
+    String keptName = "jobs/" + cluster.submitJob(submission).uniqueName() + "/new.run";
+    cluster.store.putObject(keptName, new byte[1]);
+
+    cluster.runFor(2000);
+    cluster.store.putObject(lateName, new byte[1]);
+    cluster.runFor(10_000);
+
+    assertThat(cluster.store.objects).containsKey(keptName).doesNotContainKey(lateName);
+  }
+
+  @Test
   void resumingADeletedJobIsRefusedAndCreatesNoJob() {
     cluster.cancelJob(true);
 
