@@ -3,12 +3,14 @@ package dev.braid.core.coordinator;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.repair.RepairPlan;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a repaired topology together with the next epoch of each failed task. */
@@ -54,6 +56,9 @@ final class RepairOperation implements Operation<JobTopology> {
             .equals(expectedJson)) {
       throw createConflict("has changed during the repair; try again");
     }
+    if (!listResultTopicIds(plan.job()).equals(listResultTopicIds(plan.repairedJob()))) {
+      SubmitOperation.checkResultTopics(state, plan.repairedJob());
+    }
     hasEdited = true;
     draft.putJob(repaired);
     for (TaskReport failure : plan.failures()) {
@@ -67,6 +72,10 @@ final class RepairOperation implements Operation<JobTopology> {
               .startNextEpoch(placement.session(), placement.loop()));
     }
     return null;
+  }
+
+  private static List<String> listResultTopicIds(JobTopology job) {
+    return job.results().stream().map(ResultTopic::topicId).toList();
   }
 
   private OperationException createConflict(String problem) {
