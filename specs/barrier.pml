@@ -18,6 +18,7 @@
  * CHECK OWNER_FAILURES=2 DIRECT_PREDECESSOR_ONLY NO_OWNER_BARRIER NO_SNAPSHOT_WAIT
  * CHECK PARTIAL_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=4 NO_ROW_LEASE
  * CHECK SOURCE_FAILURES=2,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS ANY_EMIT_LIMIT LIMIT_BINDS_LATE LIMIT_BELOW_HEAD
+ * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS,DELETIONS LIMIT_RISES_AFTER_ONE_CHECKPOINT
  * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS,REPLAYS HEAD_IGNORES_REPLAY REPLAY_OUTLIVES_START REPLAY_PASSES_SOURCE_HEAD
  * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=2,REPLAYS REPLAY_BEFORE_FENCE REPLAY_BESIDE_LIVE_SOURCE
  * CHECK SOURCE_FAILURES=2,OWNER_FAILURES=1,EVENT_COUNT=1,REPLAYS REPLAY_OUTLIVES_EPOCH
@@ -70,6 +71,7 @@ byte replayedOffset[EPOCH_COUNT];
 /* The source's newest manifest. */
 byte storedLimit = NONE;
 byte storedLimitEpoch;
+byte previousLimit = NONE; /* That of the checkpoint before, if it is of the same epoch. */
 
 /* The highest row that a partial task has sent, which an owner's checkpoint may hold. */
 byte sentRow;
@@ -96,8 +98,8 @@ byte publishedRow;
 #endif
 
 proctype Source(byte epoch) {
-  byte confirmedLimit = NONE, issuedLimit = NONE;
-  bool isPutPending;
+  byte retainedLimit = NONE, confirmedLimit = NONE, issuedLimit = NONE;
+  bool isPutPending, isUnconfirmed;
 
 end:
   d_step {
@@ -126,6 +128,9 @@ endLoop:
 #ifndef LIMIT_BINDS_LATE
        sentOffset[epoch] < issuedLimit &&
 #endif
+#ifndef LIMIT_RISES_AFTER_ONE_CHECKPOINT
+       sentOffset[epoch] < retainedLimit &&
+#endif
        sentOffset[epoch] < min(endOffset, confirmedLimit);
        sentOffset[epoch]++;
 #ifndef REPLAY_BESIDE_LIVE_SOURCE
@@ -133,26 +138,42 @@ endLoop:
 #endif
      }
 #ifdef EMIT_LIMITS
-  :: d_step { /* Issues the PUT that sets a limit, or the one that lifts it. */
-       hasLease(SOURCE, epoch) && !isPutPending && issuedLimit == confirmedLimit;
+  :: d_step { /* Issues the PUT that sets a limit, or one of the two that lift it. */
+       hasLease(SOURCE, epoch) && !isUnconfirmed;
 #ifdef LIMIT_BELOW_HEAD
-       issuedLimit = (issuedLimit == NONE -> sentOffset[epoch] : NONE);
+       issuedLimit = (min(retainedLimit, issuedLimit) == NONE -> sentOffset[epoch] : NONE);
 #else
-       issuedLimit = (issuedLimit == NONE -> getHead(epoch) : NONE);
+       issuedLimit = (min(retainedLimit, issuedLimit) == NONE -> getHead(epoch) : NONE);
 #endif
+       isUnconfirmed = true;
        isPutPending = true
      }
   :: d_step { /* The PUT lands, perhaps long after the lease has ended. */
        isPutPending;
        isPutPending = false;
+#ifdef DELETIONS
+       if
+       :: storedLimitEpoch == epoch -> previousLimit = storedLimit
+       :: storedLimitEpoch < epoch -> previousLimit = NONE
+       :: else
+       fi;
+#endif
        if
        :: storedLimitEpoch <= epoch -> storedLimit = issuedLimit; storedLimitEpoch = epoch
        :: else
        fi
      }
   :: d_step {
-       hasLease(SOURCE, epoch) && !isPutPending && issuedLimit != confirmedLimit;
+       hasLease(SOURCE, epoch) && !isPutPending && isUnconfirmed;
+       isUnconfirmed = false;
+       retainedLimit = confirmedLimit;
        confirmedLimit = issuedLimit
+     }
+#endif
+#ifdef DELETIONS
+  :: d_step { /* The newest checkpoint of an ended epoch is deleted. */
+       !hasLease(SOURCE, epoch) && !isPutPending && storedLimitEpoch == epoch;
+       storedLimit = previousLimit
      }
 #endif
   od

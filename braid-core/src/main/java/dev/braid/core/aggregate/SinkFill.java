@@ -6,7 +6,6 @@ import dev.braid.core.read.PageServer;
 import dev.braid.state.Horizon;
 import dev.braid.state.LazyTable;
 import dev.braid.state.PageRead;
-import dev.braid.state.RestoredCheckpoint;
 import dev.braid.state.RowPage;
 import dev.braid.state.TaskStore;
 import dev.braid.state.table.KeyHash;
@@ -19,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Until the fill has reached a key, the key's changes are not queued.
  *
  * <p>A successor repeats the rows since the checkpoint, and the sink has to find them in its topic
- * (R10). So the fill stays below a limit that a confirmed checkpoint holds, and a successor treats
- * only the rows up to that limit as possibly written. See journal/added-views-and-sinks.md.
+ * (R10). So the fill stays below a limit that two confirmed checkpoints hold, and a successor
+ * treats only the rows up to that limit as possibly written. See journal/added-views-and-sinks.md.
  */
 final class SinkFill {
   /** The limit is about this many rounds ahead of the position. */
@@ -41,6 +40,10 @@ final class SinkFill {
   private long requestedLimit;
   private long capturedLimit;
   private long confirmedLimit;
+
+  /** The limit of the checkpoint before, which a successor trusts if the newest was deleted. */
+  private long retainedLimit;
+
   private boolean isWaitingForLimit;
   private @Nullable PageRead read;
   private long roundNanos;
@@ -62,13 +65,13 @@ final class SinkFill {
         expiry == null
             ? Horizon.NO_TIME
             : metadata.map(ByteReader::readLong).orElse(expiry.getHorizonMillis());
-    // A corrupt newer checkpoint, or one that a rebuild has dropped, may have held any limit.
-    boolean isNewest =
-        store.getRestoredCheckpoint().map(RestoredCheckpoint::isNewest).orElse(false);
-    restoredLimit = isNewest ? storedLimit : RowPage.END;
+    // A later checkpoint that is corrupt, or that a rebuild or a backup has replaced, may have held
+    // any limit.
+    restoredLimit = store.isRestoredFromPredecessor() ? storedLimit : RowPage.END;
     requestedLimit = restoredLimit;
     capturedLimit = position;
     confirmedLimit = position;
+    retainedLimit = position;
   }
 
   boolean isFinished() {
@@ -90,7 +93,7 @@ final class SinkFill {
   }
 
   boolean needsCheckpoint() {
-    return requestedLimit > capturedLimit;
+    return requestedLimit > retainedLimit;
   }
 
   void captureMetadata(ByteWriter metadata) {
@@ -103,6 +106,7 @@ final class SinkFill {
   }
 
   void handleConfirmation() {
+    retainedLimit = confirmedLimit;
     confirmedLimit = capturedLimit;
     isWaitingForLimit = false;
   }
@@ -133,7 +137,7 @@ final class SinkFill {
       return false;
     }
     raiseLimit(page, maxRoundRows);
-    isWaitingForLimit = page.endHash() > confirmedLimit;
+    isWaitingForLimit = page.endHash() > retainedLimit;
     if (isWaitingForLimit) {
       return false;
     }

@@ -12,6 +12,7 @@ final class EmitLimit {
   static final long NONE = Long.MAX_VALUE;
 
   private final TaskSettings settings;
+  private long retainedLimit = NONE;
   private long confirmedLimit = NONE;
   private long capturedLimit = NONE;
   private boolean hasWaitedAtLimit;
@@ -32,17 +33,22 @@ final class EmitLimit {
    * preceding epoch counts.
    */
   static long selectTrustedLimit(long limit, RestoredCheckpoint checkpoint, int epoch) {
-    return checkpoint.isNewest() && checkpoint.id().epoch() == epoch - 1 ? limit : NONE;
+    return checkpoint.isLastBefore(epoch) ? limit : NONE;
   }
 
   /**
-   * A lower limit binds once its PUT is issued, and a higher one once its checkpoint is confirmed.
+   * A lower limit binds once its PUT is issued, and a higher one once two confirmed checkpoints
+   * hold it. A successor cannot tell that the newest checkpoint was deleted, so the one before it
+   * must be valid too.
    */
   long getLimit() {
-    return Math.min(confirmedLimit, capturedLimit);
+    return Math.min(retainedLimit, Math.min(confirmedLimit, capturedLimit));
   }
 
   boolean needsCheckpoint(long position, long head, long stableOffset) {
+    if (isRaisePending()) {
+      return true;
+    }
     return capturedLimit == NONE
         ? isLagging(head, stableOffset)
         : capturedLimit - position < strideOffsets / 2;
@@ -52,6 +58,9 @@ final class EmitLimit {
    * Chooses the limit of a new checkpoint: about two checkpoint intervals of input beyond the head.
    */
   long captureLimit(long position, long head, long stableOffset, long nowNanos) {
+    if (isRaisePending()) {
+      return confirmedLimit;
+    }
     double offsetsPerNano =
         (double) (position - capturedPosition) / Math.max(1, nowNanos - capturedNanos);
     long measuredStride = (long) (2 * offsetsPerNano * settings.minCheckpointIntervalNanos());
@@ -69,7 +78,15 @@ final class EmitLimit {
    */
   void confirmLimit(long position) {
     hasWaitedAtLimit = position >= getLimit();
+    retainedLimit = confirmedLimit;
     confirmedLimit = capturedLimit;
+  }
+
+  /**
+   * Returns whether a higher limit is in only one checkpoint, so that the next has to repeat it.
+   */
+  private boolean isRaisePending() {
+    return retainedLimit < confirmedLimit;
   }
 
   private boolean isLagging(long head, long stableOffset) {

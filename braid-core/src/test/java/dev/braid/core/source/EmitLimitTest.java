@@ -21,7 +21,7 @@ class EmitLimitTest {
   }
 
   @Test
-  void lowerLimitBindsAtOnceAndHigherOneAfterConfirmation() {
+  void lowerLimitBindsAtOnceAndHigherOneAfterTwoConfirmations() {
     long first = limit.captureLimit(0, 500, BACKLOG_END, SECOND);
     assertThat(limit.getLimit()).isEqualTo(first).isGreaterThan(500);
     limit.confirmLimit(0);
@@ -29,6 +29,10 @@ class EmitLimitTest {
     assertThat(limit.needsCheckpoint(first - 1, first - 1, BACKLOG_END)).isTrue();
     long second = limit.captureLimit(first - 1, first - 1, BACKLOG_END, 2 * SECOND);
     assertThat(limit.getLimit()).isEqualTo(first);
+    limit.confirmLimit(0);
+    assertThat(limit.getLimit()).isEqualTo(first);
+    assertThat(limit.needsCheckpoint(first - 1, first - 1, BACKLOG_END)).isTrue();
+    assertThat(limit.captureLimit(first, first, BACKLOG_END, 3 * SECOND)).isEqualTo(second);
     limit.confirmLimit(0);
 
     assertThat(limit.getLimit()).isEqualTo(second).isGreaterThan(first);
@@ -57,6 +61,10 @@ class EmitLimitTest {
           slowLimit.captureLimit(position, position, 1L << 40, minute * 60_000_000_000L);
       strideOffsets = captured - position;
       slowLimit.confirmLimit(position);
+      if (slowLimit.getLimit() < captured) {
+        slowLimit.captureLimit(position, position, 1L << 40, minute * 60_000_000_000L);
+        slowLimit.confirmLimit(position);
+      }
       position = captured;
     }
     assertThat(strideOffsets).isEqualTo(4 * TaskSettings.DEFAULT.backlogThresholdOffsets());
