@@ -45,7 +45,9 @@ public record Diagnosis(
     /** A rebuilt task cannot restore its horizon, or its count of expired events. */
     EXPIRY_LOST,
     /** A result partition has lost rows of expired windows. This one stops no task. */
-    EXPIRED_ROWS_LOST
+    EXPIRED_ROWS_LOST,
+    /** An owner's state predates the reset of a partial task, whose events no replay restores. */
+    SPLIT_EVENTS_LOST
   }
 
   public Diagnosis(Kind kind, int partition, long fromOffset, long toOffset, long sentOffset) {

@@ -25,6 +25,9 @@ final class RepairAdvice {
           case STATE_LOST -> "To rebuild the task from Kafka, run " + repair;
           case EXPIRY_LOST, EXPIRED_ROWS_LOST ->
               "To see what would be lost, run %s. To continue, run %s".formatted(repair, accept);
+          case SPLIT_EVENTS_LOST ->
+              "Restore a backup from after that rebuild, or run %s to see what would be lost"
+                  .formatted(repair);
           case DELETED, TRUNCATED, DIVERGED -> "To continue without those records, run " + accept;
           case UNREADABLE ->
               "To try again, run `braid restart %s %s`. To continue without those records, run %s"

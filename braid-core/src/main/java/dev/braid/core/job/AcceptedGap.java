@@ -60,6 +60,11 @@ public record AcceptedGap(
           case TOPIC_CHANGED -> "the records of the deleted topic";
           default -> "offsets " + from + " to " + (to - 1);
         };
+    if (cause == Diagnosis.Kind.SPLIT_EVENTS_LOST) {
+      return "the events of hot keys that a rebuilt partial task had counted before offset "
+          + to
+          + ", unless a restored backup has them";
+    }
     boolean losesCounts =
         cause == Diagnosis.Kind.STATE_LOST
             && tasks.stream().anyMatch(task -> task.kind() == TaskKind.AGGREGATE);

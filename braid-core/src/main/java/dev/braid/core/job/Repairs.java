@@ -43,6 +43,7 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
   /** Returns whether {@code receiver} may skip the offsets {@code [fromOffset, toOffset)}. */
   public boolean permitsSkip(TaskId receiver, int partition, long fromOffset, long toOffset) {
     return streamGaps(receiver, partition)
+        .filter(gap -> gap.cause() != Diagnosis.Kind.SPLIT_EVENTS_LOST)
         .anyMatch(gap -> gap.fromOffset() <= fromOffset && toOffset <= gap.toOffset());
   }
 
@@ -54,6 +55,25 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
     return countRebuilds(partial) == 0 ? 0 : streamResets(partial, 0).count();
   }
 
+  /**
+   * Returns the highest offset at which one of {@code partials} has continued after a reset, or 0.
+   * Its earlier events exist only in the slots of its owners.
+   */
+  public long findResetOffset(List<TaskId> partials, int partition) {
+    return partials.stream()
+        .flatMap(partial -> streamResets(partial, partition))
+        .mapToLong(AcceptedGap::toOffset)
+        .reduce(0, Math::max);
+  }
+
+  /** Returns whether {@code owner} may lack the split events before {@code resetOffset}. */
+  public boolean permitsSplitEventLoss(TaskId owner, int partition, long resetOffset) {
+    return streamGaps(owner, partition)
+        .anyMatch(
+            gap ->
+                gap.cause() == Diagnosis.Kind.SPLIT_EVENTS_LOST && gap.toOffset() >= resetOffset);
+  }
+
   /** Returns the cursors of {@code receiver} while it has no checkpoint. */
   public List<Long> listInitialCursors(TaskId receiver, List<Long> startOffsets) {
     if (receiver.kind() != TaskKind.PARTIAL || countRebuilds(receiver) == 0) {
@@ -62,9 +82,8 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
     return IntStream.range(0, startOffsets.size())
         .mapToObj(
             partition ->
-                streamResets(receiver, partition)
-                    .map(AcceptedGap::toOffset)
-                    .reduce(startOffsets.get(partition), Math::max))
+                Math.max(
+                    startOffsets.get(partition), findResetOffset(List.of(receiver), partition)))
         .toList();
   }
 

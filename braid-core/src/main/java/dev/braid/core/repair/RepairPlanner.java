@@ -13,6 +13,7 @@ import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.routing.KeyRouter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -27,6 +28,9 @@ import java.util.stream.IntStream;
 public final class RepairPlanner {
   /** Receivers with the same sources and the same kind of loss share their gaps. */
   private record ReceiverGroup(TaskKind taskKind, int view, Kind cause, int partition) {}
+
+  /** The offset at which a reset partial task has continued in the partition of {@code source}. */
+  private record Reset(TaskId source, long offset) {}
 
   private static final int ALL_PARTITIONS = -1;
 
@@ -104,7 +108,8 @@ public final class RepairPlanner {
       Diagnosis diagnosis = failure.diagnosis();
       if (diagnosis.kind() == Kind.STATE_LOST) {
         rebuildCounts.merge(task.pack(), 1, Integer::sum);
-      } else if (diagnosis.kind() == Kind.STATE_OUTDATED) {
+      } else if (diagnosis.kind() == Kind.STATE_OUTDATED
+          || diagnosis.kind() == Kind.SPLIT_EVENTS_LOST) {
         rebuildCounts.putIfAbsent(task.pack(), 0);
       }
       if (task.kind() == TaskKind.SOURCE) {
@@ -120,6 +125,7 @@ public final class RepairPlanner {
       }
     }
     receivers.forEach(this::repairReceivers);
+    acceptSplitEventLosses(failures);
     gaps.addAll(ExpiryLosses.listLosses(job, failures, gaps, wallMillis));
     List<ResultTopic> results = replaceResultTopics();
     return job.withRepairs(
@@ -190,6 +196,7 @@ public final class RepairPlanner {
           FUNCTION_FAILED,
           STATE_OUTDATED,
           EXPIRY_LOST,
+          SPLIT_EVENTS_LOST,
           EXPIRED_ROWS_LOST -> {}
     }
   }
@@ -276,6 +283,46 @@ public final class RepairPlanner {
                 null));
       }
     }
+  }
+
+  /**
+   * An owner that replays offsets from before the reset of a partial task does not get the events
+   * that are routed to that task. This includes the resets of this repair.
+   */
+  private void acceptSplitEventLosses(List<TaskReport> failures) {
+    Repairs repairs = new Repairs(List.copyOf(gaps), rebuildCounts);
+    KeyRouter router = new KeyRouter(job);
+    Map<Reset, List<TaskId>> ownersByReset = new LinkedHashMap<>();
+    for (TaskReport failure : failures) {
+      TaskId owner = failure.task();
+      Kind cause = failure.diagnosis().kind();
+      if (owner.kind() != TaskKind.AGGREGATE
+          || (cause != Kind.STATE_LOST && cause != Kind.SPLIT_EVENTS_LOST)) {
+        continue;
+      }
+      List<TaskId> candidates = router.listCandidates(owner);
+      for (int partition = 0; partition < job.countSources(); partition++) {
+        TaskId source = TaskId.ofSource(job.findGroup(owner.stage()), partition);
+        Reset reset = new Reset(source, repairs.findResetOffset(candidates, partition));
+        if (reset.offset() > getJobStartOffset(source)) {
+          ownersByReset.computeIfAbsent(reset, absent -> new ArrayList<>()).add(owner);
+        }
+      }
+    }
+    ownersByReset.forEach(
+        (reset, owners) ->
+            gaps.add(
+                new AcceptedGap(
+                    reset.source(),
+                    List.copyOf(owners),
+                    getJobStartOffset(reset.source()),
+                    reset.offset(),
+                    reset.offset(),
+                    Kind.SPLIT_EVENTS_LOST,
+                    wallMillis,
+                    null,
+                    null,
+                    null)));
   }
 
   private List<ResultTopic> replaceResultTopics() {

@@ -113,7 +113,8 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
     JobTopology job = plan.job();
     List<GapReport> gaps = GapReport.describeGaps(job, plan.listNewGaps());
     if (!gaps.isEmpty() && !acceptsLoss) {
-      throw HttpException.ofConflict(describeRefusal(job, plan.listNewGaps()));
+      throw HttpException.ofConflict(
+          describeRefusal(job, plan.listNewGaps()) + describeExactAlternative(plan));
     }
     List<TaskRepair> tasks =
         plan.failures().stream()
@@ -129,6 +130,22 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
         .thenApply(
             repaired ->
                 Response.ofJson(HttpResponseStatus.ACCEPTED, new RepairReport(tasks, gaps)));
+  }
+
+  /**
+   * A diagnosis describes the store as the failed epoch found it, not a backup that is there now.
+   */
+  private static String describeExactAlternative(RepairPlan plan) {
+    JobTopology job = plan.job();
+    return plan.failures().stream()
+        .filter(failure -> failure.diagnosis().kind() == Diagnosis.Kind.STATE_LOST)
+        .map(TaskReport::task)
+        .findFirst()
+        .map(
+            task ->
+                ". If a task's objects are intact again or you have a backup, do not accept it: put the objects under its storage_prefix, such as %s, and run `braid restart %s %s`"
+                    .formatted(job.getStoragePrefix(task), job.name(), job.getTaskName(task)))
+        .orElse("");
   }
 
   private static String describeRefusal(JobTopology job, List<AcceptedGap> gaps) {
