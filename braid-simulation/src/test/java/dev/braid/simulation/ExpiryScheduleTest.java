@@ -418,12 +418,28 @@ class ExpiryScheduleTest {
   }
 
   @Test
-  void ownerThatHadTooManyWindowsKeepsItsHorizonButStopsForTheLossOfItsCount() {
-    EventProducer producer = job.simulation.getProducer();
-    for (int index = 0; index < 9000; index++) {
-      KeyHistory key = producer.getEventKey(0, "old-" + index);
-      producer.produceEvent(0, List.of(key), false, OLD_MILLIS - index * MINUTE_MILLIS);
-    }
+  void ownerThatHadTooManyWindowsIsRebuiltExactlyOnceTheyHaveExpired() {
+    produceManyWindows(-MINUTE_MILLIS);
+    runUntilExpired(OLD_MILLIS);
+    produceEvents(1, 3, OLD_MILLIS);
+    job.assertConverges();
+    long expiredCount = job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS);
+
+    loseState(List.of(job.owner));
+    startRepairing(false);
+    job.simulation.runFor(10 * SECOND);
+
+    job.assertConverges();
+    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS))
+        .isPositive()
+        .isEqualTo(expiredCount);
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+  }
+
+  @Test
+  void ownerThatHasTooManyWindowsKeepsItsHorizonButStopsForTheLossOfItsCount() {
+    produceManyWindows(MINUTE_MILLIS);
     runUntilExpired(OLD_MILLIS);
 
     loseState(List.of(job.owner));
@@ -433,6 +449,15 @@ class ExpiryScheduleTest {
     job.assertConverges();
     assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
     assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+  }
+
+  /** Appends events in 9,000 windows, which lie {@code stepMillis} apart. */
+  private void produceManyWindows(long stepMillis) {
+    EventProducer producer = job.simulation.getProducer();
+    for (int index = 0; index < 9000; index++) {
+      KeyHistory key = producer.getEventKey(0, "old-" + index);
+      producer.produceEvent(0, List.of(key), false, OLD_MILLIS + index * stepMillis);
+    }
   }
 
   private void loseState(List<TaskId> tasks) {

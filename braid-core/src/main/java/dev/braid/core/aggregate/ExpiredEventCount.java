@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.plan.WindowPlan;
+import dev.braid.core.task.Checkpointer;
 import dev.braid.state.Horizon;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
@@ -27,6 +28,8 @@ final class ExpiredEventCount {
   /** Bounds the heap and the checkpoint metadata that {@link #ownWindowCounts} takes. */
   private static final int MAX_WINDOW_COUNT = 4096;
 
+  private static final int MERGED_WINDOWS_VERSION = 4;
+
   private final Slots slots;
 
   /** For each unexpired window, the events that the owner's own deltas have added to its rows. */
@@ -34,6 +37,9 @@ final class ExpiredEventCount {
 
   /** The same for all expired windows together, or {@link #UNKNOWN}. */
   private long ownIncludedCount;
+
+  /** {@link #ownWindowCounts} has only a total for the windows that end by this time. */
+  private long mergedEndMillis;
 
   /** For each candidate, the sum of the versions of its removed slots. */
   private final long[] includedCounts;
@@ -70,6 +76,11 @@ final class ExpiredEventCount {
     backupFields.ifPresent(ownWindowCounts::restoreFrom);
     provisionalCounts = new WindowCounts(window, 1);
     backupFields.ifPresent(provisionalCounts::restoreFrom);
+    mergedEndMillis =
+        metadata
+            .filter(unused -> Checkpointer.getMetadataVersion(store) >= MERGED_WINDOWS_VERSION)
+            .map(ByteReader::readSignedVarLong)
+            .orElse(Horizon.NO_TIME);
     partialCounts = new long[fanOut];
     Arrays.fill(partialCounts, UNKNOWN);
   }
@@ -80,6 +91,7 @@ final class ExpiredEventCount {
     metadata.writeSignedVarLong(ownIncludedCount);
     ownWindowCounts.writeTo(metadata);
     provisionalCounts.writeTo(metadata);
+    metadata.writeSignedVarLong(mergedEndMillis);
   }
 
   /** Starts from zero, without the events that are replayed until {@link #finishReplay}. */
@@ -112,10 +124,10 @@ final class ExpiredEventCount {
 
   /** Counts own events that the rows of the window with {@code endMillis} have taken. */
   void addIncludedEvents(long endMillis, long eventCount) {
-    if (hasIncludedCounts()) {
+    if (ownIncludedCount != UNKNOWN) {
       ownWindowCounts.getCounts(endMillis)[0] += eventCount;
       if (ownWindowCounts.countWindows() > MAX_WINDOW_COUNT) {
-        discardIncludedCounts();
+        mergedEndMillis = Math.max(mergedEndMillis, ownWindowCounts.mergeOlderHalf());
       }
     }
   }
@@ -128,8 +140,9 @@ final class ExpiredEventCount {
     ownIncludedCount += ownWindowCounts.takeCount(0, horizon.time());
   }
 
-  boolean hasIncludedCounts() {
-    return ownIncludedCount != UNKNOWN;
+  /** Returns whether {@link #computeIncludedCounts} is exact for {@code horizonMillis}. */
+  boolean hasIncludedCounts(long horizonMillis) {
+    return ownIncludedCount != UNKNOWN && horizonMillis >= mergedEndMillis;
   }
 
   /** Returns {@link ExpiryBackup#includedCounts} for a time at or after the owner's horizon. */

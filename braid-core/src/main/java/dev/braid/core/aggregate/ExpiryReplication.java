@@ -50,7 +50,10 @@ final class ExpiryReplication {
     this.expiredCount = expiredCount;
     this.lossDetector = lossDetector;
     rebuildCount = context.getTopology().repairs().countRebuilds(context.getId());
-    mayBeOutdated = context.getTopology().repairs().permitsRewind(context.getId());
+    // A source refuses a backup only if it has a trim offset above the backup's cursor.
+    mayBeOutdated =
+        context.getTopology().repairs().permitsRewind(context.getId())
+            || (metadata.isPresent() && !store.isRestoredFromPredecessor());
     fanOut = context.getTopology().parallelism().fanOut();
     sinkCount =
         OwnedRowLayout.listSinks(context.getTopology().plan(), context.getId().stage()).length;
@@ -77,9 +80,8 @@ final class ExpiryReplication {
 
   /**
    * Returns whether the owner must not publish yet. Until all partial tasks have stored the backup
-   * that a rebuilt owner has chosen, its successor might choose another one. An owner that a repair
-   * has allowed to resume from an outdated checkpoint needs all reports to learn whether it has a
-   * horizon to restore.
+   * that a rebuilt owner has chosen, its successor might choose another one. An owner that may have
+   * restored an outdated checkpoint needs all reports to learn whether it has a horizon to restore.
    */
   boolean isRestoring() {
     return isRestoring || (mayBeOutdated && backup == null);
@@ -185,7 +187,7 @@ final class ExpiryReplication {
       lossDetector.restoreState(new ByteReader(resultState));
     }
     long[] includedCounts = newest.orElseThrow().includedCounts();
-    if (includedCounts.length == 0 || !expiredCount.hasIncludedCounts()) {
+    if (includedCounts.length == 0 || !expiredCount.hasIncludedCounts(backupMillis)) {
       checkLossIsAccepted("the number of events in its expired windows is unknown");
       expiredCount.restartCount();
     } else {
@@ -200,7 +202,7 @@ final class ExpiryReplication {
           new ExpiryBackup(
               new Version(rebuildCount, horizonMillis),
               sinkCount,
-              expiredCount.hasIncludedCounts()
+              expiredCount.hasIncludedCounts(horizonMillis)
                   ? expiredCount.computeIncludedCounts(horizonMillis)
                   : new long[0],
               lossDetector.createBackup(horizonMillis));

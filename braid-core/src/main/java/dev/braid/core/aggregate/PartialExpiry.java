@@ -64,11 +64,14 @@ final class PartialExpiry {
 
   void handleConfirmation() {
     hasUnconfirmedCheckpoint = false;
-    backups.handleConfirmation();
+    backups.handleConfirmation(store.isRestoreVerified());
   }
 
   /** Returns how urgently the owners' backups or expired objects need a checkpoint. */
   Checkpointer.Urgency getUrgency() {
+    if (!store.isRestoreVerified()) {
+      return Checkpointer.Urgency.NONE;
+    }
     Checkpointer.Urgency urgency = backups.getUrgency();
     return urgency == Checkpointer.Urgency.NONE && store.hasExpiredObjects()
         ? Checkpointer.Urgency.BY_AGE

@@ -79,8 +79,10 @@ final class StoredExpiryBackups {
     }
   }
 
-  void handleConfirmation() {
-    durableVersions = confirmedVersions;
+  void handleConfirmation(boolean isRestoreVerified) {
+    if (isRestoreVerified) {
+      durableVersions = confirmedVersions;
+    }
     confirmedVersions = capturedVersions;
   }
 

@@ -64,6 +64,19 @@ final class WindowCounts {
     return sum;
   }
 
+  /**
+   * Adds the counters of the older half of the windows to the newest window of that half, and
+   * returns its end. Sums up to an earlier time are too low from then on.
+   */
+  long mergeOlderHalf() {
+    long endMillis =
+        countsByWindowEnd.keySet().stream().skip(countWindows() / 2).findFirst().orElseThrow();
+    long[] sums = new long[counterCount];
+    Arrays.setAll(sums, counter -> takeCount(counter, endMillis));
+    countsByWindowEnd.put(endMillis, sums);
+    return endMillis;
+  }
+
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(countsByWindowEnd.size());
     countsByWindowEnd.forEach(

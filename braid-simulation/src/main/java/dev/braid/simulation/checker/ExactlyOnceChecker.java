@@ -66,6 +66,12 @@ public final class ExactlyOnceChecker {
     }
   }
 
+  /** Returns the version of the key's last row in the topic of {@code sink}, or 0 without one. */
+  public long getLastResultVersion(int sink, KeyHistory key) {
+    DecodedRow row = lastResultRows.get(new TopicKey(sink, key));
+    return row == null ? 0 : row.version();
+  }
+
   /** Checks that a source counts no more rejected records than its partition has. */
   public void checkRejectedCount(int partition, long rejectedCount) {
     if (rejectedCount > producer.countInvalidRecords(partition)) {
