@@ -9,7 +9,7 @@
  *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
  * CHECK BLOCK_COUNT=3,EPOCH_COUNT=3 END_OFFSET_BEFORE_FENCE END_OFFSET_IGNORED POSITION_IGNORED NO_READ_LIMIT
- * CHECK BLOCK_COUNT=3,EPOCH_COUNT=3 OLD_PROPOSAL_IS_STORED PROPOSAL_RISES SWITCH_BEFORE_IT_IS_STORED SWITCH_INSIDE_A_BLOCK
+ * CHECK BLOCK_COUNT=3,EPOCH_COUNT=3 OLD_PROPOSAL_IS_STORED PROPOSAL_RISES SWITCH_BEFORE_IT_IS_STORED RANGE_CROSSES_SWITCH
  * CHECK BLOCK_COUNT=2,EPOCH_COUNT=4
  */
 
@@ -54,7 +54,7 @@ byte sentUnderV1, sentUnderV2;
 #define readLimit (self.knownSwitch == NONE -> self.proposal : NONE)
 #endif
 
-/* BatchBuilder.addRecords: the first offset selects the rules for a range within one block. */
+/* BatchBuilder.addRecords: the first offset selects the rules for a range, which ends at the switch. */
 inline deriveRange(fromOffset, offsetCount) {
   if
   :: fromOffset < switchOffset ->
@@ -115,7 +115,14 @@ end:
        for (offset : 0 .. BLOCK_COUNT * BLOCK_SIZE) {
          if
          :: offset % BLOCK_SIZE == 0 && offset + BLOCK_SIZE <= self.position ->
-            deriveRange(offset, BLOCK_SIZE)
+            if
+#ifndef RANGE_CROSSES_SWITCH
+            :: offset < switchOffset && switchOffset < offset + BLOCK_SIZE ->
+               deriveRange(offset, switchOffset - offset);
+               deriveRange(switchOffset, offset + BLOCK_SIZE - switchOffset)
+#endif
+            :: else -> deriveRange(offset, BLOCK_SIZE)
+            fi
          :: else
          fi
        }
@@ -135,17 +142,13 @@ end:
   :: d_step { /* The answer arrives: RuleSwitch.maybeProposeSwitch. */
        isStarted && self.seenEndOffset != NONE;
 #if defined(END_OFFSET_IGNORED)
-       lowestSwitch = self.position + 1;
+       lowestSwitch = self.position;
 #elif defined(POSITION_IGNORED)
-       lowestSwitch = self.seenEndOffset + 1;
+       lowestSwitch = self.seenEndOffset;
 #else
-       lowestSwitch = max(self.seenEndOffset, self.position) + 1;
+       lowestSwitch = max(self.seenEndOffset, self.position);
 #endif
-#ifdef SWITCH_INSIDE_A_BLOCK
        self.proposal = lowestSwitch;
-#else
-       self.proposal = (lowestSwitch + BLOCK_SIZE - 1) / BLOCK_SIZE * BLOCK_SIZE;
-#endif
        self.seenEndOffset = NONE;
        sentProposals[_pid] = (sentProposals[_pid] == NONE -> self.proposal : sentProposals[_pid])
      }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
  */
 class RuleSwitchScheduleTest {
   private static final int BLOCK_SIZE = ScriptedJob.BLOCK_SIZE;
+  private static final int UPGRADE_OFFSET = 2 * BLOCK_SIZE + BLOCK_SIZE / 2;
   private static final TaskId SOURCE = ScriptedJob.SOURCE;
 
   private ScriptedJob job;
@@ -35,10 +36,10 @@ class RuleSwitchScheduleTest {
 
     job.produceKeyEvents(4 * BLOCK_SIZE);
     job.simulation.runFor(2 * SECOND);
-    assertThat(job.getMetric(SOURCE, TaskMetric.POSITION)).isEqualTo(3L * BLOCK_SIZE);
+    assertThat(job.getMetric(SOURCE, TaskMetric.POSITION)).isEqualTo(UPGRADE_OFFSET);
     proposals.releaseItems();
 
-    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+    assertConvergesWithSwitchAt(UPGRADE_OFFSET);
   }
 
   @Test
@@ -51,7 +52,7 @@ class RuleSwitchScheduleTest {
     job.produceKeyEvents(2 * BLOCK_SIZE);
     fetches.releaseItems();
 
-    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+    assertConvergesWithSwitchAt(UPGRADE_OFFSET);
   }
 
   @Test
@@ -69,7 +70,7 @@ class RuleSwitchScheduleTest {
     runUntilSwitchIsStored();
     job.produceKeyEvents(2 * BLOCK_SIZE);
 
-    assertConvergesWithSwitchAt(7 * BLOCK_SIZE);
+    assertConvergesWithSwitchAt(UPGRADE_OFFSET + 4 * BLOCK_SIZE);
   }
 
   @Test
@@ -91,7 +92,7 @@ class RuleSwitchScheduleTest {
     runUntilSwitchIsStored();
     job.produceKeyEvents(2 * BLOCK_SIZE);
 
-    assertConvergesWithSwitchAt(7 * BLOCK_SIZE);
+    assertConvergesWithSwitchAt(UPGRADE_OFFSET + 4 * BLOCK_SIZE);
   }
 
   @Test
@@ -104,7 +105,7 @@ class RuleSwitchScheduleTest {
     proposals.releaseItems();
     job.runWithLoad(3 * SECOND);
 
-    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+    assertConvergesWithSwitchAt(UPGRADE_OFFSET);
     assertThat(job.getMetric(SOURCE, TaskMetric.BACKFILLED_RECORDS)).isPositive();
   }
 
@@ -120,7 +121,7 @@ class RuleSwitchScheduleTest {
 
     proposals.releaseItems();
 
-    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+    assertConvergesWithSwitchAt(UPGRADE_OFFSET);
     assertThat(job.getMetric(SOURCE, TaskMetric.RECORDS_READ_IN_PARALLEL)).isPositive();
   }
 
@@ -141,7 +142,7 @@ class RuleSwitchScheduleTest {
 
     proposals.releaseItems();
 
-    assertConvergesWithSwitchAt(13 * BLOCK_SIZE);
+    assertConvergesWithSwitchAt(UPGRADE_OFFSET + 10 * BLOCK_SIZE);
   }
 
   @Test
@@ -154,7 +155,7 @@ class RuleSwitchScheduleTest {
     job.restartTasks(SOURCE, job.owner);
     puts.dropItems();
 
-    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+    assertConvergesWithSwitchAt(UPGRADE_OFFSET);
     assertThat(job.countPath("fallback to an older checkpoint")).isPositive();
   }
 
@@ -170,7 +171,7 @@ class RuleSwitchScheduleTest {
     new RepairOperator(job.simulation, job.simulation.getContext().random(), false)
         .startRepairing();
 
-    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+    assertConvergesWithSwitchAt(UPGRADE_OFFSET);
     assertThat(job.countPath("REBUILD of SOURCE after STATE_LOST")).isOne();
   }
 
@@ -185,7 +186,7 @@ class RuleSwitchScheduleTest {
     assertThat(job.getState(SOURCE)).isEqualTo(TaskState.HELD);
     proposals.releaseItems();
 
-    assertConvergesWithSwitchAt(3 * BLOCK_SIZE);
+    assertConvergesWithSwitchAt(UPGRADE_OFFSET);
   }
 
   /** Leaves partition 0 in the middle of its third block. */
@@ -197,7 +198,7 @@ class RuleSwitchScheduleTest {
                     options.beforeSubmission =
                         simulation -> upgrade = new ReleaseUpgrade(simulation)));
     job.simulation.getProducer().setNeedsNewRules(() -> eventCount++ % 2 == 1);
-    job.produceKeyEvents(2 * BLOCK_SIZE + BLOCK_SIZE / 2);
+    job.produceKeyEvents(UPGRADE_OFFSET);
     job.simulation.runFor(5 * SECOND);
   }
 

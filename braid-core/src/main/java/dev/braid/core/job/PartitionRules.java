@@ -5,8 +5,8 @@ import dev.braid.core.plan.InputRules;
 /**
  * The {@link InputRules} that one source applies to each offset of its partition (R1).
  *
- * @param switchOffset the first offset under {@link InputRules#V2}, which is a block boundary. It
- *     is {@link #PENDING_OFFSET} until the switch is stored.
+ * @param switchOffset the first offset under {@link InputRules#V2}. It is {@link #PENDING_OFFSET}
+ *     until the switch is stored.
  */
 public record PartitionRules(long switchOffset) {
   public static final long PENDING_OFFSET = Long.MAX_VALUE;

@@ -151,7 +151,7 @@ final class BatchBuilder implements DeltaConsumer {
 
   /**
    * Adds the records from the position up to {@code endOffset}, the end of {@code records}, or the
-   * block's end. It stops earlier at the size limit of a batch.
+   * block's end. It stops earlier at the size limit of a batch, and at the rule switch.
    */
   void addRecords(RecordBatch records, long endOffset) {
     if (rules.getRules(position) != evaluatorRules) {
@@ -161,6 +161,10 @@ final class BatchBuilder implements DeltaConsumer {
     long block = position / blockSize;
     long blockEnd = (block + 1) * blockSize;
     long stopOffset = Math.min(blockEnd, Math.min(endOffset, records.toOffset()));
+    if (position < rules.switchOffset()) {
+      stopOffset = Math.min(stopOffset, rules.switchOffset());
+    }
+    InputRules blockRules = rules.getRules(block * blockSize);
     hotSet =
         gaps.skipUnsplit(position) > position
             ? HotSet.createEmpty(combiners.length)
@@ -168,7 +172,7 @@ final class BatchBuilder implements DeltaConsumer {
     candidate = router.chooseCandidate(partition, block);
     if (gaps.skipOmitted(position) > position) {
       position = Math.min(gaps.skipOmitted(position), Math.min(endOffset, records.toOffset()));
-      observer.observeBlockEnd(block, evaluatorRules);
+      observer.observeBlockEnd(block, blockRules);
       return;
     }
     isInGap = gaps.skipUncounted(position) > position;
@@ -181,7 +185,7 @@ final class BatchBuilder implements DeltaConsumer {
     }
     position = stopIndex < endIndex ? records.offsets()[stopIndex] : stopOffset;
     if (position == blockEnd) {
-      observer.observeBlockEnd(block, evaluatorRules);
+      observer.observeBlockEnd(block, blockRules);
     }
   }
 

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 
 /**
  * A source's part in the switch of a stored job to the current input rules (R1). The source
- * proposes a block boundary that no epoch has read past, and waits there until the coordinators
- * have stored a switch. So no offset is ever read under two versions of the rules. See
+ * proposes an offset that no epoch has read past, and waits there until the coordinators have
+ * stored a switch. So no offset is ever read under two versions of the rules. See
  * journal/input-rule-switch.md.
  */
 final class RuleSwitch {
@@ -46,8 +46,7 @@ final class RuleSwitch {
       return;
     }
     if (proposedOffset == NO_PROPOSAL) {
-      int blockSize = context.getTopology().hotKeyPolicy().blockSize();
-      proposedOffset = (Math.max(endOffset, position) / blockSize + 1) * blockSize;
+      proposedOffset = Math.max(endOffset, position);
     }
     onProposal.accept(
         new SwitchProposal(

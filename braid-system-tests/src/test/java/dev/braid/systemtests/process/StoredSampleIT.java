@@ -113,12 +113,12 @@ class StoredSampleIT {
 
   private void assertRulesSwitch(BraidClient client, Topics topics, boolean hasExtendedJob)
       throws Exception {
-    long switchOffset = waitForSwitch(client, NAME, "scheduled");
+    long switchOffset = waitForSwitch(client, NAME, "reached");
     if (hasExtendedJob) {
-      assertThat(waitForSwitch(client, "extended", "scheduled")).isEqualTo(switchOffset);
+      assertThat(waitForSwitch(client, "extended", "reached")).isEqualTo(switchOffset);
     }
     sendDecimalPayments(topics, 5000, switchOffset);
-    assertThat(rejectedPaymentCount).isBetween(11L, 2058L);
+    assertThat(rejectedPaymentCount).isEqualTo(10);
     assertThat(waitForSwitch(client, NAME, "reached")).isEqualTo(switchOffset);
   }
 
