@@ -77,7 +77,7 @@ inline sendBuffer() {
   fi
 }
 
-hidden byte lowestSwitch, fencedEpoch, offset;
+hidden byte lowestSwitch, fencedEpoch, offset, rangeEnd;
 
 active [EPOCH_COUNT] proctype source() {
 end:
@@ -118,8 +118,9 @@ end:
             if
 #ifndef RANGE_CROSSES_SWITCH
             :: offset < switchOffset && switchOffset < offset + BLOCK_SIZE ->
-               deriveRange(offset, switchOffset - offset);
-               deriveRange(switchOffset, offset + BLOCK_SIZE - switchOffset)
+               rangeEnd = switchOffset;
+               deriveRange(offset, rangeEnd - offset);
+               deriveRange(rangeEnd, offset + BLOCK_SIZE - rangeEnd)
 #endif
             :: else -> deriveRange(offset, BLOCK_SIZE)
             fi
