@@ -21,7 +21,7 @@ The options were compared by reasoning through schedules.
 
 1. A job without the field `ruleSwitches` opens with a pending switch for each source that it has. Partitions and views that are added
    later have no entry, and use the new rules from their start.
-2. After its fence, a source takes Kafka's end offset. It proposes the next block boundary above both that and its own position, and
+2. After its fence, a source takes Kafka's end offset. It proposes the higher of that and its own position, and
    reads no further.
 3. A coordinator stores the proposal only while its epoch is the task's newest, in one compare-and-swap. So a later epoch either finds
    the switch in its first placement, or knows that no earlier proposal will ever be stored.
@@ -29,13 +29,13 @@ The options were compared by reasoning through schedules.
 
 All workers support the new rules by then: nodes of different versions refuse each other, and R6 fences the old ones.
 
-`specs/rule-switch.pml` checks this in 176,000 states, and fails without any one of eight clauses. Two are easy to overlook. The
+`specs/rule-switch.pml` checks this in 89,000 states, and fails without any one of eight clauses. Two are easy to overlook. The
 position can pass the end offset while Kafka's answer is on its way. And a proposal must not rise when it is repeated, since any copy
 may be the stored one.
 
 ## Details
 
-- The hot set of the first new block is derived by the old rules. The source completes the block before while the switch may still be
+- The hot set of the first whole block after the switch is derived by the old rules. The source completes the block before while the switch may still be
   pending, and a later epoch may store a higher one.
 - Chunks that were started before the proposal may reach past it, so the source discards its chunk pipeline at the switch.
   Restarting the source would have been simpler, but would repeat its catch-up right after the upgrade.
@@ -46,7 +46,7 @@ may be the stored one.
 
 - A source waits at its proposal for one write of the cluster's state. If the store fails just then, that source waits for the whole
   outage. A proposal far ahead would avoid that, but would delay the fixes on a slow partition.
-- Up to 2,048 records of each partition that arrive after the upgrade still get the old rules.
+- Records that arrive before the new source has started still get the old rules. The coordinators propose for a [cancelled job](bugs/cancelled-job-keeps-old-rules.md).
 
 ## Testing
 
