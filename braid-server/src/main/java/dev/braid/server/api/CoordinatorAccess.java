@@ -5,6 +5,7 @@ import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.OperationException;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.SerialQueries;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -15,12 +16,18 @@ import java.util.function.Function;
  * Calls a coordinator on its loop. Results complete on {@code executor}, because that loop grants
  * leases and must not format replies.
  */
-public record CoordinatorAccess(Coordinator coordinator, EventLoop loop, Executor executor) {
+public record CoordinatorAccess(
+    Coordinator coordinator, EventLoop loop, Executor executor, SerialQueries queries) {
+  public CoordinatorAccess(Coordinator coordinator, EventLoop loop, Executor executor) {
+    this(coordinator, loop, executor, new SerialQueries(loop));
+  }
+
   /**
    * Evaluates {@code query}, or fails with 503 while the coordinator is not ready or is cut off.
    */
   <T> CompletableFuture<T> submitQuery(Function<Coordinator, T> query) {
-    return loop.submitQuery(
+    return queries
+        .submitQuery(
             () ->
                 coordinator.isReady() && !coordinator.isCutOff()
                     ? Optional.of(query.apply(coordinator))

@@ -7,6 +7,7 @@ import dev.braid.base.runtime.Clock;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -14,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,6 +49,21 @@ class EventLoopTest {
       }
       Thread.sleep(40_000);
     }
+  }
+
+  @Test
+  void inboxEntryWaitsForOnlyOneSerialQuery() {
+    SerialQueries queries = new SerialQueries(loop);
+    AtomicLong queryCount = new AtomicLong();
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    loop.execute(release::join);
+    List<CompletableFuture<Long>> results =
+        Stream.generate(() -> queries.submitQuery(queryCount::incrementAndGet)).limit(3).toList();
+    CompletableFuture<Long> countAtEntry = loop.submitQuery(queryCount::get);
+    release.complete(true);
+
+    assertThat(countAtEntry.join()).isEqualTo(1);
+    assertThat(results).map(CompletableFuture::join).containsExactly(1L, 2L, 3L);
   }
 
   @Test
