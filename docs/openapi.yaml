@@ -530,7 +530,8 @@ components:
             properties:
               cause:
                 enum: [kafka_unreachable, kafka_refused, kafka_throttled, input_blocked, sink_blocked, store_stalled,
-                  lease_lapsed, result_topic_deletes_rows, expired_rows_lost, source_stalled, sink_stalled]
+                  lease_lapsed, result_topic_deletes_rows, expired_rows_lost, source_stalled, sink_stalled,
+                  results_stalled]
               task: { type: [string, "null"] }
               task_count: { type: integer }
               duration_ms: { $ref: "#/components/schemas/OptionalCount" }

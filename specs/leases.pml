@@ -16,7 +16,7 @@
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
  * CHECK RESTART_COUNT=1 LEASE_FROM_RECEIPT NO_DRIFT_MARGIN SINGLE_GRANT SINGLE_CONFIRMATION CONFIRM_BEFORE_EXPIRY
  * CHECK RESTART_COUNT=1 CONFIRM_AFTER_RESTART GRANT_BEFORE_READ REPLACEMENT_AS_RESTART COUNT_REPLACED_PROCESS
- * CHECK RESTART_COUNT=1 STATE_FROM_PEERS
+ * CHECK RESTART_COUNT=1 STATE_FROM_PEERS GRANT_INFORMS_WORKER
  * CHECK RESTART_COUNT=0,SESSION_END=1 CLOSED_CONNECTION_FENCES CLOSED_PIPE_FENCES ANY_REPORT_FENCES
  * CHECK RESTART_COUNT=0,SESSION_END=1 REPORT_KEEPS_LEASE GRANT_AFTER_END NOTICE_AT_REVOCATION
  */
@@ -96,9 +96,11 @@ endLoop:
        isRunning && knowsRevocation[process] && isAdmitted[process];
        confirmedSlots = confirmedSlots | (1 << getSlot(process))
      }
-  :: d_step { /* Is admitted, once a majority of the old members knows of it. */
-#ifndef REPLACEMENT_AS_RESTART
-       knowsReplacement[1] && knowsReplacement[2] &&
+  :: d_step { /* Is admitted, once a majority of the old members or the worker knows of it. */
+#ifdef GRANT_INFORMS_WORKER
+       isGrantInFlight[process] &&
+#elif !defined(REPLACEMENT_AS_RESTART)
+       ((knowsReplacement[1] && knowsReplacement[2]) || workerKnowsReplacement) &&
 #endif
        !isAdmitted[process];
        isAdmitted[process] = true;

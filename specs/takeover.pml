@@ -63,6 +63,9 @@ bool isExempt[3];
 /* Each replacement. */
 byte delayTicks[3];
 
+/* The slots whose replacement has granted a heartbeat that named its generation. */
+byte informedSlots;
+
 /* The worker. */
 byte workerKnown, slotTicks[3], leaseTicks;
 
@@ -85,7 +88,7 @@ inline grantLease(process) {
 
 /* A process that can confirm stays so, and is taken to have confirmed. */
 #define canConfirm(process) ((known[process] & REVOKED) && expiryTicks[process] == 0)
-#define hasConfirmed(slot) (canConfirm(slot) || (canConfirm(slot + 3) && !(unadmittedSlots & bit(slot))))
+#define hasConfirmed(slot) (canConfirm(slot) || (canConfirm(slot + 3) && !(unadmittedSlots & ~informedSlots & bit(slot))))
 
 inline endRead(seesReplacement) {
   if
@@ -194,12 +197,17 @@ end:
 endLoop:
   do
   :: d_step { known[slot + 3] = stored }
-  :: d_step { !(known[slot + 3] & REVOKED); grantLease(slot + 3) }
+  :: d_step {
+       !(known[slot + 3] & REVOKED);
+       informedSlots = informedSlots | (workerKnown & unadmittedSlots & bit(slot));
+       grantLease(slot + 3)
+     }
   :: d_step { /* Is admitted. */
        (unadmittedSlots & bit(slot)) &&
            ((isInformed((slot + 1) % 3) && isInformed((slot + 2) % 3)) ||
             ((takeoverSlots & bit(slot)) && delayTicks[slot] == 0));
        unadmittedSlots = unadmittedSlots & ~bit(slot);
+       informedSlots = informedSlots & ~bit(slot);
        known[slot + 3] = stored;
        delayTicks[slot] = 0;
 #ifndef CONFIRM_AT_ADMISSION

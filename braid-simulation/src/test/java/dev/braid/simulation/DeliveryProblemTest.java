@@ -26,6 +26,31 @@ class DeliveryProblemTest {
   }
 
   @Test
+  void ownerThatGetsNoFramesFromOneSourceIsStalled() {
+    assertInputStallIsReported(ScriptedJob.SOURCE);
+  }
+
+  @Test
+  void ownerThatGetsNoRowsFromOnePartialTaskIsStalled() {
+    assertInputStallIsReported(job.partials.get(0));
+  }
+
+  @Test
+  void ownerThatIsNotRestartedForAnAddedSinkIsStalled() {
+    ScriptedJob growing = new ScriptedJob(options -> options.startsWithoutSink = true);
+    growing.faults.restartTask(ScriptedJob.SOURCE, 40 * SECOND);
+    growing.simulation.runFor(SECOND);
+    growing.simulation.runUntil("the sink is added", growing.addSink());
+
+    growing.runWithLoad(22 * SECOND);
+
+    assertThat(growing.simulation.getMonitor().listProblems(growing.owner))
+        .extracting(DeliveryProblem::cause)
+        .contains(Cause.SINK_STALLED);
+    growing.assertConverges();
+  }
+
+  @Test
   void sinkThatDoesNotAnswerIsStalled() {
     var confirmations = job.holdPackets(MessageType.ROW_STATUS, List.of(job.sink));
 
@@ -76,6 +101,31 @@ class DeliveryProblemTest {
     job.runWithLoad(5 * SECOND);
 
     assertThat(listProblems(task)).as("after the hold").isEmpty();
+    job.assertConverges();
+  }
+
+  private void assertInputStallIsReported(TaskId sender) {
+    assertThat(listProblems(job.owner)).as("while idle").isEmpty();
+    var packets =
+        job.simulation
+            .getNetwork()
+            .getInterceptor()
+            .holdItems(
+                packet ->
+                    ScriptedJob.containsMessage(packet, header -> header.sender().equals(sender)));
+    job.produceKeyEvents(6 * ScriptedJob.BLOCK_SIZE);
+
+    job.runWithLoad(27 * SECOND);
+    assertThat(listProblems(job.owner))
+        .filteredOn(problem -> problem.cause() == Cause.RESULTS_STALLED)
+        .anyMatch(
+            problem ->
+                problem.message().contains(job.simulation.getTopology().getTaskName(sender)));
+
+    packets.releaseItems();
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE + 1);
+    job.simulation.runFor(40 * SECOND);
+    assertThat(listProblems(job.owner)).as("while idle with a marked key").isEmpty();
     job.assertConverges();
   }
 

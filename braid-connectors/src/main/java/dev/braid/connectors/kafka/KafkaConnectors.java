@@ -18,6 +18,7 @@ import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.health.ExternalService;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
@@ -96,10 +97,10 @@ public final class KafkaConnectors implements AutoCloseable {
   /**
    * Connects to the job's brokers and loads the classes that its tasks need, in the background, so
    * that a task that moves to this worker does not wait for that. Later calls have no effect,
-   * unless the job has gained a sink.
+   * unless the job has gained a sink or changed a Kafka address.
    */
   public synchronized void warmUp(JobTopology job) {
-    String key = job.uniqueName() + "/" + job.results().size();
+    String key = job.uniqueName() + "/" + ExternalService.listKafkaClusters(job.plan());
     if (warmedJobNames.get(key) != null) {
       return;
     }

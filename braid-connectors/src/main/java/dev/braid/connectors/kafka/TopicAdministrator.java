@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka;
 
+import dev.braid.connectors.kafka.claim.ReservationIds;
 import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.job.InputTopic;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +47,8 @@ public final class TopicAdministrator {
       TopicDescription topic = findInputTopic(session, source);
       return new InputTopic(
           topic.topicId().toString(),
-          StartOffsets.resolveOffsets(session, topic, source.startMillis()));
+          StartOffsets.resolveOffsets(session, topic, source.startMillis()),
+          storage);
     }
   }
 
@@ -178,6 +181,18 @@ public final class TopicAdministrator {
     }
   }
 
+  /** Returns the last stable offsets of the job's input topic, or none if it was deleted. */
+  public List<Long> listStableInputOffsets(JobTopology job) throws TopicException {
+    SourcePlan source = job.plan().source();
+    try (AdminSession session =
+        new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
+      TopicDescription topic = session.findTopic().orElse(null);
+      return topic == null || !topic.topicId().toString().equals(job.input().topicId())
+          ? List.of()
+          : session.listOffsets(topic, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+    }
+  }
+
   /** Returns the end offset of each partition of the sink's topic, or none if it was deleted. */
   public List<Long> listEndOffsets(SinkPlan sink) throws TopicException {
     try (AdminSession session =
@@ -194,16 +209,13 @@ public final class TopicAdministrator {
    */
   public boolean tryReserveResultTopic(SinkPlan sink, ResultTopic topic, long clusterId)
       throws TopicException {
-    String reservationId = "braid-reservation-" + topic.topicId();
-    String earlierReleaseHolderId = reservationId + "-" + Long.toHexString(clusterId);
-    // A copy of the store has the same cluster id.
-    String holderId = earlierReleaseHolderId + "-" + Integer.toHexString(storage.hashCode());
+    ReservationIds ids = ReservationIds.ofTopic(topic, clusterId, storage);
     try (AdminSession session =
         new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
-      return session.hasTransactionalId(holderId)
-          || session.hasTransactionalId(earlierReleaseHolderId)
-          || (session.tryCreateTransactionalId(reservationId)
-              && session.tryCreateTransactionalId(holderId));
+      return session.hasTransactionalId(ids.holderId())
+          || session.hasTransactionalId(ids.earlierReleaseHolderId())
+          || (session.tryCreateTransactionalId(ids.lockId())
+              && session.tryCreateTransactionalId(ids.holderId()));
     }
   }
 

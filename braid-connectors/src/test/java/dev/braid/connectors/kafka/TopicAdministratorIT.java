@@ -47,7 +47,7 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
             .toString();
 
     assertThat(fixture.administrator.describeInputTopic(fixture.createSourcePlan(topic)))
-        .isEqualTo(new InputTopic(topicId, List.of(3L, 0L)));
+        .isEqualTo(new InputTopic(topicId, List.of(3L, 0L), "file:///store"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
@@ -43,10 +44,14 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   private final RowReceiver partials;
   private final SnapshotBarrier snapshots;
   private final SinkOutput[] outputs;
+  private final ClaimBarrier[] claimBarriers;
   private final Checkpointer checkpointer;
   private final PageServer pages;
 
   private final CompleteThroughTimes completeThrough;
+
+  /** When this epoch learned of a sink that only its successor can feed. */
+  private long sinkAdditionNanos = Clock.NEVER;
 
   public AggregateTask(TaskContext context, TaskStore store) {
     JobPlan plan = context.getTopology().plan();
@@ -78,6 +83,8 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     this.partials = partialInput.getReceiver();
     this.completeThrough = partialInput.getCompleteThroughTimes();
     int[] sinks = OwnedRowLayout.listSinks(plan, view);
+    this.claimBarriers =
+        Arrays.stream(sinks).mapToObj(partialInput::addClaimBarrier).toArray(ClaimBarrier[]::new);
     this.outputs = new SinkOutput[sinks.length];
     Arrays.setAll(
         outputs, mark -> new SinkOutput(context, store, ownedRows, sinks[mark], mark, metadata));
@@ -121,6 +128,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     deltas.handlePlacement();
     slots.applyResets(context.getTopology().repairs());
     partialInput.handlePlacement();
+    if (lacksSinkOutput()) {
+      sinkAdditionNanos = Math.min(sinkAdditionNanos, context.getNanos());
+    }
   }
 
   @Override
@@ -132,12 +142,14 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     }
     // This follows the steps above, because their markers and backups open edges.
     deadline = Math.min(deadline, partialInput.stepEdges(nowNanos));
-    for (SinkOutput output : outputs) {
+    for (int index = 0; index < outputs.length; index++) {
+      SinkOutput output = outputs[index];
       if (deltas.isStarted() && !isPublishing() && !context.isFirstEpoch()) {
         output.announceSnapshots();
       }
       output.setHasWithheldKeys(isPublishing() && snapshots.hasWithheldKeys());
-      deadline = Math.min(deadline, output.step(nowNanos, isPublishing(), isCurrent()));
+      boolean sendsRows = claimBarriers[index].checkProgress() && isPublishing();
+      deadline = Math.min(deadline, output.step(nowNanos, sendsRows, isCurrent()));
     }
     if (pages.hasQueries() && isPublishingAllKeys() && (expiry == null || expiry.isSettled())) {
       deadline = Math.min(deadline, pages.step(nowNanos, completeThrough.getTaskMillis()));
@@ -197,6 +209,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public void collectStatistics(TaskStatistics statistics) {
     deltas.collectStatistics(statistics);
+    partialInput.collectStatistics(statistics);
+    SinkProgress.findUnfedSink(context.getNanos() - sinkAdditionNanos)
+        .ifPresent(statistics.problems()::add);
     checkpointer.collectStatistics(statistics);
     statistics.values().put(TaskMetric.SPLIT_ROWS, slots.countKeys());
     if (expiry != null) {

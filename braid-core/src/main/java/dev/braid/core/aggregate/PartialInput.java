@@ -8,15 +8,18 @@ import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.Marker;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.edge.DeltaReceiver;
+import dev.braid.core.edge.EdgeProgress;
 import dev.braid.core.edge.InputAllowance;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.TaskStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -56,6 +59,8 @@ final class PartialInput implements RowReceiver.Listener {
   private final @Nullable WindowExpiry expiry;
   private final OwnedRows.ChangeListener listener;
   private final RowReceiver receiver;
+  private final List<ClaimBarrier> claimBarriers = new ArrayList<>(0);
+  private final EdgeProgress progress;
   private final @Nullable PendingFrame[] pendingFrames;
   private final int[] candidatesByEdge;
 
@@ -93,6 +98,7 @@ final class PartialInput implements RowReceiver.Listener {
     this.snapshots = snapshots;
     this.expiry = expiry;
     this.listener = listener;
+    this.progress = new EdgeProgress(context);
     this.receiver = new RowReceiver(context, candidates, this);
     this.pendingFrames = new PendingFrame[candidates.size()];
     this.candidatesByEdge = new int[candidates.size()];
@@ -116,6 +122,18 @@ final class PartialInput implements RowReceiver.Listener {
 
   RowReceiver getReceiver() {
     return receiver;
+  }
+
+  ClaimBarrier addClaimBarrier(int sink) {
+    ClaimBarrier barrier = new ClaimBarrier(context, sink, deltas, markers);
+    claimBarriers.add(barrier);
+    return barrier;
+  }
+
+  void collectStatistics(TaskStatistics statistics) {
+    if (receiver.getEdgeCount() > 0) {
+      progress.findStall(receiver::getSender).ifPresent(statistics.problems()::add);
+    }
   }
 
   boolean hasMarkers(int candidate) {
@@ -152,6 +170,7 @@ final class PartialInput implements RowReceiver.Listener {
   void handlePlacement() {
     markers.handleTopology(context.getTopology());
     receiver.handlePlacement();
+    claimBarriers.forEach(ClaimBarrier::handlePlacement);
   }
 
   void captureMetadata(ByteWriter metadata) {
@@ -230,6 +249,9 @@ final class PartialInput implements RowReceiver.Listener {
     long deadline = Clock.NEVER;
     for (int edge = 0; edge < closeNanos.length; edge++) {
       deadline = Math.min(deadline, updateEdge(edge, nowNanos));
+      if (!markers.hasMarkers(candidatesByEdge[edge])) {
+        progress.recordProgress(edge, closeNanos.length);
+      }
     }
     sendChangedBackup();
     return Math.min(deadline, receiver.step(nowNanos));
@@ -344,9 +366,12 @@ final class PartialInput implements RowReceiver.Listener {
     if (frame.isSnapshotComplete() && frame.coveredCursors().length > 0) {
       markers.removeCoveredMarkers(candidate, frame.coveredCursors());
       completeThrough.forgetUnmarkedKeys(candidate);
+      claimBarriers.forEach(
+          barrier -> barrier.recordCoveredCursors(candidate, frame.coveredCursors()));
       coveredCursors[edge] = frame.coveredCursors();
     }
     completeThrough.recordReport(candidate, frame.completeThroughMillis());
+    progress.recordProgress(edge, closeNanos.length);
     reportedEpochs[edge] = getSenderEpoch(edge);
     coveredStamps[edge] = Math.max(coveredStamps[edge], frame.coveredStamp());
     if (!frame.isNotice()) {

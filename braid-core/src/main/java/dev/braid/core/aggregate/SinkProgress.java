@@ -66,6 +66,16 @@ final class SinkProgress {
         .ifPresent(statistics.problems()::add);
   }
 
+  /** Returns the problem of an owner that has waited {@code waitNanos} to feed an added sink. */
+  static Optional<DeliveryProblem> findUnfedSink(long waitNanos) {
+    return waitNanos < MILLISECONDS.toNanos(STALL_MILLIS)
+        ? Optional.empty()
+        : DeliveryProblem.createIfLasting(
+            DeliveryProblem.Cause.SINK_STALLED,
+            waitNanos,
+            "This task waits for the restart after which it feeds an added sink");
+  }
+
   private Optional<DeliveryProblem> findStall(int edge, long waitNanos) {
     SinkPlan plan = context.getTopology().plan().sinks().get(sink);
     if (waitNanos < MILLISECONDS.toNanos(STALL_MILLIS + plan.commitIntervalMillis())) {

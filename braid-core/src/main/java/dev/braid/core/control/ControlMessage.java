@@ -4,6 +4,7 @@ import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.lease.LeaseStatus;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.placement.ClusterState;
@@ -28,11 +29,12 @@ public sealed interface ControlMessage {
       SendTime sendTime,
       long reportSequence,
       long pendingRestoreBytes,
-      WorkerHealth health)
+      WorkerHealth health,
+      LeaseStatus lease)
       implements ControlMessage {}
 
   /**
-   * A coordinator grants a heartbeat, whose health the wire format leaves out.
+   * A coordinator grants a heartbeat, whose health and lease status the wire format leaves out.
    *
    * @param generations the generation of every coordinator slot, as far as the sender knows
    * @param receivedReportSequence the sender has every task report up to this number
@@ -114,6 +116,7 @@ public sealed interface ControlMessage {
    * A coordinator tells the others what it observes, periodically and after each change.
    *
    * @param sequence rises with each status of one process
+   * @param unheardSessionCount the active sessions that the sender has not heard for seconds
    * @param confirmedSessions revoked sessions whose last grant from the sender's slot has expired
    */
   record PeerStatus(
@@ -122,6 +125,7 @@ public sealed interface ControlMessage {
       long sequence,
       long stateVersion,
       boolean isStoreReachable,
+      int unheardSessionCount,
       List<Integer> suspectedSessions,
       List<Integer> confirmedSessions)
       implements ControlMessage {}

@@ -28,6 +28,7 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.lease.LeaseStatus;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.placement.FieldCodec;
@@ -47,9 +48,15 @@ public final class MessageCodec {
               Heartbeat.class,
               (writer, heartbeat) -> {
                 heartbeat.health().writeTo(writer);
+                writer.writeBoolean(heartbeat.lease().wasValid());
+                FieldCodec.writeIntegers(writer, heartbeat.lease().generations());
                 writeHeartbeat(writer, heartbeat);
               },
-              reader -> readHeartbeat(reader, WorkerHealth.readFrom(reader))),
+              reader ->
+                  readHeartbeat(
+                      reader,
+                      WorkerHealth.readFrom(reader),
+                      new LeaseStatus(reader.readBoolean(), FieldCodec.readIntegers(reader)))),
           new Format<>(Grant.class, MessageCodec::writeGrant, MessageCodec::readGrant),
           new Format<>(
               JoinRequest.class,
@@ -189,7 +196,7 @@ public final class MessageCodec {
     return new Envelope(clusterId, senderAddress, FORMATS.get(typeIndex).decoder().apply(reader));
   }
 
-  /** Writes the fields that a grant repeats, which are all but the health. */
+  /** Writes the fields that a grant repeats, which are all but the health and the lease status. */
   private static void writeHeartbeat(ByteWriter writer, Heartbeat heartbeat) {
     writer.writeVarLong(heartbeat.session());
     writer.writeLong(heartbeat.sendTime().nanos());
@@ -198,13 +205,15 @@ public final class MessageCodec {
     writer.writeVarLong(heartbeat.pendingRestoreBytes());
   }
 
-  private static Heartbeat readHeartbeat(ByteReader reader, WorkerHealth health) {
+  private static Heartbeat readHeartbeat(
+      ByteReader reader, WorkerHealth health, LeaseStatus lease) {
     return new Heartbeat(
         reader.readVarInt(),
         new SendTime(reader.readLong(), reader.readLong()),
         reader.readVarLong(),
         reader.readVarLong(),
-        health);
+        health,
+        lease);
   }
 
   private static void writeGrant(ByteWriter writer, Grant grant) {
@@ -219,7 +228,7 @@ public final class MessageCodec {
 
   private static Grant readGrant(ByteReader reader) {
     return new Grant(
-        readHeartbeat(reader, WorkerHealth.NORMAL),
+        readHeartbeat(reader, WorkerHealth.NORMAL, LeaseStatus.UNKNOWN),
         reader.readVarInt(),
         FieldCodec.readIntegers(reader),
         reader.readVarLong(),
@@ -316,6 +325,7 @@ public final class MessageCodec {
     writer.writeVarLong(status.sequence());
     writer.writeVarLong(status.stateVersion());
     writer.writeBoolean(status.isStoreReachable());
+    writer.writeVarLong(status.unheardSessionCount());
     FieldCodec.writeIntegers(writer, status.suspectedSessions());
     FieldCodec.writeIntegers(writer, status.confirmedSessions());
   }
@@ -327,6 +337,7 @@ public final class MessageCodec {
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readBoolean(),
+        reader.readVarInt(),
         FieldCodec.readIntegers(reader),
         FieldCodec.readIntegers(reader));
   }

@@ -21,6 +21,8 @@ import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.Envelope;
 import dev.braid.core.control.Messenger;
 import dev.braid.core.control.StopOutcome;
+import dev.braid.core.health.ExternalService;
+import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
@@ -106,7 +108,13 @@ public final class Coordinator {
     publisher = new StatePublisher(messenger, replica);
     predecessorCheck =
         new PredecessorCheck(
-            environment, node, identityToken, coordinatorAddresses, this::haltProcess);
+            environment,
+            node,
+            identityToken,
+            coordinatorAddresses,
+            replica,
+            messenger,
+            this::haltProcess);
     membership =
         new Membership(
             environment,
@@ -220,6 +228,13 @@ public final class Coordinator {
     detector.recordClosedConnection(peerAddress);
     peers.recordClosedConnection(peerAddress, getClusterState());
     requestRound();
+  }
+
+  /** Records that a node of an earlier release, with this store's URI, runs at {@code address}. */
+  public void handleEarlierRelease(String address) {
+    if (!membership.isRegistered()) {
+      predecessorCheck.recordEarlierRelease(address);
+    }
   }
 
   /** Does what is due, and returns the next deadline on the clock. */
@@ -344,7 +359,12 @@ public final class Coordinator {
     int sessionId = heartbeat.session();
     detector.recordHeartbeat(sessionId, heartbeat.health().isStarved());
     planner.recordHealth(heartbeat, state);
-    if (!isReady() || !state.isSessionActive(sessionId)) {
+    boolean isRefused =
+        !isReady()
+            || !state.isSessionActive(sessionId)
+            || isPartitionedWithWorker(heartbeat.health());
+    detector.recordLeaseStatus(sessionId, !isRefused, heartbeat.lease().wasValid());
+    if (isRefused) {
       messenger.sendMessage(sender, new VersionNotice(state.getVersion()));
       return;
     }
@@ -354,6 +374,9 @@ public final class Coordinator {
       messenger.sendMessage(sender, notice);
     }
     grants.recordGrant(sessionId, clock.getNanos());
+    if (heartbeat.lease().knowsGeneration(membership.getSlot(), membership.getGeneration())) {
+      grants.recordInformedSession(sessionId, clock.getNanos());
+    }
     messenger.sendMessage(
         sender,
         new Grant(
@@ -363,6 +386,22 @@ public final class Coordinator {
             state.getVersion(),
             reports.getReceivedSequence(sessionId),
             restoreBudget.updateShare(sessionId, heartbeat.pendingRestoreBytes())));
+  }
+
+  /**
+   * Returns whether this process misses the store while a worker misses every Kafka cluster. The
+   * two are then probably in a network partition, beyond which a takeover may have replaced them
+   * (R12).
+   */
+  private boolean isPartitionedWithWorker(WorkerHealth health) {
+    if (replica.isStoreReachable() || health.silentServices().isEmpty()) {
+      return false;
+    }
+    List<ExternalService> kafkaClusters =
+        getClusterState().listRunningJobs().stream()
+            .flatMap(job -> ExternalService.listKafkaClusters(job.getTopology().plan()).stream())
+            .toList();
+    return !kafkaClusters.isEmpty() && kafkaClusters.stream().allMatch(health::isCutOffFrom);
   }
 
   private void handlePeerStatus(PeerStatus status) {
@@ -465,6 +504,7 @@ public final class Coordinator {
             previous == null ? 1 : previous.sequence() + 1,
             state.getVersion(),
             replica.isStoreReachable(),
+            detector.countUnheardSessions(),
             detector.listSuspectedSessions(),
             grants.listConfirmedSessions(membership.getAdmissionNanos(), clock.getNanos()));
     lastStatus = status;
@@ -515,6 +555,9 @@ public final class Coordinator {
     @Override
     public void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
       messenger.setClusterId(current.getClusterId());
+      if (membership.isRegistered()) {
+        grants.recordNewSessions(previous, current, clock.getNanos());
+      }
       membership.handleState(current);
       recoveries.handleStateChange(previous, current, change);
       planner.handleStateChange(previous, current, change);

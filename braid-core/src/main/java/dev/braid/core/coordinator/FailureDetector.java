@@ -36,6 +36,7 @@ final class FailureDetector {
   private final Map<String, Liveness> sessionsByNodeId = new HashMap<>();
   private final Map<String, Liveness> revokedByNodeId = new HashMap<>();
   private final GapHistogram gaps = new GapHistogram();
+  private final LeaseLapseTracker lapses;
   private long lastActivityNanos;
   private long stalledNanos;
   private long observationStartNanos;
@@ -50,6 +51,10 @@ final class FailureDetector {
     long lastHeartbeatNanos = NO_HEARTBEAT;
     long stalledNanosAtHeartbeat;
     boolean isDisconnected;
+    boolean hasHadLease;
+
+    /** Whether it has run a task, or has been the target of a move. */
+    boolean hasHadTasks;
 
     /** Whether another process asks to join as this worker. */
     boolean isSuperseded;
@@ -64,6 +69,7 @@ final class FailureDetector {
   FailureDetector(Clock clock, ControlSettings settings) {
     this.clock = clock;
     this.settings = settings;
+    lapses = new LeaseLapseTracker(settings);
     lastActivityNanos = clock.getNanos();
   }
 
@@ -75,6 +81,7 @@ final class FailureDetector {
     for (Liveness liveness : List.copyOf(sessions.values())) {
       if (!state.isSessionActive(liveness.session.id())) {
         sessions.remove(liveness.session.id());
+        lapses.resetLapse(liveness.session.id());
         sessionsByAddress.remove(liveness.session.getNode().address());
         sessionsByNodeId.remove(liveness.session.getNode().id());
         lastRevokedHeartbeatNanos =
@@ -101,6 +108,11 @@ final class FailureDetector {
       Liveness liveness = sessions.get(task.session());
       if (liveness != null && (old == null || old.session() != task.session())) {
         liveness.timeout.recordNewWork();
+        liveness.hasHadTasks = true;
+      }
+      Liveness target = sessions.get(task.getSuccessorSession());
+      if (target != null) {
+        target.hasHadTasks = true;
       }
     }
   }
@@ -129,6 +141,17 @@ final class FailureDetector {
       liveness.lastHeartbeatNanos = now;
       liveness.isDisconnected = false;
       liveness.isSuperseded = false;
+    }
+  }
+
+  /** A lapse of the lease counts against a worker only while its heartbeats are granted. */
+  void recordLeaseStatus(int sessionId, boolean isGranted, boolean hadLease) {
+    Liveness liveness = sessions.get(sessionId);
+    if (isGranted && liveness != null) {
+      liveness.hasHadLease |= hadLease;
+      lapses.recordGrantedHeartbeat(sessionId, hadLease, clock.getNanos());
+    } else {
+      lapses.resetLapse(sessionId);
     }
   }
 
@@ -202,6 +225,15 @@ final class FailureDetector {
         .toList();
   }
 
+  /** Counts the sessions that have been silent for longer than a reconnection takes. */
+  int countUnheardSessions() {
+    long limitNanos = clock.getNanos() - getReconnectTimeoutNanos();
+    return (int)
+        sessions.values().stream()
+            .filter(each -> Math.max(each.joinNanos, each.lastHeartbeatNanos) < limitNanos)
+            .count();
+  }
+
   /** Returns the sessions that are not suspected yet, but will be unless they are heard in time. */
   List<WorkerSession> listSessionsSuspectedWithin(long durationNanos) {
     long now = clock.getNanos();
@@ -234,8 +266,9 @@ final class FailureDetector {
     Liveness liveness = sessions.get(sessionId);
     long now = clock.getNanos();
     return liveness != null
-        && liveness.lastHeartbeatNanos != NO_HEARTBEAT
+        && liveness.hasHadLease
         && now - liveness.lastHeartbeatNanos < settings.leaseNanos()
+        && lapses.measureLapseNanos(sessionId) < settings.leaseNanos()
         && !isUnreachable(liveness, now);
   }
 
@@ -265,6 +298,10 @@ final class FailureDetector {
     if (liveness.isDisconnected) {
       return "its connection has closed";
     }
+    if (hasTasksWithoutLease(liveness)) {
+      return "it has had no lease for %d ms, while other workers had one"
+          .formatted(TimeUnit.NANOSECONDS.toMillis(lapses.measureLapseNanos(sessionId)));
+    }
     return isObserved(liveness)
         ? "it has sent no heartbeat for "
             + TimeUnit.NANOSECONDS.toMillis(clock.getNanos() - liveness.lastHeartbeatNanos)
@@ -273,13 +310,22 @@ final class FailureDetector {
   }
 
   private boolean isUnreachable(Liveness liveness, long now) {
-    if (liveness.isDisconnected || liveness.isSuperseded) {
+    if (liveness.isDisconnected || liveness.isSuperseded || hasTasksWithoutLease(liveness)) {
       return true;
     }
     return isObserved(liveness)
         ? now >= computeSuspicionNanos(liveness)
-        : now - Math.max(observationStartNanos, liveness.joinNanos)
-            >= Math.max(settings.suspicionTimeoutNanos(), settings.joinSettleNanos());
+        : now - Math.max(observationStartNanos, liveness.joinNanos) >= getReconnectTimeoutNanos();
+  }
+
+  /** A session without tasks is kept, since its successor would get no lease either. */
+  private boolean hasTasksWithoutLease(Liveness liveness) {
+    return liveness.hasHadTasks
+        && lapses.measureLapseNanos(liveness.session.id()) >= getReconnectTimeoutNanos();
+  }
+
+  private long getReconnectTimeoutNanos() {
+    return Math.max(settings.suspicionTimeoutNanos(), settings.joinSettleNanos());
   }
 
   private long computeSuspicionNanos(Liveness liveness) {

@@ -6,19 +6,40 @@ import dev.braid.core.placement.WorkerSession;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** When this coordinator last granted each session, and so when it may confirm a revocation. */
 final class GrantLog {
   private final Map<Integer, Long> lastGrantNanos = new HashMap<>();
+
+  /** By session, a time after which no earlier process of this slot extends its lease. */
+  private final Map<Integer, Long> informedNanos = new HashMap<>();
+
   private List<WorkerSession> revokedSessions = List.of();
 
   void handleState(ClusterState state) {
     lastGrantNanos.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
+    informedNanos.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
     revokedSessions = state.getSessions().stream().filter(WorkerSession::isRevoked).toList();
   }
 
   void recordGrant(int sessionId, long now) {
     lastGrantNanos.put(sessionId, now);
+  }
+
+  /** Records that a worker knows this process's generation, so it counts no earlier one. */
+  void recordInformedSession(int sessionId, long now) {
+    informedNanos.putIfAbsent(sessionId, now);
+  }
+
+  /**
+   * Records the sessions that were stored after this process's registration. A predecessor cannot
+   * learn of them without learning that it was replaced.
+   */
+  void recordNewSessions(ClusterState previous, ClusterState current, long now) {
+    IntStream.rangeClosed(
+            previous.getHeader().lastSessionId() + 1, current.getHeader().lastSessionId())
+        .forEach(sessionId -> recordInformedSession(sessionId, now));
   }
 
   /**
@@ -42,7 +63,9 @@ final class GrantLog {
         .orElse(Clock.NEVER);
   }
 
-  private long computeExpiryNanos(WorkerSession session, long admissionNanos) {
+  private long computeExpiryNanos(WorkerSession session, long slotAdmissionNanos) {
+    long admissionNanos =
+        Math.min(slotAdmissionNanos, informedNanos.getOrDefault(session.id(), Clock.NEVER));
     if (admissionNanos == Clock.NEVER) {
       return Clock.NEVER;
     }

@@ -68,12 +68,22 @@ final class PeerTracker {
     return findRecentStatus(slot) != null;
   }
 
-  /** Returns how many coordinators in lower slots than {@code ownSlot} appear able to write. */
+  /**
+   * Returns how many coordinators that appear able to write precede {@code ownSlot}. Those that
+   * hear the most workers come first, since planning needs the workers' reports, and then lower
+   * slots.
+   */
   int computeWriterRank(int ownSlot) {
+    PeerStatus own = findRecentStatus(ownSlot);
+    int ownCount = own == null ? 0 : own.unheardSessionCount();
     int rank = 0;
-    for (int slot = 0; slot < ownSlot; slot++) {
+    for (int slot : peers.keySet()) {
       PeerStatus status = findRecentStatus(slot);
-      if (status != null && status.isStoreReachable()) {
+      if (status != null
+          && status.isStoreReachable()
+          && (status.unheardSessionCount() == ownCount
+              ? slot < ownSlot
+              : status.unheardSessionCount() < ownCount)) {
         rank++;
       }
     }

@@ -2,12 +2,16 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlEnvironment;
+import dev.braid.core.control.ControlMessage;
+import dev.braid.core.control.Messenger;
 import dev.braid.core.placement.CoordinatorRecord;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.StateDraft;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -23,12 +27,16 @@ final class PredecessorCheck {
   private final NodeInfo node;
   private final String identityToken;
   private final List<String> configuredAddresses;
+  private final StateReplica replica;
+  private final Messenger messenger;
   private final Consumer<String> onFatalError;
+  private final Set<String> earlierReleaseAddresses = new HashSet<>();
 
   /** The challenged records by slot, as they were first seen. */
   private final Map<Integer, CoordinatorRecord> challengedRecords = new TreeMap<>();
 
   private long deadlineNanos = Clock.NEVER;
+  private long dialDeadlineNanos = Clock.NEVER;
   private boolean isReachedByCluster;
 
   PredecessorCheck(
@@ -36,7 +44,11 @@ final class PredecessorCheck {
       NodeInfo node,
       String identityToken,
       List<String> configuredAddresses,
+      StateReplica replica,
+      Messenger messenger,
       Consumer<String> onFatalError) {
+    this.replica = replica;
+    this.messenger = messenger;
     this.environment = environment;
     this.node = node;
     this.identityToken = identityToken;
@@ -47,6 +59,10 @@ final class PredecessorCheck {
   /** Takes note that a member of the stored cluster has sent this process a message. */
   void recordClusterMessage() {
     isReachedByCluster = true;
+  }
+
+  void recordEarlierRelease(String address) {
+    earlierReleaseAddresses.add(address);
   }
 
   /** Restarts the timeout, since the challenged process may be unable to answer as well. */
@@ -62,6 +78,10 @@ final class PredecessorCheck {
     List<CoordinatorRecord> stored = draft.getState().getCoordinators();
     List<CoordinatorRecord> edited = new ArrayList<>(stored);
     List<Integer> slots = listSlotsToChallenge(ownSlot, stored);
+    if (replica.isStateFromEarlierRelease()
+        && !checkEarlierRelease(slots.stream().map(slot -> stored.get(slot).node()).toList())) {
+      return false;
+    }
     for (int slot : slots) {
       CoordinatorRecord holder = stored.get(slot);
       CoordinatorRecord challenged = challengedRecords.get(slot);
@@ -69,9 +89,7 @@ final class PredecessorCheck {
         challengedRecords.put(slot, holder);
         deadlineNanos = Clock.NEVER;
       } else if (holder.answerCount() != challenged.answerCount()) {
-        onFatalError.accept(
-            "another cluster uses this storage: its coordinator %s still runs at %s. Stop it first, or give this cluster its own --storage"
-                .formatted(holder.node().id(), holder.node().address()));
+        refuseStorage(holder.node());
         return false;
       }
       edited.set(slot, holder.addChallenge());
@@ -83,6 +101,32 @@ final class PredecessorCheck {
     long nowNanos = environment.clock().getNanos();
     deadlineNanos = Math.min(deadlineNanos, nowNanos + environment.settings().takeoverDelayNanos());
     return slots.isEmpty() || nowNanos >= deadlineNanos;
+  }
+
+  /**
+   * Returns whether none of {@code holders} has answered a connection in time. An earlier release
+   * cannot read a challenge, or any state after it, so this check writes nothing.
+   */
+  private boolean checkEarlierRelease(List<NodeInfo> holders) {
+    List<NodeInfo> others =
+        holders.stream().filter(holder -> !holder.address().equals(node.address())).toList();
+    for (NodeInfo holder : others) {
+      if (earlierReleaseAddresses.contains(holder.address())) {
+        refuseStorage(holder);
+        return false;
+      }
+      messenger.sendMessage(holder.address(), new ControlMessage.VersionNotice(0));
+    }
+    long nowNanos = environment.clock().getNanos();
+    dialDeadlineNanos =
+        Math.min(dialDeadlineNanos, nowNanos + environment.settings().takeoverDelayNanos());
+    return others.isEmpty() || nowNanos >= dialDeadlineNanos;
+  }
+
+  private void refuseStorage(NodeInfo holder) {
+    onFatalError.accept(
+        "another cluster uses this storage: its coordinator %s still runs at %s. Stop it first, or give this cluster its own --storage"
+            .formatted(holder.id(), holder.address()));
   }
 
   private List<Integer> listSlotsToChallenge(int ownSlot, List<CoordinatorRecord> records) {

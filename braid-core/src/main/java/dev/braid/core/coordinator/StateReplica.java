@@ -41,6 +41,9 @@ final class StateReplica {
   private ChangeHistory history = ChangeHistory.EMPTY;
   private @Nullable String tag;
 
+  /** The newest state version that was read in the format of an earlier release, or -1. */
+  private long earlierReleaseVersion = -1;
+
   // Reads are numbered from 1, so that a caller can wait for one that starts after its request.
   private long startedRead;
   private long requestedRead = 1;
@@ -63,6 +66,10 @@ final class StateReplica {
 
   ClusterState getState() {
     return state;
+  }
+
+  boolean isStateFromEarlierRelease() {
+    return state.getVersion() == earlierReleaseVersion;
   }
 
   /** Returns the changes after {@code knownVersion}, or none if they are no longer kept. */
@@ -203,6 +210,9 @@ final class StateReplica {
     } else if (snapshot.version() < minimumVersion) {
       failRead("it went back from version " + minimumVersion + " to " + snapshot.version());
     } else {
+      if (StoredState.hasEarlierFormat(object.get().content())) {
+        earlierReleaseVersion = snapshot.version();
+      }
       adoptStoredState(stored, object.get().tag());
       completeRead();
     }

@@ -59,6 +59,10 @@ record StoredState(StateChange snapshot, List<StateChange> recentChanges) {
         && readStateVersion(new ByteReader(header)) == stateVersion;
   }
 
+  static boolean hasEarlierFormat(byte[] content) {
+    return content[0] < FORMAT_VERSION;
+  }
+
   private static long readStateVersion(ByteReader reader) {
     int formatVersion = reader.readByte();
     if (!isReadable(formatVersion)) {

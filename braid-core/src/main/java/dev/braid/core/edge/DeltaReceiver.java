@@ -66,6 +66,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   private final DeferredFrames deferredFrames;
   private final PoolAccount frameMemory;
+  private final EdgeProgress edgeProgress;
 
   /**
    * The partitions in which this task has not reached the head of a current source since its
@@ -104,6 +105,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     this.deferredFrames = new DeferredFrames(this::applyFrame, store::isFull, frameMemory);
     this.group = context.getTopology().findGroup(context.getId().stage());
     this.deltaApplier = deltaApplier;
+    this.edgeProgress = new EdgeProgress(context);
     ViewPlan view = context.getTopology().plan().views().get(context.getId().stage());
     this.viewName = view.name();
     this.inputProgress =
@@ -243,6 +245,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   public void collectStatistics(TaskStatistics statistics) {
     statistics.values().put(TaskMetric.DELTAS_APPLIED, deltaCount);
+    edgeProgress.findStall(this::getSender).ifPresent(statistics.problems()::add);
   }
 
   @Override
@@ -346,8 +349,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       deltaCount += deltaApplier.applyEntries(partition, frame.deltas());
       cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
     }
-
+    long previousMillis = completeThroughMillis[partition];
     recordProgress(partition, progress);
+    if (frame.toOffset() > cursor || completeThroughMillis[partition] != previousMillis) {
+      edgeProgress.recordProgress(partition, cursors.size());
+    }
     if (progress.replayNumber() > 0 && !isRecovering(partition)) {
       // Only the source task sends what follows the head.
       subscriptions.subscribe(partition);

@@ -85,6 +85,15 @@ public record WorkerHealth(
     return isStarvedAtLag(getMaxLagMillis());
   }
 
+  /** Returns whether {@code service} has been silent for its cut timeout. */
+  public boolean isCutOffFrom(ExternalService service) {
+    return silentServices.stream()
+        .anyMatch(
+            silent ->
+                silent.service().equals(service)
+                    && silent.getSilenceNanos() >= service.kind().getCutTimeoutNanos());
+  }
+
   public void writeTo(ByteWriter writer) {
     FieldCodec.writeEnum(writer, admission);
     for (WorkerThread thread : WorkerThread.values()) {

@@ -38,11 +38,13 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
     /** A source has unread records and does not advance. */
     SOURCE_STALLED,
     /** A sink task does not confirm an owner's rows. */
-    SINK_STALLED;
+    SINK_STALLED,
+    /** A task gets neither events nor a later {@code complete_through} from one of its senders. */
+    RESULTS_STALLED;
 
     /** Returns whether this is only an effect, which another cause or a recovery may explain. */
     public boolean isSymptom() {
-      return this == SOURCE_STALLED || this == SINK_STALLED;
+      return this == SOURCE_STALLED || this == SINK_STALLED || this == RESULTS_STALLED;
     }
   }
 

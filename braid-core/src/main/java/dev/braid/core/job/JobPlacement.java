@@ -1,5 +1,6 @@
 package dev.braid.core.job;
 
+import dev.braid.core.placement.TopicClaim;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable snapshot of where a job's tasks run. Lookups take constant time. */
@@ -14,6 +15,10 @@ public interface JobPlacement {
 
   /** Returns where the task's current epoch runs, or null while it has no worker. */
   @Nullable Endpoint getEndpoint(TaskId task);
+
+  default TopicClaim getClaim(int sinkIndex) {
+    return TopicClaim.INITIAL;
+  }
 
   /** Returns whether the cluster state records that {@code task} has checkpoints (R13). */
   default boolean hasCheckpoints(TaskId task) {

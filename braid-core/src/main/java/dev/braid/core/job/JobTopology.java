@@ -172,7 +172,7 @@ public record JobTopology(
         newPlan,
         parallelism,
         hotKeyPolicy,
-        new InputTopic(input.topicId(), startOffsets),
+        new InputTopic(input.topicId(), startOffsets, input.groupOwnerStorage()),
         newResults,
         newGroups,
         repairs,
@@ -188,10 +188,25 @@ public record JobTopology(
         plan,
         parallelism,
         hotKeyPolicy,
-        new InputTopic(inputTopicId, input.startOffsets()),
+        new InputTopic(inputTopicId, input.startOffsets(), input.groupOwnerStorage()),
         newResults,
         addedGroups,
         newRepairs,
+        ruleSwitches);
+  }
+
+  public JobTopology withGroupOwnerStorage(String storage) {
+    return new JobTopology(
+        id,
+        name,
+        uniqueName,
+        plan,
+        parallelism,
+        hotKeyPolicy,
+        new InputTopic(input.topicId(), input.startOffsets(), storage),
+        results,
+        addedGroups,
+        repairs,
         ruleSwitches);
   }
 

@@ -3,6 +3,7 @@ package dev.braid.core.lease;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Clock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class MajorityLease implements Lease {
   private final Map<Integer, SendTime> slotGrants = new TreeMap<>();
 
   private boolean hasEnded;
+  private boolean wasValid;
   private volatile @Nullable SendTime majorityGrant;
 
   public MajorityLease(Clock clock, long leaseNanos, int coordinatorCount) {
@@ -80,7 +82,16 @@ public final class MajorityLease implements Lease {
     if (!hasEnded && knownGenerations.get(slot) == generations[slot]) {
       slotGrants.merge(slot, sendTime, MajorityLease::selectLater);
       extendLease();
+      wasValid |= isValid();
     }
+  }
+
+  /** Returns the status for the next heartbeat. Call it on the thread that records grants. */
+  public LeaseStatus pollStatus() {
+    LeaseStatus status =
+        new LeaseStatus(wasValid || isValid(), Arrays.stream(generations).boxed().toList());
+    wasValid = false;
+    return status;
   }
 
   /** Ends the lease for good, because its session was revoked. */

@@ -43,6 +43,11 @@ public final class JobState implements JobPlacement {
   }
 
   @Override
+  public TopicClaim getClaim(int sinkIndex) {
+    return definition.getClaim(sinkIndex);
+  }
+
+  @Override
   public int countWorkers() {
     return sessions.size();
   }

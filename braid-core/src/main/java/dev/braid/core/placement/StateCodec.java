@@ -147,10 +147,14 @@ public final class StateCodec {
   private static void writeClaim(ByteWriter writer, TopicClaim claim) {
     writer.writeVarLong(claim.generation());
     FieldCodec.writeEnum(writer, claim.state());
+    FieldCodec.writeList(writer, claim.requiredOffsets(), ByteWriter::writeVarLong);
   }
 
   private static TopicClaim readClaim(ByteReader reader) {
-    return new TopicClaim(reader.readVarInt(), FieldCodec.readEnum(reader, TopicClaim.State.class));
+    return new TopicClaim(
+        reader.readVarInt(),
+        FieldCodec.readEnum(reader, TopicClaim.State.class),
+        FieldCodec.readList(reader, ByteReader::readVarLong));
   }
 
   private static void writeTask(ByteWriter writer, TaskPlacement placement) {

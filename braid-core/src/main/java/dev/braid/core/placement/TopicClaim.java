@@ -1,12 +1,16 @@
 package dev.braid.core.placement;
 
+import java.util.List;
+
 /**
  * A cluster's right to write one sink's result topic. Clusters on copies of one store share only
  * Kafka, so each generation is also registered there. See journal/copied-stores.md.
  *
  * @param generation rises whenever a cluster that could be a copy acquires the claim
+ * @param requiredOffsets the input's end offsets at that acquisition, up to which the previous
+ *     holder may have published. They are removed once the job has caught up.
  */
-public record TopicClaim(int generation, State state) {
+public record TopicClaim(int generation, State state, List<Long> requiredOffsets) {
   /** The claim of a new sink, and of a sink that an earlier release has stored. */
   public static final TopicClaim INITIAL = new TopicClaim(0, State.HELD);
 
@@ -22,6 +26,10 @@ public record TopicClaim(int generation, State state) {
     SUPERSEDED
   }
 
+  public TopicClaim(int generation, State state) {
+    this(generation, state, List.of());
+  }
+
   public boolean isHeld() {
     return state == State.HELD;
   }
@@ -32,6 +40,10 @@ public record TopicClaim(int generation, State state) {
   }
 
   public TopicClaim withState(State newState) {
-    return new TopicClaim(generation, newState);
+    return new TopicClaim(generation, newState, requiredOffsets);
+  }
+
+  public TopicClaim withRequiredOffsets(List<Long> offsets) {
+    return new TopicClaim(generation, state, offsets);
   }
 }

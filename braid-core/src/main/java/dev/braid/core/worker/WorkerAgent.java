@@ -260,7 +260,8 @@ public final class WorkerAgent {
                 sendTime,
                 sentReportSequence,
                 storeResources.getPendingRestoreBytes(),
-                measuredHealth));
+                measuredHealth,
+                current.lease().pollStatus()));
         sendObservations(current);
       }
     }
@@ -273,7 +274,12 @@ public final class WorkerAgent {
     if (current == null || heartbeat.session() != current.id()) {
       return;
     }
+    boolean hasHadLease = current.lease().isGrantedAfter(Long.MIN_VALUE);
     current.lease().recordGrant(grant.slot(), grant.generations(), heartbeat.sendTime());
+    if (!hasHadLease && current.lease().isValid()) {
+      // A session gets tasks only once it has reported a lease.
+      nextHeartbeatNanos = 0;
+    }
     RestoreShare share = grant.restoreShare();
     storeResources.setRestoreBudget(share.bytesPerSecond(), share.requestsPerSecond());
     if (grant.receivedReportSequence() < heartbeat.reportSequence()) {

@@ -19,6 +19,7 @@ import dev.braid.core.job.SampleTopologies;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.lease.LeaseStatus;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.load.TaskLoad;
@@ -92,11 +93,13 @@ class MessageCodecTest {
                 List.of(
                     new WorkerHealth.SilentService(ExternalService.OBJECT_STORE, 0),
                     new WorkerHealth.SilentService(
-                        new ExternalService(ExternalService.Kind.KAFKA, "k:9092"), 2000))));
+                        new ExternalService(ExternalService.Kind.KAFKA, "k:9092"), 2000))),
+            new LeaseStatus(true, List.of(0, 3, 1)));
     return List.of(
         heartbeat,
         new ControlMessage.Grant(
-            new ControlMessage.Heartbeat(9, heartbeat.sendTime(), 3, 4, WorkerHealth.NORMAL),
+            new ControlMessage.Heartbeat(
+                9, heartbeat.sendTime(), 3, 4, WorkerHealth.NORMAL, LeaseStatus.UNKNOWN),
             2,
             List.of(0, 4, 1),
             5,
@@ -144,7 +147,7 @@ class MessageCodecTest {
         new ControlMessage.PreloadedTasks(9, List.of(1L << 40, 3L)),
         new ControlMessage.CrashReport(9, 1, task, 3, "cause"),
         new ControlMessage.StoredChange(change, "tag"),
-        new ControlMessage.PeerStatus(1, 2, 3, 4, true, List.of(5), List.of(6, 7)));
+        new ControlMessage.PeerStatus(1, 2, 3, 4, true, 8, List.of(5), List.of(6, 7)));
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +53,21 @@ class PausedCoordinatorTest {
     cluster.assertHoldsFor(10_000, () -> !cluster.getCoordinator().isReady());
     cluster.store.isUnreachable = process -> false;
     cluster.awaitRunningJob(1000);
+  }
+
+  @Test
+  void restartsOfTwoCoordinatorsInTurnInterruptNoLease() {
+    TestCluster cluster = startWithStoreOutage(3);
+
+    for (int index = 0; index < 2; index++) {
+      cluster.restartCoordinator(index);
+      cluster.runFor(10_000);
+    }
+
+    ExpectedFailure.expectFailure(
+        "A coordinator that restarts during a store outage grants no lease",
+        "condition after 0 ms",
+        () -> cluster.assertHoldsFor(1000, () -> hasAllLeases(cluster)));
   }
 
   private static TestCluster startWithStoreOutage(int coordinatorCount) {

@@ -179,15 +179,17 @@ final class TestCluster {
 
   boolean isJobRunning() {
     JobStatus job = getCoordinator().findJob(JOB_NAME);
-    long publishingCount =
-        workers.stream()
-            .filter(worker -> worker.isAlive)
-            .flatMap(worker -> worker.epochs.stream())
-            .filter(TestWorker.Epoch::canPublish)
-            .count();
     return job != null
         && job.state() == JobStatus.State.RUNNING
-        && publishingCount == job.taskCount();
+        && countPublishingTasks() == job.taskCount();
+  }
+
+  long countPublishingTasks() {
+    return workers.stream()
+        .filter(worker -> worker.isAlive)
+        .flatMap(worker -> worker.epochs.stream())
+        .filter(TestWorker.Epoch::canPublish)
+        .count();
   }
 
   /**

@@ -51,6 +51,12 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
 
   private RepairPlan planRepair(
       JobTopology job, List<TaskReport> failures, long clusterId, boolean takesOver) {
+    if (failures.isEmpty()
+        && takesOver
+        && job.input().hasOtherGroupOwner(topics.getStorage())
+        && job.results().stream().noneMatch(topic -> topic.hasOtherOwner(topics.getStorage()))) {
+      return new RepairPlan(job, job.withGroupOwnerStorage(topics.getStorage()), failures);
+    }
     if (failures.isEmpty()) {
       throw HttpException.ofConflict("job '" + job.name() + "' has no failed task");
     }

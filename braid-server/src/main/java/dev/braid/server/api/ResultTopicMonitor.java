@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Checks the cleanup settings of running jobs' result topics, and has deleted rows written again
  * while the settings are correct. It also adopts the topics of jobs that an earlier release has
- * submitted: it corrects their settings once, and stores their owner.
+ * submitted: it corrects their settings once, and stores their owner and that of the consumer
+ * group.
  */
 public final class ResultTopicMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ResultTopicMonitor.class);
@@ -132,9 +133,12 @@ public final class ResultTopicMonitor implements AutoCloseable {
       }
     }
     Repairs repairs = new Repairs(job.repairs().gaps(), rebuildCounts);
-    if (!results.equals(job.results()) || !repairs.equals(job.repairs())) {
+    boolean isGroupUnowned = job.input().groupOwnerStorage() == null;
+    if (isGroupUnowned || !results.equals(job.results()) || !repairs.equals(job.repairs())) {
+      JobTopology owned = isGroupUnowned ? job.withGroupOwnerStorage(topics.getStorage()) : job;
       RepairPlan plan =
-          new RepairPlan(job, job.withRepairs(job.input().topicId(), results, repairs), List.of());
+          new RepairPlan(
+              job, owned.withRepairs(job.input().topicId(), results, repairs), List.of());
       access
           .<JobTopology>runOperation(
               (coordinator, callback) -> coordinator.repairJob(plan, callback))

@@ -79,7 +79,10 @@ record ResultTopicTakeover(
   /** Returns {@code plan} with this store as the owner of the topics that it takes or creates. */
   RepairPlan assignOwners(RepairPlan plan) {
     boolean takesOver = !listStoppedTasks().isEmpty();
-    JobTopology repaired = plan.repairedJob();
+    JobTopology repaired =
+        takesOver
+            ? plan.repairedJob().withGroupOwnerStorage(topics.getStorage())
+            : plan.repairedJob();
     List<ResultTopic> results =
         repaired.results().stream()
             .map(

@@ -5,9 +5,13 @@ import dev.braid.connectors.kafka.TopicException;
 import dev.braid.connectors.kafka.claim.ClaimIds;
 import dev.braid.connectors.kafka.claim.ClaimProtocol;
 import dev.braid.connectors.kafka.claim.ClaimProtocol.StoredClaim;
+import dev.braid.connectors.kafka.claim.ReservationIds;
 import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
@@ -23,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -81,7 +86,10 @@ public final class TopicClaimKeeper implements AutoCloseable {
           !claims.isEmpty();
           claims = listClaims(servers)) {
         if (reachesMajority()) {
-          protocol.runRound(claims).forEach(this::storeClaim);
+          for (var change : protocol.runRound(claims).entrySet()) {
+            storeClaim(change.getKey(), addRequiredOffsets(change.getKey(), change.getValue()));
+          }
+          claims.forEach(this::maybeRemoveRequiredOffsets);
         }
         Thread.sleep(INTERVAL_MILLIS);
       }
@@ -103,6 +111,42 @@ public final class TopicClaimKeeper implements AutoCloseable {
   /** An isolated coordinator may have been replaced, and would then answer its own successors. */
   private boolean reachesMajority() {
     return access.submitQuery(Coordinator::reachesMajority).exceptionally(notReady -> false).join();
+  }
+
+  /** The previous holder of an acquired claim may have published all of the present input. */
+  private TopicClaim addRequiredOffsets(StoredClaim stored, TopicClaim claim)
+      throws TopicException {
+    JobState job = clusterState.get().findJob(stored.jobId());
+    if (job == null || !claim.isHeld()) {
+      return claim;
+    }
+    JobTopology topology = job.getTopology();
+    int view = topology.plan().sinks().get(stored.sinkIndex()).view();
+    JobTopology group = topology.selectGroup(topology.findGroup(view));
+    List<Long> kafkaOffsets = topics.listStableInputOffsets(topology);
+    return claim.withRequiredOffsets(
+        IntStream.range(0, kafkaOffsets.size())
+            .mapToObj(
+                partition ->
+                    JobOffsets.fromKafkaOffset(
+                        new PartitionGaps(group, partition).getGeneration(),
+                        kafkaOffsets.get(partition)))
+            .toList());
+  }
+
+  /** Once the job has caught up, the sources' heads cover those offsets (R7). */
+  private void maybeRemoveRequiredOffsets(StoredClaim stored) {
+    JobState job = clusterState.get().findJob(stored.jobId());
+    if (job == null || stored.claim().requiredOffsets().isEmpty()) {
+      return;
+    }
+    String jobName = job.getTopology().name();
+    boolean hasCaughtUp =
+        access.submitQuery(coordinator -> coordinator.listTasks(jobName)).join().stream()
+            .allMatch(task -> task.state() == TaskState.RUNNING);
+    if (hasCaughtUp) {
+      storeClaim(stored, stored.claim().withRequiredOffsets(List.of()));
+    }
   }
 
   private void storeClaim(StoredClaim stored, TopicClaim replacement) {
@@ -130,7 +174,8 @@ public final class TopicClaimKeeper implements AutoCloseable {
   /** Leaves out the sinks whose topic is known to belong to another cluster. */
   private List<ClaimedSink> listSinks() {
     List<ClaimedSink> sinks = new ArrayList<>();
-    for (JobState job : clusterState.get().getJobs()) {
+    ClusterState state = clusterState.get();
+    for (JobState job : state.getJobs()) {
       JobTopology topology = job.getTopology();
       for (int index = 0; index < topology.results().size(); index++) {
         ResultTopic topic = topology.results().get(index);
@@ -143,6 +188,7 @@ public final class TopicClaimKeeper implements AutoCloseable {
                       job.getId(),
                       index,
                       ClaimIds.ofSink(topology, index),
+                      ReservationIds.ofTopic(topic, state.getClusterId(), topics.getStorage()),
                       claim,
                       topic.ownerStorage() == null)));
         }

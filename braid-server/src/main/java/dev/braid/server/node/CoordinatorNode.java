@@ -160,6 +160,11 @@ public final class CoordinatorNode {
     }
 
     @Override
+    public void handleEarlierRelease(String address) {
+      loop.execute(() -> coordinator.handleEarlierRelease(address));
+    }
+
+    @Override
     public void handleDisconnect(String address) {
       loop.execute(() -> coordinator.handleConnectionClosed(address));
     }

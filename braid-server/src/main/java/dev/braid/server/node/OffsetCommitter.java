@@ -85,7 +85,8 @@ final class OffsetCommitter implements AutoCloseable {
 
   /** The consumer group of a job in a copied store is the original's. */
   private boolean mayBeCopy(JobState job) {
-    return job.getTopology().results().stream()
+    return job.getTopology().input().hasOtherGroupOwner(topics.getStorage())
+        || job.getTopology().results().stream()
             .anyMatch(topic -> topic.hasOtherOwner(topics.getStorage()))
         || !job.getDefinition().claims().stream().allMatch(TopicClaim::isHeld);
   }

@@ -303,11 +303,22 @@ public final class WorkerNode {
   }
 
   private final class TaskConnections implements TransportOwner {
+    private final WorkerAddresses workers = new WorkerAddresses();
+
+    /** A cluster on a copy of the store has this cluster's id and its workers' addresses. */
+    @Override
+    public boolean acceptsPackets(String address) {
+      return workers.containsAddress(agent.getClusterState(), address);
+    }
+
     /** Packets name jobs by an id that only the cluster's id makes unique. */
     @Override
     public Handshake createHandshake() {
       String clusterId = Long.toHexString(agent.getClusterState().getClusterId());
-      return new Handshake("task traffic of the cluster " + clusterId, runtime.info.address());
+      return new Handshake(
+          "task traffic of the cluster %s on the storage %s"
+              .formatted(clusterId, runtime.formatStorage()),
+          runtime.info.address());
     }
 
     @Override

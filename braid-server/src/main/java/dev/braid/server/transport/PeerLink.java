@@ -75,7 +75,7 @@ final class PeerLink {
     hasReceipt.lazySet(true);
     if (frame != null && frame.isPacket()) {
       hasPackets.lazySet(true);
-      transport.receiveFrame(frame);
+      transport.receiveFrame(address, frame);
     } else if (frame != null) {
       echoes.handleFrame(frame, this::queueEcho);
     }

@@ -103,10 +103,11 @@ public final class Transport {
     return link != null ? link : links.computeIfAbsent(address, key -> new PeerLink(this, key));
   }
 
-  void receiveFrame(Frame frame) {
+  void receiveFrame(String senderAddress, Frame frame) {
     counters.receivedPackets().increment();
     counters.receivedBytes().add(frame.payload().length);
-    if (!owner.deliverPacket(frame.stream(), frame.payload())) {
+    if (!owner.acceptsPackets(senderAddress)
+        || !owner.deliverPacket(frame.stream(), frame.payload())) {
       counters.droppedPackets().increment();
     }
   }

@@ -11,6 +11,16 @@ public interface TransportOwner {
   /** Takes a received packet without blocking. Returns false if it had to be dropped. */
   boolean deliverPacket(int stream, byte[] packet);
 
+  /** Returns false while the packets of the peer at {@code address} are to be dropped. */
+  default boolean acceptsPackets(String address) {
+    return true;
+  }
+
+  /**
+   * The peer at {@code address} has this end's scope, but the wire format of an earlier release.
+   */
+  default void handleEarlierRelease(String address) {}
+
   /** Returns false for a peer that is reached only over connections that it has opened. */
   default boolean canDial(String address) {
     return true;

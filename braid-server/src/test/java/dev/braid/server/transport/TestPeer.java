@@ -17,6 +17,9 @@ final class TestPeer implements TransportOwner, AutoCloseable {
   final BlockingQueue<Frame> received = new LinkedBlockingQueue<>();
   final BlockingQueue<String> disconnects = new LinkedBlockingQueue<>();
 
+  final BlockingQueue<String> earlierReleasePeers = new LinkedBlockingQueue<>();
+  volatile boolean acceptsPackets = true;
+  volatile boolean isFromEarlierRelease;
   final Transport transport;
   final int port;
   final String address;
@@ -76,7 +79,17 @@ final class TestPeer implements TransportOwner, AutoCloseable {
 
   @Override
   public Handshake createHandshake() {
-    return new Handshake(scope, address);
+    return isFromEarlierRelease ? new Handshake(scope, address, 3) : new Handshake(scope, address);
+  }
+
+  @Override
+  public boolean acceptsPackets(String peerAddress) {
+    return acceptsPackets;
+  }
+
+  @Override
+  public void handleEarlierRelease(String peerAddress) {
+    earlierReleasePeers.add(peerAddress);
   }
 
   @Override

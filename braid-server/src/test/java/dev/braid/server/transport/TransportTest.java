@@ -53,6 +53,28 @@ class TransportTest {
   }
 
   @Test
+  void packetsAreDroppedUntilTheOwnerAcceptsTheirSender() throws InterruptedException {
+    receiver.acceptsPackets = false;
+    CountDownLatch reply = new CountDownLatch(1);
+    sender.transport.sendPacket(receiver.address, 1, new byte[1]);
+    sender.transport.sendEcho(receiver.address, reply::countDown);
+    reply.await();
+    assertThat(receiver.received).isEmpty();
+
+    receiver.acceptsPackets = true;
+    assertThat(sender.sendUntilEvent(receiver, 2, receiver.received).stream()).isEqualTo(2);
+  }
+
+  @Test
+  void peerOfAnEarlierReleaseIsReportedAndGetsNoPacket() throws InterruptedException {
+    receiver.isFromEarlierRelease = true;
+
+    assertThat(sender.sendUntilEvent(receiver, 1, sender.earlierReleasePeers))
+        .isEqualTo(receiver.address);
+    assertThat(receiver.received).isEmpty();
+  }
+
+  @Test
   void replyUsesTheConnectionThatThePeerOpened() throws InterruptedException {
     sender.sendUntilEvent(receiver, 1, receiver.received);
     assertThat(receiver.sendUntilEvent(sender, 2, sender.received).stream()).isEqualTo(2);

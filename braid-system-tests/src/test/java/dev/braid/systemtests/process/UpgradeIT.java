@@ -37,6 +37,7 @@ class UpgradeIT {
     job.submitJob();
     job.sendEvents(1, 500_000, KafkaEventWriter.Partitioning.ROUND_ROBIN);
     assertCopyOfIdleClusterStops(job);
+    assertSecondClusterIsRefused();
     try (Load load = job.startSteadyLoad(2);
         VersionMonitor monitor = job.monitorVersions(load)) {
       for (NodeRole role : List.of(NodeRole.COORDINATOR, NodeRole.WORKER)) {
@@ -52,6 +53,20 @@ class UpgradeIT {
     job.assertExactTotals();
     assertThat(job.openClient().getJob(NAME).get("consumer_group").asText())
         .startsWith("braid-" + NAME);
+  }
+
+  private static void assertSecondClusterIsRefused() throws Exception {
+    BraidScript braid = new BraidScript(CLUSTER.getScript().directory());
+    Path storage = CLUSTER.getDirectory().resolve("storage");
+    try {
+      String command =
+          "cluster up --dir second --workers 1 --worker-memory 256m --kafka %s --storage %s"
+              .formatted(CLUSTER.readManifest().kafka(), storage.toUri());
+      assertThat(braid.runCommand(command.split(" ")).expectFailure())
+          .contains("another cluster uses this storage");
+    } finally {
+      braid.runCommand("cluster", "down", "--dir", "second");
+    }
   }
 
   /** Tries the upgrade on a copy of the store, while the original runs without input. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class ClaimProtocolTest {
   private static final ClaimIds IDS = new ClaimIds("claim");
+  private static final ReservationIds RESERVATION = new ReservationIds("lock", "holder", "old");
   private static final TopicClaim UNVERIFIED = TopicClaim.INITIAL.withState(State.UNVERIFIED);
 
   private final MemoryIds kafka = new MemoryIds();
@@ -62,6 +63,15 @@ class ClaimProtocolTest {
     runRounds(1, new Cluster(new TopicClaim(3, State.HELD)), outdatedCopy);
 
     assertThat(outdatedCopy.claim.state()).isEqualTo(State.SUPERSEDED);
+  }
+
+  @Test
+  void holderRenewsTheTopicsReservationEveryHour() throws TopicException {
+    runRounds(2 * 3600 + 1, new Cluster(TopicClaim.INITIAL));
+
+    assertThat(kafka.epochs)
+        .containsEntry(RESERVATION.lockId(), 2)
+        .containsEntry(RESERVATION.holderId(), 2);
   }
 
   @Test
@@ -120,7 +130,8 @@ class ClaimProtocolTest {
 
     void decideClaim() throws TopicException {
       if (!claim.isLost() && claim.equals(decidedClaim)) {
-        var stored = new ClaimProtocol.StoredClaim(1, 0, IDS, claim, isFromEarlierRelease);
+        var stored =
+            new ClaimProtocol.StoredClaim(1, 0, IDS, RESERVATION, claim, isFromEarlierRelease);
         decidedClaim = protocol.runRound(List.of(stored)).getOrDefault(stored, claim);
       }
     }

@@ -1,0 +1,19 @@
+package dev.braid.connectors.kafka.claim;
+
+import dev.braid.core.job.ResultTopic;
+
+/**
+ * The transactional ids that reserve a result topic without records for one cluster. See
+ * journal/job-life-cycle.md.
+ *
+ * @param lockId its first registration decides who gets the topic
+ * @param holderId records the winner. It names the store too, since a copy has the same cluster id.
+ */
+public record ReservationIds(String lockId, String holderId, String earlierReleaseHolderId) {
+  public static ReservationIds ofTopic(ResultTopic topic, long clusterId, String storage) {
+    String lockId = "braid-reservation-" + topic.topicId();
+    String clusterHolderId = lockId + "-" + Long.toHexString(clusterId);
+    return new ReservationIds(
+        lockId, clusterHolderId + "-" + Integer.toHexString(storage.hashCode()), clusterHolderId);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.braid.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Liveness while one link of a coordinator is cut. The cluster checks R6 after every event. */
+class CoordinatorLinkTest {
+  private static final int NO_SLOT = -1;
+
+  private final TestCluster cluster = TestCluster.startWithJob(3, 4);
+  private final TestWorker worker = cluster.workers.get(0);
+
+  enum Direction {
+    OUTBOUND,
+    INBOUND,
+    BOTH
+  }
+
+  static Stream<Arguments> listCuts() {
+    Stream.Builder<Arguments> cuts = Stream.builder();
+    for (Direction direction : Direction.values()) {
+      for (int cutSlot = 0; cutSlot < 3; cutSlot++) {
+        for (int deadSlot = NO_SLOT; deadSlot < 3; deadSlot++) {
+          if (deadSlot != cutSlot) {
+            cuts.add(Arguments.of(direction, cutSlot, deadSlot));
+          }
+        }
+      }
+    }
+    return cuts.build();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCuts")
+  void tasksPublishMoveAndRecoverWhileALinkToAWorkerIsCut(
+      Direction direction, int cutSlot, int deadSlot) {
+    cutLink(cluster.coordinators.get(cutSlot), worker, direction);
+    if (deadSlot == NO_SLOT) {
+      cluster.assertHoldsFor(20_000, this::areAllTasksPublishing);
+      assertThat(cluster.listEpochs()).containsOnly(1);
+    } else {
+      cluster.killProcess(cluster.coordinators.get(deadSlot));
+      cluster.runFor(1000);
+      cluster.runUntil(this::areAllTasksPublishing, 7000);
+    }
+
+    assertDrainAndRecoveryFinish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void tasksMoveAndRecoverWhileALinkBetweenCoordinatorsIsCut(int slot) {
+    cutLink(
+        cluster.coordinators.get(slot), cluster.coordinators.get((slot + 1) % 3), Direction.BOTH);
+    cluster.assertHoldsFor(10_000, this::areAllTasksPublishing);
+
+    assertDrainAndRecoveryFinish();
+  }
+
+  @Test
+  void workerThatGetsNoLeaseIsRevokedOnceAndGetsNoTasksUntilItHasOne() {
+    cluster.killProcess(cluster.coordinators.get(0));
+    cutLink(cluster.coordinators.get(2), worker, Direction.OUTBOUND);
+    cluster.runFor(8000);
+
+    cluster.assertHoldsFor(100_000, this::areAllTasksPublishing);
+    assertThat(cluster.getCoordinator().getClusterState().getHeader().lastSessionId()).isEqualTo(5);
+
+    cluster.network.healLinks();
+    cluster.runUntil(() -> !worker.epochs.isEmpty(), 70_000);
+  }
+
+  @Test
+  void nobodyIsRevokedWhileNoWorkerGetsALease() {
+    cluster.network.cutLinks(
+        (from, to) -> from instanceof TestCoordinator && to instanceof TestWorker);
+    cluster.runFor(30_000);
+    cluster.network.healLinks();
+    Runnable heal =
+        cluster.network.cutLinks((from, to) -> from instanceof TestCoordinator && to == worker);
+    cluster.runFor(3000);
+    heal.run();
+    cluster.runFor(10_000);
+
+    assertThat(cluster.listEpochs()).containsOnly(1);
+  }
+
+  private void assertDrainAndRecoveryFinish() {
+    cluster.drainWorker("worker-3");
+    cluster.runUntil(
+        () -> cluster.workers.get(3).epochs.isEmpty() && areAllTasksPublishing(), 15_000);
+    cluster.workers.get(2).isAlive = false;
+    cluster.runUntil(this::areAllTasksPublishing, 5000);
+  }
+
+  private void cutLink(TestCoordinator coordinator, TestProcess peer, Direction direction) {
+    cluster.network.cutLinks(
+        (from, to) ->
+            (direction != Direction.INBOUND && from == coordinator && to == peer)
+                || (direction != Direction.OUTBOUND && from == peer && to == coordinator));
+  }
+
+  private boolean areAllTasksPublishing() {
+    return cluster.countPublishingTasks() == cluster.listTasks().size();
+  }
+}

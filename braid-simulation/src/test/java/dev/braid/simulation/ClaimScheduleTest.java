@@ -1,0 +1,76 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.placement.TopicClaim;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After a claim's acquisition, no row is written that covers less than the previous holder's. */
+class ClaimScheduleTest {
+  private final ScriptedJob job = EmitLimitScheduleTest.createLaggingJob();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstRowCoversTheWholeBacklog(boolean restoresEmitLimit) {
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.produceKeyEvents(603);
+    acquireClaim();
+    if (restoresEmitLimit) {
+      job.runUntilCheckpoint(ScriptedJob.SOURCE);
+      job.restartTasks(ScriptedJob.SOURCE, job.owner, job.partials.get(0), job.partials.get(1));
+    }
+
+    fetches.releaseItems();
+
+    assertKeyIsWrittenOnce();
+  }
+
+  @Test
+  void firstRowWaitsForThePartialTasks() {
+    var rows = job.holdPackets(MessageType.ROW_FRAME, job.partials.subList(0, 1));
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.produceKeyEvents(6 * ScriptedJob.BLOCK_SIZE + 3);
+    acquireClaim();
+    fetches.releaseItems();
+    job.simulation.runFor(3 * SECOND);
+
+    rows.releaseItems();
+
+    assertKeyIsWrittenOnce();
+  }
+
+  private void assertKeyIsWrittenOnce() {
+    job.readUntilKeyIsCurrent();
+    job.simulation.runFor(5 * SECOND);
+    assertThat(job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN)).isOne();
+    job.assertConverges();
+  }
+
+  private void acquireClaim() {
+    TopicClaim claim =
+        new TopicClaim(1, TopicClaim.State.HELD, List.of(job.getInputLog().getEndOffset(), 0L));
+    List<Object> replies = new ArrayList<>();
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(
+            coordinator ->
+                coordinator.replaceClaim(
+                    job.simulation.getTopology().id(),
+                    0,
+                    TopicClaim.INITIAL,
+                    claim,
+                    Callback.of(replies::add, replies::add)));
+    job.simulation.runUntil("the claim is stored", () -> !replies.isEmpty());
+    assertThat(replies).containsExactly(claim);
+  }
+}

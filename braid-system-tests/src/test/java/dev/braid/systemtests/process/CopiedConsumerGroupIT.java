@@ -1,0 +1,79 @@
+package dev.braid.systemtests.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cli.client.BraidClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A job without a sink runs on a copy of its store. */
+class CopiedConsumerGroupIT {
+  private static final String NAME = "payments";
+  private static final String NODE_OPTIONS =
+      "--workers 1 --coordinators 1 --worker-memory 256m --worker-threads 1";
+  private static final TopicPartition PARTITION = new TopicPartition(NAME, 0);
+
+  /** It exceeds the interval of the commits. */
+  private static final Duration WATCH_DURATION = Duration.ofSeconds(12);
+
+  /** An offset that neither cluster commits. */
+  private static final long MARKER_OFFSET = 777_777;
+
+  @RegisterExtension static final TestCluster ORIGINAL = new TestCluster(NODE_OPTIONS);
+
+  private final BraidScript braid = ORIGINAL.getScript();
+
+  @AfterEach
+  void stopCopy() {
+    braid.runCommand("cluster", "down", "--dir", "copy");
+  }
+
+  @Test
+  void copyCommitsOffsetsOnlyAfterATakeover() throws Exception {
+    PaymentJob job = new PaymentJob(ORIGINAL, NAME);
+    job.submitJob(PaymentJob.SQL.substring(0, PaymentJob.SQL.indexOf("CREATE SINK")))
+        .expectSuccess();
+    job.sendPayments();
+    ORIGINAL.openNodes().killNode("coordinator-0");
+    ORIGINAL.openNodes().killNode("worker-0");
+    Path copiedStore = braid.directory().resolve("copied-storage");
+    TestCluster.copyDirectory(ORIGINAL.getDirectory().resolve("storage"), copiedStore);
+    BraidClient copy =
+        TestCluster.startCopy(braid, ORIGINAL, NODE_OPTIONS + " --storage " + copiedStore.toUri())
+            .openClient();
+    copy.waitUntilRunning(NAME, Polling.TIMEOUT);
+    String group = copy.getJob(NAME).path("consumer_group").asText();
+
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", ORIGINAL.readManifest().kafka()))) {
+      admin
+          .alterConsumerGroupOffsets(group, Map.of(PARTITION, new OffsetAndMetadata(MARKER_OFFSET)))
+          .all()
+          .get();
+      Thread.sleep(WATCH_DURATION.toMillis());
+      assertThat(readOffset(admin, group)).isEqualTo(MARKER_OFFSET);
+
+      braid.runCommand("repair", NAME, "--take-over").expectSuccess();
+
+      Polling.waitUntilAsserted(
+          () -> assertThat(readOffset(admin, group)).isLessThan(MARKER_OFFSET));
+    }
+  }
+
+  private static long readOffset(Admin admin, String group) {
+    return admin
+        .listConsumerGroupOffsets(group)
+        .partitionsToOffsetAndMetadata()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .join()
+        .get(PARTITION)
+        .offset();
+  }
+}
