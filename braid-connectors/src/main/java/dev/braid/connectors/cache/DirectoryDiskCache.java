@@ -97,6 +97,9 @@ public final class DirectoryDiskCache implements DiskCache {
     String stem = hashName(name);
     Path temporary =
         directory.resolve(stem + "-" + writeCount.incrementAndGet() + TEMPORARY_SUFFIX);
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
+    }
     reserveBytes(chargedBytes);
     try {
       try (FileOutputStream output = new FileOutputStream(temporary.toFile())) {

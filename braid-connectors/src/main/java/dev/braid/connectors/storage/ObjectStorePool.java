@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class ObjectStorePool implements AutoCloseable {
 
   private static final int MAX_QUEUED_REQUESTS = 16_384;
   private static final long IDLE_THREAD_SECONDS = 10;
+  private static final int FAST_UPLOAD_TIMEOUT_DIVISOR = 10;
 
   private final BlockingObjectStore store;
   private final Duration timeout;
@@ -90,6 +92,32 @@ public final class ObjectStorePool implements AutoCloseable {
 
   private ThreadPoolExecutor getPool(RequestClass requestClass) {
     return Objects.requireNonNull(pools.get(requestClass));
+  }
+
+  /** Uploads that share a slow link would all time out, so each failure halves their number. */
+  private String uploadObject(String name, byte[] content) throws IOException {
+    long startNanos = System.nanoTime();
+    try {
+      String tag = store.put(name, content);
+      if (System.nanoTime() - startNanos < timeout.toNanos() / FAST_UPLOAD_TIMEOUT_DIVISOR) {
+        resizeUploadPool(threadCount -> threadCount + 1);
+      }
+      return tag;
+    } catch (IOException failure) {
+      resizeUploadPool(threadCount -> threadCount / 2);
+      throw failure;
+    }
+  }
+
+  private synchronized void resizeUploadPool(IntUnaryOperator change) {
+    ThreadPoolExecutor threads = getPool(RequestClass.UPLOAD);
+    int previousCount = threads.getCorePoolSize();
+    int threadCount =
+        Math.max(1, Math.min(RequestClass.UPLOAD.threadCount, change.applyAsInt(previousCount)));
+    // The core size may never exceed the maximum.
+    threads.setCorePoolSize(Math.min(previousCount, threadCount));
+    threads.setMaximumPoolSize(threadCount);
+    threads.setCorePoolSize(threadCount);
   }
 
   /** One request. Its result, its timeout or its rejection completes it, whichever is first. */
@@ -184,7 +212,16 @@ public final class ObjectStorePool implements AutoCloseable {
 
     @Override
     public void put(String name, byte[] content, Callback<String> callback) {
-      submitRequest(RequestClass.WRITE, "put", name, () -> store.put(name, content), callback);
+      RequestClass requestClass = RequestClass.classifyPut(content.length);
+      submitRequest(
+          requestClass,
+          "put",
+          name,
+          () ->
+              requestClass == RequestClass.UPLOAD
+                  ? uploadObject(name, content)
+                  : store.put(name, content),
+          callback);
     }
 
     @Override

@@ -5,10 +5,11 @@ package dev.braid.connectors.storage;
  * counts are sized for a store with 30 ms of latency.
  */
 enum RequestClass {
-  /**
-   * Checkpoints, compaction output and the coordinators' state: about 1,000 small ones a second.
-   */
+  /** Small checkpoints and the coordinators' state: about 1,000 a second. */
   WRITE(32),
+
+  /** Large segments. They use fewer threads while the store is too slow for them. */
+  UPLOAD(32),
 
   /** What a restarting task or a reader waits for: about 3,000 a second. */
   READ(96),
@@ -19,11 +20,16 @@ enum RequestClass {
   DELETE(16);
 
   private static final int MIN_DOWNLOAD_BYTES = 1 << 20;
+  private static final int MIN_UPLOAD_BYTES = 256 << 10;
 
   final int threadCount;
 
   RequestClass(int threadCount) {
     this.threadCount = threadCount;
+  }
+
+  static RequestClass classifyPut(int length) {
+    return length < MIN_UPLOAD_BYTES ? WRITE : UPLOAD;
   }
 
   static RequestClass classifyRange(int length) {

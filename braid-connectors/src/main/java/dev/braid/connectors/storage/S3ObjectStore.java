@@ -25,6 +25,7 @@ import software.amazon.awssdk.identity.spi.IdentityProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -148,13 +149,17 @@ final class S3ObjectStore implements BlockingObjectStore {
     String keyPrefix = location.resolvePrefix(prefix);
     List<ObjectSummary> objects = new ArrayList<>();
     try {
-      for (S3Object object :
-          client
-              .listObjectsV2Paginator(
-                  request ->
-                      request.bucket(location.bucket()).prefix(keyPrefix).startAfter(startAfterKey))
-              .contents()) {
-        objects.add(new ObjectSummary(location.getName(object.key()), object.size()));
+      for (ListObjectsV2Response page :
+          client.listObjectsV2Paginator(
+              request ->
+                  request.bucket(location.bucket()).prefix(keyPrefix).startAfter(startAfterKey))) {
+        for (S3Object object : page.contents()) {
+          objects.add(new ObjectSummary(location.getName(object.key()), object.size()));
+        }
+        // The SDK takes a reply that was cut off in its headers for an empty last page.
+        if (page.nextContinuationToken() == null && !Boolean.FALSE.equals(page.isTruncated())) {
+          throw SdkException.create("the reply does not say that the listing is complete", null);
+        }
       }
     } catch (SdkException failure) {
       throw describeFailure("LIST", keyPrefix, failure);
@@ -222,7 +227,11 @@ final class S3ObjectStore implements BlockingObjectStore {
   private static StoredObject readBody(GetObjectResponse response, InputStream body) {
     try {
       if (response.contentLength() == null) {
-        return new StoredObject(body.readAllBytes(), response.eTag());
+        byte[] content = body.readAllBytes();
+        if (content.length == 0) {
+          throw new EOFException("the reply has neither a Content-Length nor a body");
+        }
+        return new StoredObject(content, response.eTag());
       }
       byte[] content = new byte[Math.toIntExact(response.contentLength())];
       if (body.readNBytes(content, 0, content.length) < content.length) {

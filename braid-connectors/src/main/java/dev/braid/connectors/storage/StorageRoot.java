@@ -48,7 +48,7 @@ final class StorageRoot {
     }
     firstFileKey.compareAndSet(null, attributes.fileKey());
     if (!Objects.equals(firstFileKey.get(), attributes.fileKey())) {
-      throw new IOException("storage directory " + path + " was replaced by another directory");
+      throw new ReplacedDirectoryException(path);
     }
   }
 

@@ -19,6 +19,16 @@ class DirectoryDiskCacheTest {
   @TempDir Path directory;
 
   @Test
+  void deletedDirectoryIsCreatedAgain() throws IOException {
+    DiskCache cache = new DirectoryDiskCache(directory.resolve("cache"), ENTRY_BYTES);
+    Files.delete(directory.resolve("cache"));
+
+    cache.write("a", new byte[] {7});
+
+    assertThat(cache.read("a", 0, 1)).containsExactly(7);
+  }
+
+  @Test
   void pinnedEntryIsEvictedOnlyAfterItsPinEnds() throws IOException {
     DiskCache cache = new DirectoryDiskCache(directory, ENTRY_BYTES);
     cache.setPinned("a", true);
@@ -126,9 +136,12 @@ class DirectoryDiskCacheTest {
   @Test
   void aFailedWriteReturnsItsShareOfTheBudget() throws IOException {
     DiskCache cache = new DirectoryDiskCache(directory, ENTRY_BYTES);
-    Files.delete(directory);
+    cache.write("a", new byte[1]);
+    Path entryFile = listFiles().get(0);
+    cache.delete("a");
+    Files.createDirectory(entryFile);
     assertThatThrownBy(() -> cache.write("a", new byte[1])).isInstanceOf(IOException.class);
-    Files.createDirectory(directory);
+    Files.delete(entryFile);
 
     cache.write("a", new byte[] {7});
 

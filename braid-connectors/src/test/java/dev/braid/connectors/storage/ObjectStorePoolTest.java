@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.base.runtime.Callback;
 import dev.braid.state.object.ObjectStore;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +28,44 @@ class ObjectStorePoolTest {
   private final BlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
   private final List<Object> outcomes = new ArrayList<>();
   private final Callback<String> callback = Callback.of(outcomes::add, outcomes::add);
+
+  @Test
+  void uploadsThatFailTogetherAreRepeatedInTurn() throws InterruptedException {
+    int uploadCount = RequestClass.UPLOAD.threadCount;
+    CountDownLatch firstAttempts = new CountDownLatch(uploadCount);
+    Semaphore repeatedUploads = new Semaphore(0);
+    InvocationHandler slowLink =
+        (proxy, method, arguments) -> {
+          if (!method.getName().equals("put") || arguments[0].equals("small")) {
+            return "tag";
+          }
+          if (arguments[0].equals("repeated")) {
+            repeatedUploads.release();
+            Thread.sleep(Long.MAX_VALUE);
+          }
+          firstAttempts.countDown();
+          firstAttempts.await();
+          throw new IOException("Read timed out");
+        };
+    Class<?>[] interfaces = {BlockingObjectStore.class};
+    Object store = Proxy.newProxyInstance(getClass().getClassLoader(), interfaces, slowLink);
+    try (ObjectStorePool pool = openPool((BlockingObjectStore) store, Duration.ofHours(1))) {
+      ObjectStore objects = pool.bindToLoop(loop::add);
+      byte[] content = new byte[1 << 20];
+      IntStream.range(0, uploadCount).forEach(index -> objects.put("first", content, callback));
+      for (int index = 0; index < uploadCount; index++) {
+        loop.take().run();
+      }
+
+      IntStream.range(0, uploadCount).forEach(index -> objects.put("repeated", content, callback));
+      objects.put("small", new byte[1], callback);
+      repeatedUploads.acquire();
+      loop.take().run();
+
+      assertThat(outcomes).endsWith("tag");
+      assertThat(repeatedUploads.tryAcquire(200, TimeUnit.MILLISECONDS)).isFalse();
+    }
+  }
 
   @Test
   void resultsAndFailuresArriveOnTheLoop(@TempDir Path root) throws InterruptedException {

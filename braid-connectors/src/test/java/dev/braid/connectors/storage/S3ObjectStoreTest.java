@@ -39,6 +39,26 @@ class S3ObjectStoreTest {
     store = server.openStore(Timeouts.DEFAULT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"''", "<Result><IsTruncated>true</IsTruncated></Result>"})
+  void listingThatDoesNotSayThatItIsCompleteFails(String body) {
+    server.addReplies(createReply(200, body));
+
+    assertThatIOException().isThrownBy(() -> store.list("a/")).withMessageContaining("complete");
+  }
+
+  @Test
+  void replyWithoutALengthAndABodyIsNoEmptyObject() throws IOException {
+    server.addReplies(
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.close();
+        },
+        createReply(200, "123456789"));
+
+    assertThat(store.get("a").orElseThrow().content()).isEqualTo(CONTENT);
+  }
+
   @Test
   void writeHasAPathStyleAddressAndAChecksumAndNeedsOneRoundTrip() throws IOException {
     server.addReplies(SUCCESS);

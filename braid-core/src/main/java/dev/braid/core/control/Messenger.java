@@ -15,6 +15,9 @@ public final class Messenger {
   private long clusterId = ClusterHeader.UNKNOWN_CLUSTER_ID;
   private long lastForeignClusterId = ClusterHeader.UNKNOWN_CLUSTER_ID;
 
+  /** The id in a message from before this node knew its own. */
+  private long earlyClusterId = ClusterHeader.UNKNOWN_CLUSTER_ID;
+
   public Messenger(ControlTransport transport, String ownAddress) {
     this.transport = transport;
     this.ownAddress = ownAddress;
@@ -22,6 +25,14 @@ public final class Messenger {
 
   public void setClusterId(long newClusterId) {
     clusterId = newClusterId;
+  }
+
+  /**
+   * Returns whether a node of another cluster has sent a message, perhaps before the id was set.
+   */
+  public boolean hasHeardOtherCluster() {
+    return lastForeignClusterId != ClusterHeader.UNKNOWN_CLUSTER_ID
+        || (earlyClusterId != ClusterHeader.UNKNOWN_CLUSTER_ID && earlyClusterId != clusterId);
   }
 
   public void sendMessage(String address, ControlMessage message) {
@@ -42,6 +53,9 @@ public final class Messenger {
   /** Decodes a received message. Returns null if it belongs to another cluster. */
   public @Nullable Envelope decodeMessage(byte[] bytes) {
     Envelope envelope = MessageCodec.decodeEnvelope(bytes);
+    if (clusterId == ClusterHeader.UNKNOWN_CLUSTER_ID && envelope.clusterId() != clusterId) {
+      earlyClusterId = envelope.clusterId();
+    }
     if (envelope.clusterId() == clusterId
         || envelope.clusterId() == ClusterHeader.UNKNOWN_CLUSTER_ID
         || clusterId == ClusterHeader.UNKNOWN_CLUSTER_ID) {

@@ -163,6 +163,17 @@ public final class Coordinator {
     return isReady() && peers.isCutOffFromWorkers(membership.getSlot(), getClusterState());
   }
 
+  /**
+   * Returns false while this process may have created its cluster by mistake, in the empty mount
+   * point of a running cluster's store. It must then neither deny that cluster's jobs nor take new
+   * ones.
+   */
+  public boolean isClusterEstablished() {
+    ClusterState state = getClusterState();
+    return state.getCoordinators().size() >= state.getMajorityCount()
+        && (state.getHeader().lastSessionId() > 0 || !messenger.hasHeardOtherCluster());
+  }
+
   public ClusterState getClusterState() {
     return replica.getState();
   }
@@ -449,7 +460,7 @@ public final class Coordinator {
   }
 
   private void runRound(boolean isTick) {
-    StateDraft draft = operations.advanceOperations(isReady());
+    StateDraft draft = operations.advanceOperations(isReady() && isClusterEstablished());
     if (isHalted) {
       return;
     }

@@ -190,6 +190,8 @@ final class StateReplica {
       if (minimumVersion == 0) {
         completeRead();
       } else {
+        // Some servers ignore the condition of a write if the object is absent.
+        readBeforeWrite = startedRead + 1;
         failRead("it was deleted");
       }
       return;

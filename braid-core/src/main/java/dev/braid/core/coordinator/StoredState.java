@@ -28,6 +28,8 @@ record StoredState(StateChange snapshot, List<StateChange> recentChanges) {
   /** It has the same layout. Its job definitions lack the optional fields of version 2. */
   private static final int OLDEST_FORMAT_VERSION = 1;
 
+  record Identity(long stateVersion, long clusterId) {}
+
   byte[] encodeObject() {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);
@@ -50,6 +52,12 @@ record StoredState(StateChange snapshot, List<StateChange> recentChanges) {
     return new StoredState(
         StateCodec.readChange(reader, formatVersion),
         FieldCodec.readList(reader, changes -> StateCodec.readChange(changes, formatVersion)));
+  }
+
+  /** Decodes the start of the object, and does not verify the checksum. */
+  static Identity decodeIdentity(byte[] objectPrefix) {
+    ByteReader reader = new ByteReader(objectPrefix);
+    return new Identity(readStateVersion(reader), StateCodec.readClusterId(reader));
   }
 
   /** Returns whether the first {@link #HEADER_BYTES} of the object carry {@code stateVersion}. */

@@ -47,6 +47,13 @@ public final class StateCodec {
         FieldCodec.readList(reader, item -> readTask(item, formatVersion)));
   }
 
+  /** Reads a change of any format version only as far as its cluster id. */
+  public static long readClusterId(ByteReader reader) {
+    var unusedBaseVersion = reader.readVarLong();
+    var unusedVersion = reader.readVarLong();
+    return reader.readLong();
+  }
+
   public static void writeRegistration(ByteWriter writer, WorkerRegistration registration) {
     writeNode(writer, registration.node());
     writer.writeVarLong(registration.loopCount());

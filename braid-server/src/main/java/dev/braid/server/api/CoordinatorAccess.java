@@ -29,7 +29,9 @@ public record CoordinatorAccess(
     return queries
         .submitQuery(
             () ->
-                coordinator.isReady() && !coordinator.isCutOff()
+                coordinator.isReady()
+                        && coordinator.isClusterEstablished()
+                        && !coordinator.isCutOff()
                     ? Optional.of(query.apply(coordinator))
                     : Optional.<T>empty())
         .thenApplyAsync(

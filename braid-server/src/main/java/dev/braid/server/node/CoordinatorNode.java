@@ -70,6 +70,7 @@ public final class CoordinatorNode {
   }
 
   private Node startServing() {
+    runtime.setKnownState(() -> clusterState);
     loop.setStateMachine(this::stepCoordinator);
     MessageSigner signer = runtime.createSigner();
     runtime.nodeAcceptor.setInitializer(

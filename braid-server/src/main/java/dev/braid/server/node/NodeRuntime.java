@@ -4,7 +4,9 @@ import dev.braid.connectors.function.FunctionDirectory;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.storage.BlockingObjectStores;
 import dev.braid.connectors.storage.ObjectStorePool;
+import dev.braid.connectors.storage.VerifiedObjectStore;
 import dev.braid.core.control.StopOutcome;
+import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.server.api.NodeClient;
 import dev.braid.server.api.NodeRoutes;
@@ -67,6 +69,7 @@ final class NodeRuntime {
   private final Watchdog watchdog;
   private final SocketAcceptor httpAcceptor;
   private final String httpAddress;
+  private volatile Supplier<ClusterState> knownState = () -> ClusterState.EMPTY;
 
   /** Locks the data directory and binds both ports. All that it opens joins {@code resources}. */
   NodeRuntime(NodeOptions options, String rack, NodeResources resources) throws IOException {
@@ -97,7 +100,9 @@ final class NodeRuntime {
     objectStore =
         resources.addResource(
             new ObjectStorePool(
-                BlockingObjectStores.openStore(options.storage()),
+                new VerifiedObjectStore(
+                    () -> BlockingObjectStores.openStore(options.storage()),
+                    () -> knownState.get()),
                 STORE_TIMEOUT,
                 FatalErrors.createThreadFactory(options.id() + "-store"),
                 metrics::countObjectStoreRequest));
@@ -112,6 +117,11 @@ final class NodeRuntime {
     info =
         new NodeInfo(
             options.id(), address, rack, (tls == null ? "http://" : "https://") + httpAddress);
+  }
+
+  /** Names the cluster whose state the store must hold. {@code state} is called on any thread. */
+  void setKnownState(Supplier<ClusterState> state) {
+    knownState = state;
   }
 
   EventLoop startLoop(String name) {

@@ -5,6 +5,7 @@ import dev.braid.base.memory.MemoryBudget;
 import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.connectors.cache.DirectoryDiskCache;
+import dev.braid.connectors.cache.TimeoutDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
@@ -32,6 +33,7 @@ import dev.braid.server.metrics.ViewMetrics;
 import dev.braid.server.node.TaskLoops.HostLoop;
 import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.StolenTimeMeter;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.runtime.TaskAttribution;
@@ -44,6 +46,7 @@ import dev.braid.state.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -61,6 +64,7 @@ public final class WorkerNode {
 
   private static final long HEAP_BYTES_PER_CHUNK = 128 << 20;
   private static final int MIN_BACKGROUND_THREAD_COUNT = 4;
+  private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeRuntime runtime;
   private final KafkaConnectors kafka;
@@ -101,7 +105,11 @@ public final class WorkerNode {
         new StoreResources(
             StoreSettings.forMemoryBudget(memory.getLimitBytes(MemoryArea.STATE)),
             memory.getPool(MemoryArea.STATE),
-            diskCache);
+            resources.addResource(
+                new TimeoutDiskCache(
+                    diskCache,
+                    DISK_TIMEOUT,
+                    FatalErrors.createThreadFactory(runtime.info.id() + "-disk"))));
     taskTransport = runtime.createTransport("data", runtime.networkLoop, new TaskConnections());
     List<HostLoop> hostLoops = new ArrayList<>();
     for (int loopIndex = 0; loopIndex < options.loopCount(); loopIndex++) {
@@ -129,6 +137,7 @@ public final class WorkerNode {
                 kafka,
                 new StolenTimeMeter(Path.of("/proc/stat"), runtime.httpExecutor)),
             this::applyAssignment);
+    runtime.setKnownState(agent::getClusterState);
     loadReporter =
         resources.addResource(
             new LoadReporter(

@@ -1,0 +1,37 @@
+package dev.braid.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EmptyStoreTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void coordinatorThatRestartsOnAnEmptyStoreDoesNotSpeakForTheCluster(int coordinatorCount) {
+    TestCluster cluster = TestCluster.startWithJob(coordinatorCount, 2);
+    assertThat(cluster.getCoordinator().isClusterEstablished()).isTrue();
+    cluster.coordinators.forEach(cluster::killProcess);
+    cluster.runFor(1000);
+    cluster.store.objects.clear();
+
+    Coordinator restarted = cluster.restartCoordinator(0).coordinator;
+
+    cluster.assertHoldsFor(5000, () -> !restarted.isClusterEstablished());
+  }
+
+  /** Some servers ignore the condition of a write if the object is absent. */
+  @Test
+  void stateThatWasFoundDeletedIsNotWritten() {
+    TestCluster cluster = TestCluster.startWithJob(3, 2);
+    cluster.store.objects.clear();
+    cluster.runFor(3000);
+    int writeCount = cluster.store.stateWriteCount;
+
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runFor(5000);
+
+    assertThat(cluster.store.stateWriteCount).isEqualTo(writeCount);
+  }
+}
