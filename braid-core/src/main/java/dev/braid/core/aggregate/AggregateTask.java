@@ -50,6 +50,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   private final CompleteThroughTimes completeThrough;
 
+  /** The restored cursors, until {@link #maybeResendRowsAfterGap} has found a gap after them. */
+  private long[] restoredCursors;
+
   /** When this epoch learned of a sink that only its successor can feed. */
   private long sinkAdditionNanos = Clock.NEVER;
 
@@ -94,6 +97,8 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             context.getServices().outbox(),
             context.createHeader(MessageType.PAGE_REPLY),
             ownedRows);
+    this.restoredCursors = metadata.isPresent() ? deltas.copyCursors() : new long[0];
+    maybeResendRowsAfterGap();
   }
 
   @Override
@@ -128,6 +133,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     deltas.handlePlacement();
     slots.applyResets(context.getTopology().repairs());
     partialInput.handlePlacement();
+    maybeResendRowsAfterGap();
     if (lacksSinkOutput()) {
       sinkAdditionNanos = Math.min(sinkAdditionNanos, context.getNanos());
     }
@@ -160,7 +166,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public boolean isPublishing() {
     return snapshots.isPassedForUnmarkedKeys()
-        && (expiry == null || !expiry.getReplication().isRestoring());
+        && (expiry == null || !expiry.getReplication().isRestoring(deltas.mayBeOutdated()));
   }
 
   @Override
@@ -294,6 +300,19 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     return isPublishingAllKeys()
         && partialInput.hasAllSplitEvents()
         && Arrays.stream(outputs).noneMatch(SinkOutput::hasUnconfirmedRows);
+  }
+
+  /**
+   * An earlier epoch may have published the events of a gap that this one skips. The replay does
+   * not change those keys, so their rows in the result topics would differ from reads for good.
+   */
+  private void maybeResendRowsAfterGap() {
+    int group = context.getTopology().findGroup(context.getId().stage());
+    if (!isPublishing()
+        && context.getTopology().repairs().hasGapAfter(group, context.getId(), restoredCursors)) {
+      restoredCursors = new long[0];
+      Arrays.stream(outputs).forEach(SinkOutput::resendAllRows);
+    }
   }
 
   private int applyEntries(int partition, ByteReader entries) {

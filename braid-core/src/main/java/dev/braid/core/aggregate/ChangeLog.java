@@ -3,6 +3,7 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.routing.KeyRouter;
+import dev.braid.core.task.ReusedEpochException;
 import dev.braid.core.task.TaskSettings;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +25,7 @@ import java.util.stream.Stream;
  * two tasks have restored since.
  */
 final class ChangeLog {
-  /** An epoch can make 2^40 changes, which is a year of 35,000 a second. */
+  /** An epoch can make at least 2^39 changes, which is half a year of 35,000 a second. */
   private static final int CHANGE_BITS = 40;
 
   /** Each checkpoint holds the whole log. */
@@ -58,13 +60,23 @@ final class ChangeLog {
       int epoch,
       TaskSettings settings,
       KeyRouter router,
+      RandomGenerator random,
       Optional<ByteReader> metadata,
       int metadataVersion) {
     this.router = router;
     maxKeyCount = Math.min(MAX_KEY_COUNT, settings.spillRowCount());
     lastStamp = Math.multiplyExact(epoch, 1L << CHANGE_BITS);
     stampLimit = lastStamp + (1L << CHANGE_BITS) - 1;
+    // With a random start, checkStamp can tell this epoch's stamps from another cluster's.
+    lastStamp += random.nextLong(1L << (CHANGE_BITS - 1));
     metadata.ifPresent(fields -> restoreFrom(fields, metadataVersion));
+  }
+
+  /** Throws if an owner has a {@code coveredStamp} that would hide this epoch's next changes. */
+  void checkStamp(long coveredStamp) {
+    if (coveredStamp > lastStamp) {
+      throw new ReusedEpochException((int) (coveredStamp >> CHANGE_BITS));
+    }
   }
 
   long getLastStamp() {

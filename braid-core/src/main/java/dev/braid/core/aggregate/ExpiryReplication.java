@@ -31,7 +31,6 @@ final class ExpiryReplication {
   private final ResultLossDetector lossDetector;
   private final int rebuildCount;
   private final int fanOut;
-  private final boolean mayBeOutdated;
   private final int sinkCount;
   private final Map<Integer, ExpiryReport> reportsByCandidate = new TreeMap<>();
 
@@ -50,10 +49,6 @@ final class ExpiryReplication {
     this.expiredCount = expiredCount;
     this.lossDetector = lossDetector;
     rebuildCount = context.getTopology().repairs().countRebuilds(context.getId());
-    // A source refuses a backup only if it has a trim offset above the backup's cursor.
-    mayBeOutdated =
-        context.getTopology().repairs().permitsRewind(context.getId())
-            || (metadata.isPresent() && !store.isRestoredFromPredecessor());
     fanOut = context.getTopology().parallelism().fanOut();
     sinkCount =
         OwnedRowLayout.listSinks(context.getTopology().plan(), context.getId().stage()).length;
@@ -83,7 +78,7 @@ final class ExpiryReplication {
    * that a rebuilt owner has chosen, its successor might choose another one. An owner that may have
    * restored an outdated checkpoint needs all reports to learn whether it has a horizon to restore.
    */
-  boolean isRestoring() {
+  boolean isRestoring(boolean mayBeOutdated) {
     return isRestoring || (mayBeOutdated && backup == null);
   }
 

@@ -135,6 +135,7 @@ final class PartialOutput implements UnconfirmedRows.Table {
 
   @Override
   public void handleSubscription(int edge, long coveredStamp) {
+    log.checkStamp(coveredStamp);
     UnqueuedRows snapshot = new UnqueuedRows();
     snapshot.nextScanStamp = coveredStamp;
     snapshot.isSnapshot = true;

@@ -79,6 +79,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
             context.getEpoch(),
             context.getSettings(),
             context.getRouter(),
+            context.getServices().random(),
             ResidentRowMigration.selectLazyRowFields(store, metadata),
             Checkpointer.getMetadataVersion(store));
     this.output =

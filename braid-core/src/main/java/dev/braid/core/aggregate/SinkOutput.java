@@ -172,6 +172,15 @@ final class SinkOutput implements UnconfirmedRows.Table {
     }
   }
 
+  /** Lets the sink write each row that differs from its topic. It must precede the first frame. */
+  void resendAllRows() {
+    for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
+      long[] confirmedOffsets = rows.getConfirmedOffsets(edge);
+      rows.resetScanOffsets(edge);
+      markAllRows(edge, confirmedOffsets);
+    }
+  }
+
   void announceSnapshots() {
     sender.announceSnapshots();
   }
@@ -329,8 +338,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     if (expiry != null) {
       expiry.handleLostRows(sender.getReceiver(edge), retainedPosition);
     }
-    spilledRows.spillAllRows(edge, JobOffsets.getGeneration(retainedPosition.offsets()[0]));
-    settledRanges[edge] = new SettledRanges(OffsetRanges.NONE);
+    markAllRows(edge, retainedPosition.offsets());
   }
 
   @Override
@@ -388,6 +396,11 @@ final class SinkOutput implements UnconfirmedRows.Table {
       spilledRows.handleCapture();
       nextLocalWriteNanos = nowNanos + context.getSettings().minCheckpointIntervalNanos();
     }
+  }
+
+  private void markAllRows(int edge, long[] resultOffsets) {
+    spilledRows.spillAllRows(edge, JobOffsets.getGeneration(resultOffsets[0]));
+    settledRanges[edge] = new SettledRanges(OffsetRanges.NONE);
   }
 
   private long countRows() {

@@ -73,6 +73,13 @@ final class Cursors {
     return leaderEpochs[partition];
   }
 
+  /**
+   * Returns the cursor of the last checkpoint that was restored or begun, or else the initial one.
+   */
+  long getCaptured(int partition) {
+    return captured[partition];
+  }
+
   long getRetained(int partition) {
     return partition < retained.length ? retained[partition] : 0;
   }

@@ -17,8 +17,10 @@ import dev.braid.core.channel.ReplayRefusal;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.channel.Subscription;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.ViewPlan;
@@ -35,6 +37,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +90,13 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private long[] completeThroughMillis = new long[0];
   private @Nullable Barrier barrier;
   private long nextRecoveryStatusNanos;
+
+  /**
+   * Until then the task acknowledges nothing, since it may fall back behind its checkpoints (R11).
+   */
+  private boolean isRestoreVerified;
+
+  private boolean mayBeOutdated;
   private long deltaCount;
   private long capturedDeltaCount;
   private boolean isStopping;
@@ -101,9 +111,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       EntryApplier deltaApplier) {
     this.context = context;
     this.store = store;
+    this.isRestoreVerified = store.isRestoreVerified();
     this.frameMemory = context.openMemoryAccount(MemoryArea.DEFERRED_FRAMES);
     this.deferredFrames = new DeferredFrames(this::applyFrame, store::isFull, frameMemory);
     this.group = context.getTopology().findGroup(context.getId().stage());
+    this.mayBeOutdated = isTrimCheckInsufficient(context, store, group);
     this.deltaApplier = deltaApplier;
     this.edgeProgress = new EdgeProgress(context);
     ViewPlan view = context.getTopology().plan().views().get(context.getId().stage());
@@ -121,6 +133,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   /** Takes the barrier. Heads count only on the subscriptions that are opened from here on. */
   public void start() {
+    if (mayBeOutdated || store.getRestoredCheckpoint().isEmpty()) {
+      checkSplitEventsAreReplayable();
+    }
     laggingPartitions.set(0, cursors.size(), !context.isFirstEpoch());
     barrier = new Barrier(cursors.size());
     subscriptions.subscribeAll(cursors.size());
@@ -129,6 +144,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   public boolean isStarted() {
     return barrier != null;
+  }
+
+  /** Returns whether the task may have restored a backup that its sources will not refuse. */
+  public boolean mayBeOutdated() {
+    return mayBeOutdated;
   }
 
   public boolean hasPassedBarrier() {
@@ -171,6 +191,13 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     if (!acceptFrame(partition, frame.subscription(), progress.replayNumber())) {
       return;
     }
+    if (!mayBeOutdated
+        && mayLackTrimOffset(progress)
+        && isRecovering(partition)
+        && store.getRestoredCheckpoint().isPresent()) {
+      mayBeOutdated = true;
+      checkSplitEventsAreReplayable();
+    }
     boolean isNotice = !frame.deltas().hasRemaining();
     if (!deferredFrames.offerFrame(partition, frame, progress, !hasCaughtUp() && !isNotice)) {
       // The new subscription has no credit while the store is full. The notice that answers it is
@@ -199,6 +226,10 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   }
 
   public long step(long nowNanos) {
+    if (!isRestoreVerified && store.isRestoreVerified()) {
+      isRestoreVerified = true;
+      subscriptions.sendAllStatuses();
+    }
     deferredFrames.applyFrames();
     if (!partitionsAwaitingCredit.isEmpty() && !deferredFrames.isRefusingDeltas()) {
       for (int partition : partitionsAwaitingCredit.stream().toArray()) {
@@ -299,8 +330,27 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         cursors.get(partition),
         cursors.getLeaderEpoch(partition),
         creditBytes[partition],
-        cursors.getRetained(partition),
+        isRestoreVerified ? cursors.getRetained(partition) : 0,
         isRecovering(partition));
+  }
+
+  /**
+   * A source refuses a cursor below its trim offset, unless a repair permits it. That misses a
+   * backup if the source's own state was replaced too.
+   */
+  private static boolean isTrimCheckInsufficient(TaskContext context, TaskStore store, int group) {
+    Repairs repairs = context.getTopology().repairs();
+    boolean hasRebuiltSource =
+        IntStream.range(0, context.getTopology().countSources())
+            .anyMatch(partition -> repairs.countRebuilds(TaskId.ofSource(group, partition)) > 0);
+    return repairs.permitsRewind(context.getId())
+        || (store.getRestoredCheckpoint().isPresent()
+            && (hasRebuiltSource || !store.isRestoredFromPredecessor()));
+  }
+
+  /** A replay task without its source's checkpoint has neither a trim offset nor a time. */
+  private static boolean mayLackTrimOffset(SourceProgress progress) {
+    return progress.replayNumber() > 0 && progress.completeThroughMillis() == 0;
   }
 
   private boolean isRecovering(int partition) {
@@ -398,6 +448,33 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         Math.max(2, Math.min(context.getSettings().creditBytes(), shareBytes) / cursors.size());
   }
 
+  /** Stops an owner whose replay would route events to a partial task that was reset after them. */
+  private void checkSplitEventsAreReplayable() {
+    TaskId owner = context.getId();
+    if (owner.kind() != TaskKind.AGGREGATE) {
+      return;
+    }
+    Repairs repairs = context.getTopology().repairs();
+    List<TaskId> candidates = context.getRouter().listCandidates(owner);
+    for (int partition = 0; partition < cursors.size(); partition++) {
+      long resetOffset = repairs.findResetOffset(candidates, partition);
+      long savedCursor = cursors.getCaptured(partition);
+      if (savedCursor < resetOffset
+          && !repairs.permitsSplitEventLoss(owner, partition, resetOffset)) {
+        throw new PermanentFailureException(
+            "the task's saved state ends at offset %d of partition %d, but one of its partial tasks was rebuilt without the events before offset %d"
+                .formatted(
+                    JobOffsets.toKafkaOffset(savedCursor),
+                    partition,
+                    JobOffsets.toKafkaOffset(resetOffset)),
+            Diagnosis.ofKind(
+                store.getRestoredCheckpoint().isPresent()
+                    ? Diagnosis.Kind.SPLIT_EVENTS_LOST
+                    : Diagnosis.Kind.STATE_LOST));
+      }
+    }
+  }
+
   private void skipAcceptedGap(ReplayRefusal refusal) {
     Repairs repairs = context.getTopology().repairs();
     Diagnosis loss = refusal.diagnosis();
@@ -407,6 +484,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         // The next status repeats the subscription, and the source may know of the repair by then.
         return;
       }
+      checkSplitEventsAreReplayable();
       throw new PermanentFailureException(
           refusal.cause(),
           store.getRestoredCheckpoint().isPresent()

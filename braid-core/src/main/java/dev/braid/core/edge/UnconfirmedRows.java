@@ -223,8 +223,16 @@ public final class UnconfirmedRows {
    * partitions. No row may be in flight.
    */
   void forgetConfirmations(int edge) {
+    confirmedPositions[edge] = ResultPosition.NONE;
+    resetScanOffsets(edge);
+  }
+
+  /**
+   * Makes the sink compare the next snapshot with its whole partitions. No row may be in flight.
+   */
+  public void resetScanOffsets(int edge) {
     long[] startOffsets = new long[confirmedOffsets[edge].length];
-    restoreEdge(edge, startOffsets, ResultPosition.NONE);
+    confirmedOffsets[edge] = startOffsets;
     spillOffsets[edge] = startOffsets;
     queued[edge].replaceScanOffsets(startOffsets);
   }

@@ -12,6 +12,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.sink.SinkTask;
 import dev.braid.core.source.SourceTask;
+import dev.braid.core.task.ReusedEpochException;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.StoreSpecification;
@@ -87,6 +88,13 @@ final class LoadedTask {
 
   long stepStoreWithoutTask(long nowNanos) {
     return store == null ? Clock.NEVER : store.step(nowNanos);
+  }
+
+  /** The checkpoints of a reused epoch would sort before stored ones, and never be restored. */
+  void checkEpochIsUnused() {
+    if (store != null && store.getLastStoredEpoch() >= context.getEpoch()) {
+      throw new ReusedEpochException(store.getLastStoredEpoch());
+    }
   }
 
   /** Finds out whether the checkpoint that was loaded before the fence is still the newest (R6). */

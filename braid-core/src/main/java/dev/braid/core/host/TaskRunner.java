@@ -15,6 +15,7 @@ import dev.braid.core.lease.Lease;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.LoopServices;
+import dev.braid.core.task.ReusedEpochException;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.UnreadableSegmentException;
@@ -305,6 +306,7 @@ final class TaskRunner {
   }
 
   private void maybeStartTask(LoadedTask current, Task task) {
+    current.checkEpochIsUnused();
     if (isLoadedAfterFence) {
       startTask(task);
     } else if (!isCheckingNewest) {
@@ -341,6 +343,8 @@ final class TaskRunner {
   private void runGuarded(Runnable action) {
     try {
       executor.execute(action);
+    } catch (ReusedEpochException reuse) {
+      restart(0, String.valueOf(reuse.getMessage()));
     } catch (RuntimeException failure) {
       boolean isUnreadable =
           failure instanceof PermanentFailureException

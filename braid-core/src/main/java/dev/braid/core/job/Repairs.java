@@ -47,6 +47,16 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
         .anyMatch(gap -> gap.fromOffset() <= fromOffset && toOffset <= gap.toOffset());
   }
 
+  /** Returns whether {@code receiver} may skip offsets in a replay from {@code cursors}. */
+  public boolean hasGapAfter(int group, TaskId receiver, long[] cursors) {
+    return gaps.stream()
+        .anyMatch(
+            gap ->
+                gap.affectsAnyTask(group, List.of(receiver))
+                    && gap.source().index() < cursors.length
+                    && gap.toOffset() > cursors[gap.source().index()]);
+  }
+
   /**
    * Returns how often a partial task was reset. It then continues empty at the end of the input,
    * and its owners take over the values in their slots.

@@ -16,6 +16,9 @@ public final class HotSetHistory {
   /** The entry at which a gap begins. It is the only one without views. */
   private static final HotSet GAP = new HotSet(new long[0][]);
 
+  /** Bounds what the hot sets that only a backup needs add to each checkpoint of a source. */
+  private static final int MAX_BACKUP_SET_COUNT = 512;
+
   private final NavigableMap<Long, HotSet> setsByFirstBlock;
 
   private HotSetHistory(NavigableMap<Long, HotSet> setsByFirstBlock) {
@@ -75,16 +78,33 @@ public final class HotSetHistory {
   }
 
   /**
-   * Discards the hot sets before {@code firstBlock}, and the oldest beyond about {@code
-   * maxSetCount}. Those of {@code firstBlock} and the next block stay, because Kafka may have
-   * deleted records that they derive from, and so does the newest.
+   * Discards the hot sets before {@code startBlock}, and the oldest beyond about {@code
+   * maxSetCount}. Those of each given block and the next one stay, because Kafka may have deleted
+   * records that they derive from, and so does the newest.
+   *
+   * @param startBlock the block of Kafka's first record, from which a backup may be replayed
+   * @param trimBlock the first block that a replay from a retained checkpoint may need
    */
-  public void trimSets(long firstBlock, int maxSetCount) {
-    discardBefore(firstBlock);
+  public void trimSets(long startBlock, long trimBlock, int maxSetCount) {
+    discardBefore(startBlock);
+    int excessCount =
+        Math.max(
+            setsByFirstBlock.size() - maxSetCount,
+            setsByFirstBlock.headMap(trimBlock).size() - MAX_BACKUP_SET_COUNT);
+    removeSets(startBlock, trimBlock, excessCount);
+    removeSets(trimBlock, Long.MAX_VALUE, setsByFirstBlock.size() - maxSetCount);
+  }
+
+  /**
+   * Removes up to {@code setCount} entries, oldest first. The hot sets of {@code firstBlock}, the
+   * next block and {@code lastBlock} stay.
+   */
+  private void removeSets(long firstBlock, long lastBlock, int setCount) {
     Long gapBlock = setsByFirstBlock.higherKey(firstBlock + 1);
-    while (gapBlock != null && setsByFirstBlock.size() > maxSetCount) {
+    long keptBlock = Objects.requireNonNullElse(setsByFirstBlock.floorKey(lastBlock), firstBlock);
+    for (int removedCount = 0; gapBlock != null && removedCount < setCount; removedCount++) {
       Long nextBlock = setsByFirstBlock.higherKey(gapBlock);
-      if (nextBlock == null || nextBlock.equals(setsByFirstBlock.lastKey())) {
+      if (nextBlock == null || nextBlock >= keptBlock) {
         return;
       }
       setsByFirstBlock.remove(nextBlock);

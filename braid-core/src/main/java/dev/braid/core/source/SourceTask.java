@@ -427,11 +427,13 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     ruleSwitch.maybeProposeSwitch(offsets.endOffset(), reader.getPosition());
     health.recordOffsets(offsets, reader.getPosition());
     reader.recordStableOffset(offsets.stableOffset(), isCurrent);
+    int blockSize = context.getTopology().hotKeyPolicy().blockSize();
     long firstReplayableOffset = Math.max(sender.getTrimOffset(), offsets.startOffset());
     observer
         .getHistory()
         .trimSets(
-            firstReplayableOffset / context.getTopology().hotKeyPolicy().blockSize(),
+            offsets.startOffset() / blockSize,
+            firstReplayableOffset / blockSize,
             context.getSettings().maxHotSetCount());
     if (offsets.partitionCount() > context.getTopology().countSources()) {
       onPartitionsAdded.accept(offsets.partitionCount());

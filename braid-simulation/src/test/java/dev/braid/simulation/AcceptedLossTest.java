@@ -1,0 +1,162 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.ScriptedJob.BLOCK_SIZE;
+import static dev.braid.simulation.ScriptedJob.SOURCE;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
+import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.simulation.workload.WindowShape;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the rows hold after a repair with an accepted loss. */
+class AcceptedLossTest {
+  private ScriptedJob job = new ScriptedJob();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultTopicGetsTheRowOfAKeyThatHasLostPublishedEvents(boolean failsSource) {
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+
+    losePublishedEvent(failsSource);
+
+    assertThat(readVersion()).isOne();
+    assertThat(getLastResultVersion()).isOne();
+  }
+
+  @Test
+  void resultTopicHasNoRowOfAKeyThatHasLostAllItsEvents() {
+    job.produceColdEvents(0, 1);
+    job.simulation.runFor(5 * SECOND);
+
+    losePublishedEvent(/* failsSource= */ true);
+
+    assertThat(readVersion()).isZero();
+    expectFailure(
+        "A result topic keeps the row of a key that an accepted loss has removed",
+        "but was: 1L",
+        () -> assertThat(getLastResultVersion()).isEqualTo(0L));
+  }
+
+  @Test
+  void gapOmitsNoRecordThatKafkaHas() {
+    job.faults.restartTask(SOURCE, 3 * SECOND);
+    job.simulation.runFor(SECOND);
+    job.produceColdEvents(0, 2);
+    job.produceKeyEvents(1);
+    job.getInputLog().deleteRecordsBefore(1);
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
+
+    repairUntilConverged();
+
+    expectFailure(
+        "An accepted gap can omit up to 4,095 records that Kafka still has",
+        "but was: 0L",
+        () -> assertThat(readVersion()).isEqualTo(1L));
+  }
+
+  @Test
+  void rebuiltPartialTaskCountsTheEventsOfItsOutage() {
+    TaskId partial = job.partials.get(0);
+    job.produceKeyEvents(4 * BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+    job.getInputLog().deleteRecordsBefore(1);
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
+    job.simulation.runUntil("the task fails", () -> job.getState(partial) == TaskState.FAILED);
+    job.produceKeyEvents(2 * BLOCK_SIZE);
+
+    repairUntilConverged();
+
+    expectFailure(
+        "A partial task that Kafka cannot rebuild loses the events of its outage",
+        "but was: 40L",
+        () -> assertThat(readVersion()).isEqualTo(6L * BLOCK_SIZE));
+  }
+
+  /** The partial tasks have stored a horizon, and cannot know that it has not taken effect. */
+  @Test
+  void addedSinkGetsASealedWindowWhoseOwnerIsRebuiltBeforeTheFill() {
+    long startMillis = SimulationContext.START_WALL_MILLIS - 3_600_000;
+    job =
+        new ScriptedJob(
+            options -> {
+              options.window = new WindowShape(60_000, 1, 60_000);
+              options.windowStartMillis = startMillis;
+              options.startsWithoutSink = true;
+            });
+    KeyHistory windowKey = job.simulation.getProducer().getWindowKey(job.key, startMillis);
+    job.simulation.getProducer().produceEvent(0, List.of(job.key), false, startMillis);
+    job.simulation.runFor(5 * SECOND);
+    var reports = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    for (int second = 0; second < 20; second++) {
+      job.produceColdEvents(0, 3);
+      job.produceColdEvents(1, 3);
+      job.simulation.runFor(SECOND);
+    }
+    var rows = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    job.simulation.getCheckers().getScope().removeBound();
+    job.simulation.runUntil("the sink is added", job.addSink());
+    job.simulation.getCheckers().recordLateSink(0);
+    assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isFalse();
+
+    Damage.loseState(job.simulation, job.owner, /* deletesObjects= */ false);
+    job.simulation.runUntil("the owner fails", () -> job.getState(job.owner) == TaskState.FAILED);
+    reports.dropItems();
+    rows.dropItems();
+    repairUntilConverged();
+
+    expectFailure(
+        "A sink lacks the expiring windows of an aggregate task that is rebuilt during its fill",
+        "but was: 0L",
+        () ->
+            assertThat(
+                    job.simulation
+                        .getCheckers()
+                        .getExactlyOnce()
+                        .getLastResultVersion(0, windowKey))
+                .isEqualTo(1L));
+  }
+
+  /** Publishes an event of the key that the owner has not saved, and that Kafka then deletes. */
+  private void losePublishedEvent(boolean failsSource) {
+    var ownerPuts = job.holdStoreRequests(job.owner, "put", "");
+    var sourcePuts = job.holdStoreRequests(SOURCE, "put", "");
+    if (!failsSource) {
+      sourcePuts.releaseItems();
+    }
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+    assertThat(getLastResultVersion()).isEqualTo(job.key.getEvents().size());
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
+    job.restartTasks(SOURCE, job.owner);
+    ownerPuts.dropItems();
+    sourcePuts.dropItems();
+    repairUntilConverged();
+  }
+
+  private void repairUntilConverged() {
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.simulation.runFor(15 * SECOND);
+    job.assertConverges();
+  }
+
+  private long readVersion() {
+    return job.readKey(job.getLoop(job.owner)).row().version();
+  }
+
+  private long getLastResultVersion() {
+    return job.simulation.getCheckers().getExactlyOnce().getLastResultVersion(0, job.key);
+  }
+}

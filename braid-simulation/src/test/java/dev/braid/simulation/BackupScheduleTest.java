@@ -1,0 +1,330 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.ScriptedJob.BLOCK_SIZE;
+import static dev.braid.simulation.ScriptedJob.SOURCE;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.job.AcceptedGap;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.workload.EventProducer;
+import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.simulation.workload.WindowShape;
+import dev.braid.state.CheckpointId;
+import dev.braid.state.format.CheckpointObject;
+import dev.braid.state.format.Manifest;
+import dev.braid.state.format.ObjectName;
+import dev.braid.state.store.StoreSettings;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores of a checkpoint other than the last one that the task has written. */
+class BackupScheduleTest {
+  private static final long MINUTE_MILLIS = 60_000;
+  private static final long WINDOW_MILLIS =
+      SimulationContext.START_WALL_MILLIS - 24 * 60 * MINUTE_MILLIS;
+
+  private ScriptedJob job = new ScriptedJob();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupFromBeforeAPartialTasksResetNeedsAnAcceptedLoss(boolean wasOwnerRebuilt) {
+    splitKeyAndCheckpoint();
+    startRepairing(true);
+    if (wasOwnerRebuilt) {
+      rebuildTask(job.owner);
+    }
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    long resetOffset = resetPartialTask();
+
+    restoreBackup(job.owner, backup);
+
+    job.assertConverges();
+    assertThat(listGapEnds(job.owner)).contains(resetOffset);
+  }
+
+  @Test
+  void backupFromAfterAPartialTasksResetIsExact() {
+    startRepairing(true);
+    resetPartialTask();
+    splitKeyAndCheckpoint();
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    splitKeyAndCheckpoint();
+
+    restoreBackup(job.owner, backup);
+
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+    assertThat(listGapEnds(job.owner)).isEmpty();
+  }
+
+  @Test
+  void rebuildAfterAPartialTasksResetNamesTheSplitEventsThatItLoses() {
+    startRepairing(true);
+    long resetOffset = resetPartialTask();
+
+    rebuildTask(job.owner);
+
+    job.assertConverges();
+    assertThat(listGapEnds(job.owner)).contains(resetOffset);
+  }
+
+  @Test
+  void partialTaskRefusesItsBackupFromBeforeItsReset() {
+    TaskId partial = job.partials.get(0);
+    splitKeyAndCheckpoint();
+    Map<String, byte[]> backup = job.copyObjects(partial);
+    startRepairing(true);
+    resetPartialTask();
+
+    restoreBackup(partial, backup);
+    splitKeyAndCheckpoint();
+
+    job.assertConverges();
+    assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isEqualTo(2);
+  }
+
+  @Test
+  void backupNeedsNoRecordFromBeforeItsCursor() {
+    job.produceKeyEvents(3);
+    splitKeyAndCheckpoint();
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    job.produceColdEvents(0, 5 * BLOCK_SIZE);
+    splitKeyAndCheckpoint();
+    job.restartTasks(SOURCE);
+
+    restoreBackup(job.owner, backup);
+    startRepairing(false);
+
+    job.assertConverges();
+  }
+
+  @Test
+  void backupFromBeforeAnAddedSinkRepeatsNoRow() {
+    job = new ScriptedJob(options -> options.startsWithoutSink = true);
+    job.produceColdEvents(1, 50);
+    job.simulation.runFor(5 * SECOND);
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    job.addSink();
+    job.simulation.runFor(10 * SECOND);
+
+    restoreBackup(job.owner, backup);
+
+    job.simulation.runFor(5 * SECOND);
+    job.assertConverges();
+  }
+
+  @Test
+  void fillRepeatsNoRowAfterItsNewestCheckpointWasDeleted() {
+    job = new ScriptedJob(options -> options.startsWithoutSink = true);
+    job.produceColdEvents(1, 50);
+    job.simulation.runFor(5 * SECOND);
+    job.addSink();
+    job.runUntilEpoch(job.owner, 2);
+    // The epoch's first checkpoint precedes its barrier, and so has no limit for the fill.
+    var frames = job.holdPackets(MessageType.DELTA_FRAME, List.of(SOURCE));
+    var notices = job.holdPackets(MessageType.DELTA_NOTICES, List.of(SOURCE));
+    job.runUntilCheckpoint(job.owner);
+    frames.releaseItems();
+    notices.releaseItems();
+    int putCount = job.listStoreRequests(job.owner, "put").size();
+    job.simulation.runUntil(
+        "the limit is stored", () -> job.listStoreRequests(job.owner, "put").size() > putCount);
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    job.simulation.runFor(2 * SECOND);
+
+    deleteNewestCheckpoint(job.owner);
+    job.restartTasks(job.owner);
+    puts.dropItems();
+
+    job.simulation.runFor(5 * SECOND);
+    job.assertConverges();
+  }
+
+  @Test
+  void versionsDoNotFallAfterTheCheckpointThatRaisedTheEmitLimitWasDeleted() {
+    job = EmitLimitScheduleTest.createLaggingJob();
+    List<TaskId> receivers = List.of(job.owner, job.partials.get(0), job.partials.get(1));
+    receivers.forEach(receiver -> job.holdStoreRequests(receiver, "put", ""));
+    job.produceKeyEvents(600);
+    job.runUntilCheckpoint(SOURCE);
+    job.simulation.runUntil(
+        "a higher limit is stored", () -> job.listStoreRequests(SOURCE, "put").size() > 1);
+    var puts = job.holdStoreRequests(SOURCE, "put", "");
+    job.simulation.runFor(5 * SECOND);
+    long publishedVersion = job.readKey(job.getLoop(job.owner)).row().version();
+
+    deleteNewestCheckpoint(SOURCE);
+    job.restartTasks(SOURCE, job.owner, job.partials.get(0), job.partials.get(1));
+    puts.dropItems();
+
+    assertThat(publishedVersion).isPositive();
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+  }
+
+  @Test
+  void taskFallsBackFromACorruptSegmentThatItFindsAfterItsOwnCheckpoints() {
+    job = new ScriptedJob(options -> options.store = new StoreSettings(64 << 20, 256, 64, SECOND));
+    splitKeyAndCheckpoint();
+    job.produceColdEvents(1, 200);
+    job.simulation.runUntil(
+        "a checkpoint has segments of its own",
+        () -> !listObjectNames(job.owner, ".run").isEmpty());
+    job.runUntilCheckpoint(job.owner);
+    String segment = listObjectNames(job.owner, ".run").get(0);
+    job.simulation.getCheckers().getTaskFailure().recordDestroyedObject(segment);
+    job.simulation.getBucket().corruptObject(segment);
+    job.getLoop(job.owner).getWorker().getDisk().eraseFiles();
+    var downloads = job.holdStoreRequests(job.owner, "getRange", "");
+    job.restartTasks(job.owner);
+    job.runWithLoad(4 * SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.CHECKPOINTS)).isGreaterThan(2);
+
+    downloads.releaseItems();
+
+    job.runUntilEpoch(job.owner, 3);
+    job.assertConverges();
+  }
+
+  @Test
+  void checkpointOfALaterEpochInACopiedStoreHidesNoNewCheckpoint() {
+    splitKeyAndCheckpoint();
+    copyNewestCheckpointToEpoch(job.owner, 4);
+    job.restartTasks(job.owner);
+    splitKeyAndCheckpoint();
+
+    job.restartTasks(job.owner);
+
+    job.assertConverges();
+    assertThat(job.getEpoch(job.owner)).isEqualTo(6);
+  }
+
+  /** Neither a replay task without a checkpoint nor a rebuilt source knows the trim offset. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupThatNoSourceCanRefuseReturnsNoExpiredWindow(boolean rebuildsSources) {
+    job =
+        new ScriptedJob(
+            options -> {
+              options.window = new WindowShape(MINUTE_MILLIS, 1, MINUTE_MILLIS);
+              options.windowStartMillis = WINDOW_MILLIS;
+            });
+    EventProducer producer = job.simulation.getProducer();
+    KeyHistory windowKey = producer.getWindowKey(job.key, WINDOW_MILLIS);
+    producer.produceEvent(0, List.of(job.key), false, WINDOW_MILLIS);
+    producer.produceEvent(1, List.of(job.key), false, WINDOW_MILLIS);
+    job.simulation.runFor(5 * SECOND);
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    for (int second = 0; second < 30; second++) {
+      job.produceColdEvents(0, 3);
+      job.produceColdEvents(1, 3);
+      job.simulation.runFor(SECOND);
+    }
+    assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isTrue();
+    Damage.loseState(job.simulation, SOURCE, false);
+    Damage.loseState(job.simulation, TaskId.ofSource(1), false);
+    if (rebuildsSources) {
+      job.faults.restartTask(job.owner, 10 * SECOND);
+      startRepairing(false);
+    }
+    job.simulation.runFor(3 * SECOND);
+    var reports = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+
+    restoreBackup(job.owner, backup);
+    job.simulation.runFor(3 * SECOND);
+
+    assertThat(job.readKey(job.getLoop(job.owner), windowKey).row().version()).isZero();
+    reports.releaseItems();
+    startRepairing(false);
+    job.assertConverges();
+    assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isTrue();
+  }
+
+  private void splitKeyAndCheckpoint() {
+    job.produceKeyEvents(5 * BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+  }
+
+  /** Returns the offset of partition 0 at which the partial task continues. */
+  private long resetPartialTask() {
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(1);
+    rebuildTask(job.partials.get(0));
+    return job.getInputLog().getEndOffset();
+  }
+
+  private void rebuildTask(TaskId task) {
+    Damage.loseState(job.simulation, task, /* deletesObjects= */ false);
+    job.simulation.runFor(5 * SECOND);
+  }
+
+  /** Replaces the objects under the task's current prefix, and restarts the task. */
+  private void restoreBackup(TaskId task, Map<String, byte[]> backup) {
+    var bucket = job.simulation.getBucket();
+    String prefix = job.simulation.getTopology().getStoragePrefix(task);
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
+    job.copyObjects(task).keySet().forEach(bucket::deleteObject);
+    backup.forEach((name, content) -> bucket.putObject(prefix + parseName(name), content));
+    job.restartTasks(task);
+  }
+
+  private void deleteNewestCheckpoint(TaskId task) {
+    job.simulation.getBucket().deleteObject(findNewestCheckpoint(task));
+  }
+
+  private void copyNewestCheckpointToEpoch(TaskId task, int epoch) {
+    String name = findNewestCheckpoint(task);
+    Manifest newest =
+        CheckpointObject.decodeManifest(parseName(name), job.copyObjects(task).get(name));
+    CheckpointId id = new CheckpointId(epoch, newest.id().sequence() + 1);
+    Manifest copy =
+        new Manifest(
+            id,
+            newest.lazyWidth(),
+            newest.residentWidth(),
+            newest.runs(),
+            newest.residentSections(),
+            newest.metadata(),
+            newest.stateName());
+    job.simulation
+        .getBucket()
+        .putObject(
+            job.simulation.getTopology().getStoragePrefix(task) + ObjectName.ofCheckpoint(id),
+            new CheckpointObject(id).encodeObject(copy));
+  }
+
+  private String findNewestCheckpoint(TaskId task) {
+    List<String> names = listObjectNames(task, ".checkpoint");
+    return names.get(names.size() - 1);
+  }
+
+  private List<String> listObjectNames(TaskId task, String suffix) {
+    return job.copyObjects(task).keySet().stream().filter(name -> name.endsWith(suffix)).toList();
+  }
+
+  private static ObjectName parseName(String fullName) {
+    return ObjectName.parseName(fullName.substring(fullName.lastIndexOf('/') + 1)).orElseThrow();
+  }
+
+  private List<Long> listGapEnds(TaskId task) {
+    return job.simulation.getTopology().repairs().gaps().stream()
+        .filter(gap -> gap.tasks().contains(task))
+        .map(AcceptedGap::toOffset)
+        .toList();
+  }
+
+  private void startRepairing(boolean acceptsLoss) {
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), acceptsLoss)
+        .startRepairing();
+  }
+}
