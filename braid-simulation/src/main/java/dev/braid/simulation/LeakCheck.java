@@ -11,10 +11,10 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.checker.TaskFailureChecker;
+import dev.braid.simulation.cluster.SimulatedCluster;
 import dev.braid.simulation.cluster.WorkerProcess;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.RemoteService;
-import dev.braid.simulation.runtime.SimulatedClock;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.KeyHistory;
@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Shows that a converged job holds on to no input, and that a deleted one leaves nothing behind.
@@ -56,17 +57,18 @@ final class LeakCheck {
 
   /** Runs until all windows up to now have expired, which takes events with later times. */
   void runUntilWindowsExpire(WindowShape window) {
-    List<SimulatedClock> clocks =
-        simulation.getCluster().listWorkers().stream()
-            .map(worker -> worker.getProcess().getClock())
-            .toList();
-    clocks.forEach(clock -> clock.shiftWallClock(Math.max(0, -clock.getWallErrorMillis())));
+    SimulatedCluster cluster = simulation.getCluster();
+    Stream.concat(cluster.listWorkerMachines().stream(), cluster.listCoordinatorMachines().stream())
+        .map(machine -> cluster.getProcess(machine).getClock())
+        .forEach(clock -> clock.shiftWallClock(Math.max(0, -clock.getWallErrorMillis())));
     long nowMillis = simulation.getContext().getWallMillis();
     long endMillis = nowMillis + window.getSizeMillis();
     // The horizon moves in steps of up to a slide and a part of the retention.
     long eventMillis = endMillis + window.getSizeMillis() + 2 * window.retentionMillis();
-    // R13 tolerates event times in the future, or wall clocks that are ahead, but not both.
-    if (clocks.stream().anyMatch(clock -> clock.getWallErrorMillis() > 0)) {
+    // If the coordinators confirm a worker's wrong clock, only the event times bound the horizon.
+    if (cluster.areCoordinatorClocksAhead()
+        && cluster.listWorkers().stream()
+            .anyMatch(worker -> worker.getProcess().getClock().getWallErrorMillis() > 0)) {
       simulation.runFor((eventMillis - nowMillis) * MILLISECOND);
     }
     advanceEventTime(eventMillis);

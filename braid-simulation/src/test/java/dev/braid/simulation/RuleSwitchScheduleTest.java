@@ -3,16 +3,24 @@ package dev.braid.simulation;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.CancelMode;
+import dev.braid.core.coordinator.CancelledJobSwitches;
+import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionRules;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.InputRules;
+import dev.braid.core.repair.TopicSnapshot;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.SimulatedNetwork;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -187,6 +195,42 @@ class RuleSwitchScheduleTest {
     proposals.releaseItems();
 
     assertConvergesWithSwitchAt(UPGRADE_OFFSET);
+  }
+
+  @Test
+  void cancelledJobSwitchesAtTheEndOffsetOfTheUpgrade() {
+    startReleasedJob(options -> {});
+    List<Object> outcomes = new ArrayList<>();
+    JobTopology topology = job.simulation.getTopology();
+    callCoordinator(
+        node ->
+            node.cancelJob(
+                topology.name(), CancelMode.FORCE, Callback.of(outcomes::add, outcomes::add)));
+    job.simulation.runUntil("the job is cancelled", () -> !outcomes.isEmpty());
+    upgrade.upgradeCluster();
+    job.simulation.runFor(15 * SECOND);
+
+    TopicSnapshot topics =
+        new TopicSnapshot(
+            topology.input().topicId(),
+            List.of(0L, 0L),
+            List.of(job.getInputLog().getEndOffset(), 0L),
+            List.of(0, 0),
+            Map.of());
+    callCoordinator(
+        node ->
+            CancelledJobSwitches.createProposals(
+                    node.getClusterState().findJob(topology.id()), topics)
+                .forEach(node::proposeSwitch));
+    job.simulation.runFor(5 * SECOND);
+    job.produceKeyEvents(10 * BLOCK_SIZE);
+    callCoordinator(node -> node.resumeJob(topology, Callback.of(outcomes::add, outcomes::add)));
+
+    assertConvergesWithSwitchAt(UPGRADE_OFFSET);
+  }
+
+  private void callCoordinator(Consumer<Coordinator> action) {
+    job.simulation.getCluster().listCoordinators().get(0).callCoordinator(action);
   }
 
   /** Leaves partition 0 in the middle of its third block. */

@@ -19,6 +19,8 @@ class WallClockTest {
   void completeThroughIsTrueAgainOnceTheClocksAreCorrected() {
     job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE);
     shiftSourceClocks(HOUR_MILLIS, 0, 1);
+    assertThat(readCompleteThroughAgeMillis()).isBetween(0L, 2000L);
+    shiftCoordinatorClocks(HOUR_MILLIS, 3);
     assertThat(readCompleteThroughAgeMillis()).isNegative();
 
     shiftSourceClocks(-HOUR_MILLIS, 0, 1);
@@ -39,6 +41,27 @@ class WallClockTest {
 
     assertThat(readCompleteThroughAgeMillis()).isGreaterThanOrEqualTo(5000);
     fetches.releaseItems();
+    job.assertConverges();
+  }
+
+  @Test
+  void stalledSourceWhoseClockIsAheadLimitsCompleteThrough() {
+    job.produceKeyEvents(1);
+    shiftSourceClocks(HOUR_MILLIS, 0);
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(readCompleteThroughAgeMillis()).isGreaterThanOrEqualTo(5000);
+    fetches.releaseItems();
+    job.assertConverges();
+  }
+
+  @Test
+  void oneCoordinatorWhoseClockIsBehindDoesNotDelayCompleteThrough() {
+    shiftCoordinatorClocks(-HOUR_MILLIS, 1);
+
+    assertThat(readCompleteThroughAgeMillis()).isBetween(0L, 2000L);
     job.assertConverges();
   }
 
@@ -65,6 +88,14 @@ class WallClockTest {
     Stream.of(partitions)
         .map(partition -> job.getMachine(TaskId.ofSource(partition)))
         .distinct()
+        .map(job.simulation.getCluster()::getProcess)
+        .forEach(process -> process.getClock().shiftWallClock(millis));
+    job.simulation.runFor(2 * SECOND);
+  }
+
+  private void shiftCoordinatorClocks(long millis, int coordinatorCount) {
+    job.simulation.getCluster().listCoordinatorMachines().stream()
+        .limit(coordinatorCount)
         .map(job.simulation.getCluster()::getProcess)
         .forEach(process -> process.getClock().shiftWallClock(millis));
     job.simulation.runFor(2 * SECOND);

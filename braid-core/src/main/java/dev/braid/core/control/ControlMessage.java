@@ -38,10 +38,12 @@ public sealed interface ControlMessage {
    *
    * @param generations the generation of every coordinator slot, as far as the sender knows
    * @param receivedReportSequence the sender has every task report up to this number
+   * @param wallMillis the sender's wall clock
    */
   record Grant(
       Heartbeat heartbeat,
       int slot,
+      long wallMillis,
       List<Integer> generations,
       long stateVersion,
       long receivedReportSequence,

@@ -219,6 +219,7 @@ public final class MessageCodec {
   private static void writeGrant(ByteWriter writer, Grant grant) {
     writeHeartbeat(writer, grant.heartbeat());
     writer.writeVarLong(grant.slot());
+    writer.writeSignedVarLong(grant.wallMillis());
     FieldCodec.writeIntegers(writer, grant.generations());
     writer.writeVarLong(grant.stateVersion());
     writer.writeVarLong(grant.receivedReportSequence());
@@ -230,6 +231,7 @@ public final class MessageCodec {
     return new Grant(
         readHeartbeat(reader, WorkerHealth.NORMAL, LeaseStatus.UNKNOWN),
         reader.readVarInt(),
+        reader.readSignedVarLong(),
         FieldCodec.readIntegers(reader),
         reader.readVarLong(),
         reader.readVarLong(),

@@ -26,6 +26,7 @@ import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
@@ -275,6 +276,13 @@ public final class Coordinator {
     addOperation(new ResumeOperation(job), callback);
   }
 
+  /**
+   * Stores one of the {@link CancelledJobSwitches}, unless its source has a later epoch by then.
+   */
+  public void proposeSwitch(SwitchProposal proposal) {
+    planner.recordSwitchProposal(new ControlMessage.RuleSwitchRequest(proposal), getClusterState());
+  }
+
   public void updateJob(JobUpdate update, Callback<JobTopology> callback) {
     addOperation(new UpdateOperation(update, peers, reports), callback);
   }
@@ -393,6 +401,7 @@ public final class Coordinator {
         new Grant(
             heartbeat,
             membership.getSlot(),
+            clock.getWallMillis(),
             membership.getGenerations(),
             state.getVersion(),
             reports.getReceivedSequence(sessionId),

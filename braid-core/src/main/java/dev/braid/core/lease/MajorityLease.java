@@ -21,6 +21,7 @@ public final class MajorityLease implements Lease {
   private static final int DRIFT_MARGIN_PERCENT = 5;
 
   private final Clock clock;
+  private final CoordinatorClocks coordinatorClocks;
   private final long validityNanos;
   private final long validityMillis;
 
@@ -36,6 +37,7 @@ public final class MajorityLease implements Lease {
 
   public MajorityLease(Clock clock, long leaseNanos, int coordinatorCount) {
     this.clock = clock;
+    coordinatorClocks = new CoordinatorClocks(clock, coordinatorCount);
     validityNanos = leaseNanos / 100 * (100 - DRIFT_MARGIN_PERCENT);
     validityMillis = TimeUnit.NANOSECONDS.toMillis(validityNanos);
     generations = new int[coordinatorCount];
@@ -59,6 +61,18 @@ public final class MajorityLease implements Lease {
   public boolean isGrantedAfter(long nanos) {
     SendTime grant = majorityGrant;
     return grant != null && grant.nanos() > nanos;
+  }
+
+  @Override
+  public long getConfirmedWallMillis() {
+    return coordinatorClocks.getConfirmedWallMillis();
+  }
+
+  /**
+   * Takes the wall time at which {@code slot} has granted the heartbeat sent at {@code sendTime}.
+   */
+  public void recordCoordinatorTime(int slot, long wallMillis, SendTime sendTime) {
+    coordinatorClocks.recordReading(slot, wallMillis, sendTime.nanos());
   }
 
   /**

@@ -151,7 +151,7 @@ final class PartitionMonitor {
       isRequesting = true;
       unansweredSinceNanos = lastFailure == null ? nowNanos : unansweredSinceNanos;
       nextRequestNanos = nowNanos + context.getSettings().progressIntervalNanos();
-      long wallMillis = Math.max(0, context.getServices().clock().getWallMillis());
+      long wallMillis = context.getLease().getConfirmedWallMillis();
       long[] eventMillis = clocks.advanceTimes(wallMillis);
       TruncationCheck check = chooseCheck();
       isCheckPending = hasPendingGapCheck();

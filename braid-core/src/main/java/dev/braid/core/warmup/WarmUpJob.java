@@ -64,6 +64,11 @@ public final class WarmUpJob implements WarmUp {
         public boolean isGrantedAfter(long nanos) {
           return true;
         }
+
+        @Override
+        public long getConfirmedWallMillis() {
+          return 1;
+        }
       };
 
   private enum Phase {

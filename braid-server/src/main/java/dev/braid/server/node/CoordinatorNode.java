@@ -10,6 +10,7 @@ import dev.braid.server.api.DeliveryTracker;
 import dev.braid.server.api.NodeRoutes;
 import dev.braid.server.api.Readiness;
 import dev.braid.server.api.ResultTopicMonitor;
+import dev.braid.server.api.RuleSwitchProposer;
 import dev.braid.server.api.TopicClaimKeeper;
 import dev.braid.server.exit.ExitReportDecoder;
 import dev.braid.server.http.Router;
@@ -90,6 +91,8 @@ public final class CoordinatorNode {
             new ResultTopicMonitor(runtime.info.id(), access, () -> clusterState, runtime.topics));
     runtime.addResource(
         new TopicClaimKeeper(runtime.info.id(), access, () -> clusterState, runtime.topics));
+    runtime.addResource(
+        new RuleSwitchProposer(runtime.info.id(), access, () -> clusterState, runtime.topics));
     DeliveryTracker deliveries = new DeliveryTracker(resultTopics::findRowLoss);
     runtime.metrics.addSource(
         () ->

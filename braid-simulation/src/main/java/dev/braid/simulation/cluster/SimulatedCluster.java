@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -177,6 +178,24 @@ public final class SimulatedCluster {
       }
     }
     return maxWallErrorMillis;
+  }
+
+  /**
+   * Returns the highest wall time that the clocks of a majority of the coordinators have reached.
+   */
+  public long getCoordinatorWallMillis() {
+    long[] times =
+        listCoordinatorMachines().stream()
+            .mapToLong(machine -> getProcess(machine).getClock().getWallMillis())
+            .sorted()
+            .toArray();
+    return times[(times.length - 1) / 2];
+  }
+
+  /** Returns whether {@link #getCoordinatorWallMillis} is ahead by more than drift explains. */
+  public boolean areCoordinatorClocksAhead() {
+    return getCoordinatorWallMillis() - context.getWallMillis()
+        > 1 + shape.maxClockDrift() * TimeUnit.NANOSECONDS.toMillis(context.getNanos());
   }
 
   ControlEnvironment createControlEnvironment(SimulatedThread thread) {

@@ -53,6 +53,11 @@ public final class WorkerLoop {
     public boolean isGrantedAfter(long nanos) {
       return lease.isGrantedAfter(nanos);
     }
+
+    @Override
+    public long getConfirmedWallMillis() {
+      return lease.getConfirmedWallMillis();
+    }
   }
 
   private final SimulatedCluster cluster;
