@@ -75,7 +75,7 @@ public final class PageRouter {
     }
     for (long readId : reads.keySet().toLongArray()) {
       PendingPage read = reads.get(readId);
-      if (nowNanos >= read.endNanos) {
+      if (nowNanos >= read.endNanos || read.request.isEvicted().getAsBoolean()) {
         reads.remove(readId);
         read.onResult.accept(Optional.empty());
         continue;

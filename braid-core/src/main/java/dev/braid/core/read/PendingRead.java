@@ -84,7 +84,7 @@ final class PendingRead {
 
   /** Returns when the read ends, which is in the past once it can take no further result. */
   long getEndNanos() {
-    if (unavailableCount == 0 || endsEarly) {
+    if (unavailableCount == 0 || endsEarly || request.isEvicted().getAsBoolean()) {
       return startNanos;
     }
     return startNanos

@@ -1,6 +1,7 @@
 package dev.braid.core.read;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * A read of several keys of one view.
@@ -8,6 +9,17 @@ import java.util.List;
  * @param view the index in the job's plan
  * @param keys encoded keys, which may repeat
  * @param minimumVersion a row below this version counts as unavailable
+ * @param isEvicted ends the read before its timeout, within one retry interval
  */
 public record ReadRequest(
-    int jobId, int view, List<byte[]> keys, long minimumVersion, long timeoutNanos) {}
+    int jobId,
+    int view,
+    List<byte[]> keys,
+    long minimumVersion,
+    long timeoutNanos,
+    BooleanSupplier isEvicted) {
+  public ReadRequest(
+      int jobId, int view, List<byte[]> keys, long minimumVersion, long timeoutNanos) {
+    this(jobId, view, keys, minimumVersion, timeoutNanos, () -> false);
+  }
+}

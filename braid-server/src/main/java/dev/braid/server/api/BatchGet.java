@@ -87,7 +87,7 @@ record BatchGet(
         json.writeByte(',');
       }
       int index = keyIndexes.getInt(position);
-      if (json.size() > MAX_REPLY_BYTES && results.get(index).status() == ReadResult.Status.OK) {
+      if (exceedsReplyLimit(results.get(index), json)) {
         writeResult(index, ReadResult.UNAVAILABLE, codec, json);
       } else if (resultLengths[index] == 0) {
         resultOffsets[index] = json.size();
@@ -100,6 +100,11 @@ record BatchGet(
     json.writeByte(']');
     json.writeByte('}');
     return json.toByteArray();
+  }
+
+  /** Returns whether {@code result} has a row for which {@code reply} has no room. */
+  static boolean exceedsReplyLimit(ReadResult result, ByteWriter reply) {
+    return reply.size() > MAX_REPLY_BYTES && result.status() == ReadResult.Status.OK;
   }
 
   private void writeResult(int index, ReadResult result, ViewCodec codec, ByteWriter json) {

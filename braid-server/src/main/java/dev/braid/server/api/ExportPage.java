@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Builds one reply of an export from the pages of consecutive owners, on the request's event loop.
@@ -36,6 +37,7 @@ final class ExportPage {
   private final CompletableFuture<Response> reply = new CompletableFuture<>();
   private ExportCursor cursor;
   private int rowCount;
+  private BooleanSupplier isEvicted = () -> false;
 
   ExportPage(LocalTasks tasks, Request request, JobTopology job, int view, ViewCodec codec) {
     this.tasks = tasks;
@@ -56,9 +58,9 @@ final class ExportPage {
     // The limiter counts four copies of these bytes. The reply's buffer, which doubles, makes as
     // many.
     return limiter.runRead(
-        0,
-        TARGET_REPLY_BYTES,
-        () -> {
+        ReadLimiter.estimateHeapBytes(0, TARGET_REPLY_BYTES),
+        eviction -> {
+          isEvicted = eviction::isDone;
           ViewCodec.writeRaw("{\"rows\":[", json);
           requestPage(
               SystemClock.INSTANCE.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
@@ -73,7 +75,8 @@ final class ExportPage {
             new TaskId(TaskKind.AGGREGATE, view, cursor.owner()),
             cursor.hash(),
             rowLimit - rowCount,
-            deadlineNanos - SystemClock.INSTANCE.getNanos());
+            deadlineNanos - SystemClock.INSTANCE.getNanos(),
+            isEvicted);
     var unused =
         tasks
             .readPage(loopIndex, request)

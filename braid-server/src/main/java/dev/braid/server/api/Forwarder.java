@@ -9,7 +9,6 @@ import dev.braid.server.http.Route;
 import dev.braid.server.http.Router;
 import dev.braid.server.runtime.Futures;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,10 +22,7 @@ import java.util.function.Supplier;
  */
 final class Forwarder implements Router.Handler {
   private static final int MAX_PROBE_COUNT = 5;
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration READ_TIMEOUT =
-      Duration.ofMillis(RowRoutes.MAX_TIMEOUT_MILLIS).plusSeconds(5);
 
   /** Exceeds the coordinator's own timeouts for Kafka and for the object store. */
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(3);
@@ -45,7 +41,7 @@ final class Forwarder implements Router.Handler {
 
   /** Adds the routes that workers answer. */
   static void addWorkerRoutes(Router router, NodeClient client, Supplier<List<NodeInfo>> workers) {
-    Forwarder forwarder = new Forwarder(client, "worker", workers, READ_TIMEOUT);
+    ReadForwarder forwarder = new ReadForwarder(client, workers);
     Routes.WORKER_ROUTES.forEach(route -> router.addRoute(route, forwarder));
   }
 
@@ -68,13 +64,14 @@ final class Forwarder implements Router.Handler {
   }
 
   CompletableFuture<Response> forwardRequest(HttpMethod method, RequestTarget target, byte[] body) {
-    return findReadyNode()
+    return findReadyNode(client, role, candidates.get())
         .thenCompose(node -> client.sendRequest(node, method, target, body, timeout));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private CompletableFuture<NodeInfo> findReadyNode() {
-    List<NodeInfo> nodes = new ArrayList<>(candidates.get());
+  static CompletableFuture<NodeInfo> findReadyNode(
+      NodeClient client, String role, List<NodeInfo> candidates) {
+    List<NodeInfo> nodes = new ArrayList<>(candidates);
     Collections.shuffle(nodes);
     CompletableFuture<NodeInfo> firstReady = new CompletableFuture<>();
     List<CompletableFuture<Boolean>> probes =
@@ -82,7 +79,8 @@ final class Forwarder implements Router.Handler {
             .limit(MAX_PROBE_COUNT)
             .map(
                 node ->
-                    probeNode(client, node)
+                    client
+                        .probeNode(node)
                         .thenApply(isReady -> isReady && firstReady.complete(node)))
             .toList();
     Futures.joinAll(probes)
@@ -92,16 +90,5 @@ final class Forwarder implements Router.Handler {
                     HttpException.ofUnavailable(
                         "this node can reach no " + role + " that is ready")));
     return firstReady;
-  }
-
-  static CompletableFuture<Boolean> probeNode(NodeClient client, NodeInfo node) {
-    return client
-        .sendRequest(
-            node,
-            HttpMethod.GET,
-            Routes.GET_READINESS.createTarget(),
-            NodeClient.NO_BODY,
-            PROBE_TIMEOUT)
-        .thenApply(response -> response.hasStatus(HttpResponseStatus.OK));
   }
 }

@@ -82,7 +82,11 @@ record LastWindows(
       long startMillis = getStartMillis(index);
       ViewCodec.writeRaw((index == 0 ? "{" : ",{") + "\"window_start\":" + startMillis, json);
       ViewCodec.writeRaw(",\"window_end\":" + (startMillis + plan.sizeMillis()), json);
-      codec.writeStatusAndRow(encodedKeys.get(index), results.get(index), json);
+      ReadResult result = results.get(index);
+      codec.writeStatusAndRow(
+          encodedKeys.get(index),
+          BatchGet.exceedsReplyLimit(result, json) ? ReadResult.UNAVAILABLE : result,
+          json);
       json.writeByte('}');
     }
     ViewCodec.writeRaw("]}", json);

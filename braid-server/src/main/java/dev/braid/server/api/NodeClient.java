@@ -19,8 +19,10 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -33,13 +35,21 @@ public final class NodeClient {
 
   static final byte[] NO_BODY = new byte[0];
 
+  /** Limits all replies that are being received. Each takes twice its size. */
+  static final int MAX_REPLY_BYTES = (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
+
   private static final int MAX_REQUESTS_IN_FLIGHT = 8_192;
+  private static final int SMALL_REPLY_BYTES = 1 << 10;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Executor executor;
   private final Executor resolver;
   private final boolean hasTls;
   private final CompletableFuture<HttpClient> client;
   private final Semaphore permits = new Semaphore(MAX_REQUESTS_IN_FLIGHT);
+  private final Map<String, CompletableFuture<Boolean>> probesByUrl = new ConcurrentHashMap<>();
+
+  private final Semaphore replyBytes = new Semaphore(MAX_REPLY_BYTES);
 
   /** Creates a client for a cluster without a secret. */
   public NodeClient(Executor executor) {
@@ -74,33 +84,68 @@ public final class NodeClient {
   /** Returns the node's reply, or a 503 reply if there is none within {@code timeout}. */
   CompletableFuture<Response> sendRequest(
       NodeInfo node, HttpMethod method, RequestTarget target, byte[] body, Duration timeout) {
+    return sendRequest(node, method, target, body, timeout, new CompletableFuture<>());
+  }
+
+  /** The completion of {@code cancellation} closes the connection, and causes a 503 reply. */
+  CompletableFuture<Response> sendRequest(
+      NodeInfo node,
+      HttpMethod method,
+      RequestTarget target,
+      byte[] body,
+      Duration timeout,
+      CompletableFuture<?> cancellation) {
     if (!permits.tryAcquire()) {
       return CompletableFuture.completedFuture(describeFailure(node, "too many open requests"));
     }
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
     return client
         .thenComposeAsync(
-            http ->
-                http.sendAsync(
-                    HttpRequest.newBuilder(URI.create(resolveUrl(node) + target.encode()))
-                        .method(method.name(), HttpRequest.BodyPublishers.ofByteArray(body))
-                        .timeout(timeout)
-                        .build(),
-                    HttpResponse.BodyHandlers.ofByteArray()),
+            http -> {
+              CompletableFuture<HttpResponse<Response>> exchange =
+                  http.sendAsync(
+                      HttpRequest.newBuilder(URI.create(resolveUrl(node) + target.encode()))
+                          .method(method.name(), HttpRequest.BodyPublishers.ofByteArray(body))
+                          .timeout(timeout)
+                          .build(),
+                      head -> receiveReply(node, head, completion));
+              var unused =
+                  completion.runAfterEither(
+                      cancellation,
+                      () -> {
+                        if (!exchange.isDone()) {
+                          exchange.cancel(true);
+                        }
+                      });
+              return exchange;
+            },
             resolver)
         // The request's own timeout closes the connection, but ends with the reply's headers.
         .orTimeout(2 * timeout.toMillis(), TimeUnit.MILLISECONDS)
         .handleAsync(
             (reply, failure) -> {
               permits.release();
+              completion.complete(true);
               if (failure != null) {
                 FatalErrors.haltOnError(failure);
                 return describeFailure(
                     node, (failure.getCause() == null ? failure : failure.getCause()).toString());
               }
-              return Response.ofEncodedJson(
-                  HttpResponseStatus.valueOf(reply.statusCode()), reply.body());
+              return reply.body();
             },
             executor);
+  }
+
+  /** Returns whether {@code node} is ready. Overlapping calls share one request and connection. */
+  CompletableFuture<Boolean> probeNode(NodeInfo node) {
+    RequestTarget target = Routes.GET_READINESS.createTarget();
+    CompletableFuture<Boolean> probe =
+        probesByUrl.computeIfAbsent(
+            node.url(),
+            url ->
+                sendRequest(node, HttpMethod.GET, target, NO_BODY, PROBE_TIMEOUT)
+                    .thenApply(response -> response.hasStatus(HttpResponseStatus.OK)));
+    return probe.whenComplete((isReady, failure) -> probesByUrl.remove(node.url(), probe));
   }
 
   /** Gets {@code target} from all {@code nodes} at once, and returns the successful replies. */
@@ -113,6 +158,25 @@ public final class NodeClient {
             .toList();
     return Futures.joinAll(replies)
         .thenApply(values -> values.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** Discards a body for which there is no memory. Nodes state the length of every body. */
+  private HttpResponse.BodySubscriber<Response> receiveReply(
+      NodeInfo node, HttpResponse.ResponseInfo head, CompletableFuture<?> completion) {
+    int sizeBytes = Math.toIntExact(head.headers().firstValueAsLong("content-length").orElse(0));
+    if (sizeBytes > SMALL_REPLY_BYTES) {
+      if (!replyBytes.tryAcquire(sizeBytes)) {
+        String message =
+            "this node has no memory for a reply of %d bytes; ask %s at %s"
+                .formatted(sizeBytes, node.id(), node.url());
+        return HttpResponse.BodySubscribers.replacing(
+            HttpException.ofUnavailable(message).getResponse());
+      }
+      var unused = completion.thenRun(() -> replyBytes.release(sizeBytes));
+    }
+    return HttpResponse.BodySubscribers.mapping(
+        HttpResponse.BodySubscribers.ofByteArray(),
+        body -> Response.ofEncodedJson(HttpResponseStatus.valueOf(head.statusCode()), body));
   }
 
   /** With TLS, the URL holds an IP address, as {@link NodeTls#configureHttpClient} requires. */

@@ -29,7 +29,7 @@ public final class NodeRoutes {
    * Blocks until all {@code nodes} have answered a probe or timed out, and counts the ready ones.
    */
   public static long countReadyNodes(NodeClient client, List<NodeInfo> nodes) {
-    return Futures.joinAll(nodes.stream().map(node -> Forwarder.probeNode(client, node)).toList())
+    return Futures.joinAll(nodes.stream().map(node -> client.probeNode(node)).toList())
         .join()
         .stream()
         .filter(isReady -> isReady)

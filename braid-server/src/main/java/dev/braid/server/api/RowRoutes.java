@@ -22,6 +22,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -62,7 +63,12 @@ final class RowRoutes {
 
   /** A request whose job or view this worker does not know yet. */
   private record WaitingRead(
-      Request http, ViewHandler handler, long startNanos, long timeoutMillis, Response refusal) {}
+      Request http,
+      ViewHandler handler,
+      long startNanos,
+      long timeoutMillis,
+      Response refusal,
+      Future<?> eviction) {}
 
   /** A request whose job and view this worker knows. */
   private record ViewRequest(
@@ -71,10 +77,11 @@ final class RowRoutes {
       return codec.encodeKey(new ArrayList<>(http.getKeySegments()));
     }
 
-    ReadRequest createRead(List<byte[]> keys, long minimumVersion, long timeoutMillis) {
+    ReadRequest createRead(
+        List<byte[]> keys, long minimumVersion, long timeoutMillis, Future<?> eviction) {
       long timeoutNanos =
           TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis - waitedMillis));
-      return new ReadRequest(job.id(), view, keys, minimumVersion, timeoutNanos);
+      return new ReadRequest(job.id(), view, keys, minimumVersion, timeoutNanos, eviction::isDone);
     }
   }
 
@@ -82,7 +89,8 @@ final class RowRoutes {
   private final Supplier<ClusterState> clusterState;
   private final JobDirectory directory;
   private final BooleanSupplier isCutOff;
-  private final ReadLimiter limiter = new ReadLimiter(HttpServer.REQUEST_MEMORY_BYTES);
+  private final ReadLimiter limiter =
+      new ReadLimiter(HttpServer.REQUEST_MEMORY_BYTES, SystemClock.INSTANCE::getNanos);
   private final List<IdentityHashMap<ViewPlan, ViewCodec>> codecsByLoop = new ArrayList<>();
 
   RowRoutes(
@@ -116,10 +124,7 @@ final class RowRoutes {
     if (known != null) {
       return handler.handleRequest(known);
     }
-    long timeoutMillis =
-        request.route().equals(Routes.BATCH_GET)
-            ? BatchGet.getTimeoutMillis(Json.parseObject(request.body()))
-            : getTimeoutMillis(request);
+    long timeoutMillis = getTimeoutMillis(request);
     long startNanos = SystemClock.INSTANCE.getNanos();
     return directory
         .explainMissing(request.getSegment(Routes.JOB), request.getSegment(Routes.VIEW))
@@ -128,12 +133,16 @@ final class RowRoutes {
             refusal ->
                 refusal.hasStatus(HttpResponseStatus.SERVICE_UNAVAILABLE)
                     ? limiter.runRead(
-                        1,
-                        request.body().length,
-                        () ->
+                        ReadLimiter.estimateHeapBytes(1, request.body().length),
+                        eviction ->
                             waitForView(
                                 new WaitingRead(
-                                    request, handler, startNanos, timeoutMillis, refusal)))
+                                    request,
+                                    handler,
+                                    startNanos,
+                                    timeoutMillis,
+                                    refusal,
+                                    eviction)))
                     : CompletableFuture.completedFuture(refusal));
   }
 
@@ -152,7 +161,7 @@ final class RowRoutes {
     if (known != null) {
       return read.handler().handleRequest(known);
     }
-    return waitedMillis < read.timeoutMillis()
+    return waitedMillis < read.timeoutMillis() && !read.eviction().isDone()
         ? waitForView(read)
         : CompletableFuture.completedFuture(read.refusal());
   }
@@ -189,11 +198,14 @@ final class RowRoutes {
     if (batch.encodedKeys().isEmpty()) {
       return CompletableFuture.completedFuture(formatter.apply(List.of()));
     }
-    ReadRequest read = request.createRead(batch.encodedKeys(), 0, batch.timeoutMillis());
     return limiter.runRead(
-        batch.keyIndexes().size(),
-        body.length,
-        () -> tasks.readRows(request.http().loopIndex(), read).thenApply(formatter));
+        ReadLimiter.estimateHeapBytes(batch.keyIndexes().size(), body.length),
+        eviction ->
+            tasks
+                .readRows(
+                    request.http().loopIndex(),
+                    request.createRead(batch.encodedKeys(), 0, batch.timeoutMillis(), eviction))
+                .thenApply(formatter));
   }
 
   private CompletableFuture<Response> getWindows(ViewRequest request) {
@@ -203,12 +215,14 @@ final class RowRoutes {
             request.http(), view, request.codec(), SystemClock.INSTANCE.getWallMillis());
     long timeoutMillis = getTimeoutMillis(request.http());
     return limiter.runRead(
-        windows.windowCount(),
-        windows.windowCount() * windows.measureKeyBytes(request.codec()),
-        () -> {
+        ReadLimiter.estimateHeapBytes(
+            windows.windowCount(),
+            windows.windowCount() * windows.measureKeyBytes(request.codec())),
+        eviction -> {
           List<byte[]> keys = windows.encodeKeys(request.codec());
           return tasks
-              .readRows(request.http().loopIndex(), request.createRead(keys, 0, timeoutMillis))
+              .readRows(
+                  request.http().loopIndex(), request.createRead(keys, 0, timeoutMillis, eviction))
               .thenApply(results -> windows.formatReply(keys, results, request.codec()));
         });
   }
@@ -230,14 +244,14 @@ final class RowRoutes {
       byte[] key,
       long minimumVersion,
       Function<ReadResult, Response> formatter) {
-    ReadRequest read =
-        request.createRead(List.of(key), minimumVersion, getTimeoutMillis(request.http()));
+    long timeoutMillis = getTimeoutMillis(request.http());
     return limiter.runRead(
-        1,
-        key.length,
-        () ->
+        ReadLimiter.estimateHeapBytes(1, key.length),
+        eviction ->
             tasks
-                .readRows(request.http().loopIndex(), read)
+                .readRows(
+                    request.http().loopIndex(),
+                    request.createRead(List.of(key), minimumVersion, timeoutMillis, eviction))
                 .thenApply(results -> formatter.apply(results.get(0))));
   }
 
@@ -249,8 +263,10 @@ final class RowRoutes {
     return codecs.computeIfAbsent(view, ViewCodec::new);
   }
 
-  private static long getTimeoutMillis(Request request) {
-    return request.getLongParameter("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+  static long getTimeoutMillis(Request request) {
+    return request.route().equals(Routes.BATCH_GET)
+        ? BatchGet.getTimeoutMillis(Json.parseObject(request.body()))
+        : request.getLongParameter("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
   }
 
   private static Response formatRow(ViewCodec codec, byte[] key, ReadResult result) {

@@ -21,6 +21,9 @@ public final class Json {
   /** Twice the longest job file. The parser holds several copies of a string at once. */
   private static final int MAX_STRING_LENGTH = 2 << 20;
 
+  /** The factory keeps thousands of the field names that its parsers have seen. */
+  private static final int MAX_NAME_LENGTH = 1_024;
+
   private static final ObjectMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -28,6 +31,7 @@ public final class Json {
                       StreamReadConstraints.builder()
                           .maxTokenCount(MAX_TOKEN_COUNT)
                           .maxStringLength(MAX_STRING_LENGTH)
+                          .maxNameLength(MAX_NAME_LENGTH)
                           .build())
                   .build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -24,6 +24,12 @@ record OriginGuard(String advertisedAddress) implements AccessGuard {
       throw new HttpException(
           HttpResponseStatus.FORBIDDEN, "Origin '" + origin + "' differs from Host '" + host + "'");
     }
+    // A no-cors request has no Origin, and its duration reveals whether a row has a version.
+    String site = headers.get("sec-fetch-site", "none");
+    if (!site.equals("none") && !site.equals("same-origin")) {
+      throw new HttpException(
+          HttpResponseStatus.FORBIDDEN, "Sec-Fetch-Site '" + site + "' names another origin");
+    }
     if (host != null && !isOwnHost(removePort(host))) {
       throw new HttpException(
           HttpResponseStatus.FORBIDDEN,

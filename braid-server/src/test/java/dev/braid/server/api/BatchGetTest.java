@@ -39,6 +39,12 @@ class BatchGetTest {
   }
 
   @Test
+  void longFieldNameIsRefused() {
+    assertThatThrownBy(() -> parseBody("{\"keys\": [], \"" + "x".repeat(49_000) + "\": 1}"))
+        .hasMessageContaining("exceeds a limit");
+  }
+
+  @Test
   void replyEchoesEachKeyWithItsStatusAndTime() {
     BatchGet batch = parseBody("{\"keys\": [\"a\\\"\", 42, null, [\"b\"], \"c\"]}");
     List<ReadResult> results =

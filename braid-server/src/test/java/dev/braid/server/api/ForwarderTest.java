@@ -13,14 +13,20 @@ import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.runtime.SystemClock;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +43,58 @@ class ForwarderTest {
   @AutoClose private final BackgroundPool pool = new BackgroundPool("client", 2);
   private final NodeClient client = new NodeClient(pool);
   private final List<Condition> receivers = new CopyOnWriteArrayList<>();
+  private final Semaphore receivedReads = new Semaphore(0);
+
+  @Test
+  void readThroughASilentWorkerEndsNearItsTimeout() throws IOException {
+    List<NodeInfo> workers = List.of(startNode(Condition.READY));
+
+    Response reply = new ReadForwarder(client, () -> workers).handleRequest(createBatch(1)).join();
+
+    assertThat(reply.status().code()).isEqualTo(503);
+  }
+
+  @Test
+  void readThatHasWaitedLongestGivesItsConnectionToANewOne() throws Exception {
+    List<NodeInfo> workers = List.of(startNode(Condition.READY));
+    ReadForwarder forwarder = new ReadForwarder(client, () -> workers);
+    List<CompletableFuture<Response>> replies = new ArrayList<>();
+    for (int index = 0; index <= ReadForwarder.MAX_READS_PER_WORKER; index++) {
+      replies.add(forwarder.handleRequest(createBatch(240_000)));
+      receivedReads.acquire();
+      TimeUnit.NANOSECONDS.sleep(index == 0 ? 2 * ReadLimiter.MIN_EVICTION_AGE_NANOS : 0);
+    }
+
+    assertThat(replies.remove(0).join().status().code()).isEqualTo(503);
+    assertThat(replies).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void replyAboveTheMemoryLimitIsDiscarded() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
+      String address = "127.0.0.1:" + listener.getLocalPort();
+      CompletableFuture<Response> reply =
+          client.sendRequest(
+              new NodeInfo("worker", address, "", "http://" + address),
+              HttpMethod.GET,
+              Routes.GET_READINESS.createTarget(),
+              NodeClient.NO_BODY,
+              Duration.ofMinutes(1));
+      byte[] chunk = new byte[1 << 20];
+      int chunkCount = NodeClient.MAX_REPLY_BYTES / chunk.length + 1;
+      try (Socket connection = listener.accept()) {
+        String head =
+            "HTTP/1.1 200 OK\r\nContent-Length: " + chunkCount * chunk.length + "\r\n\r\n";
+        connection.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+        for (int index = 0; index < chunkCount; index++) {
+          connection.getOutputStream().write(chunk);
+        }
+
+        assertThat(reply.join().status().code()).isEqualTo(503);
+        assertThat(reply.join().body()).asString(StandardCharsets.UTF_8).contains("no memory");
+      }
+    }
+  }
 
   @Test
   void commandReachesOnlyTheReadyNode() throws IOException {
@@ -70,6 +128,11 @@ class ForwarderTest {
     assertThat(receivers).containsExactly(Condition.READY);
   }
 
+  private static Request createBatch(int timeoutMillis) {
+    byte[] body = ("{\"timeout_ms\":" + timeoutMillis + "}").getBytes(StandardCharsets.UTF_8);
+    return new Request(Routes.BATCH_GET, Routes.BATCH_GET.createTarget(0, 0), body, 0);
+  }
+
   private Response forwardSubmission(List<NodeInfo> nodes) {
     Request request =
         new Request(Routes.SUBMIT_JOB, Routes.SUBMIT_JOB.createTarget(), new byte[3], 0);
@@ -93,6 +156,12 @@ class ForwarderTest {
         request -> {
           receivers.add(condition);
           return CompletableFuture.completedFuture(Response.ofJson(request.body().length));
+        });
+    router.addRoute(
+        Routes.BATCH_GET,
+        request -> {
+          receivedReads.release();
+          return new CompletableFuture<>();
         });
     if (condition != Condition.PAUSED) {
       HttpServer.start(acceptor, address, List.of(loop), router);

@@ -66,6 +66,15 @@ class HttpServerTest {
     socket.setSoTimeout(30_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"none, 200", "same-origin, 200", "same-site, 403", "cross-site, 403"})
+  void queryWithoutAnOriginMustNotComeFromAnotherSite(String site, String status)
+      throws IOException {
+    String request =
+        "GET /echo/a HTTP/1.1\r\nHost: localhost\r\nSec-Fetch-Site: " + site + "\r\n\r\n";
+    assertThat(listStatuses(exchangeText(request))).containsExactly(status);
+  }
+
   @Test
   void pipelinedRepliesKeepTheOrderOfTheirRequests() throws IOException {
     List<String> keys = IntStream.range(0, 1_000).mapToObj(Integer::toString).toList();
