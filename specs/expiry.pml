@@ -1,7 +1,8 @@
 /*
  * One window expires while a sink is added to its view: R13.
  *
- * An owner seals the window, stores the seal in two checkpoints, and then expires the window. A
+ * An owner seals the window, stores the seal and the sinks' confirmation of its last row in two
+ * checkpoints, and then expires the window. Without that confirmation a successor serves it. A
  * successor restores either checkpoint, once its predecessor is fenced. An epoch feeds the added
  * sink only if it started after the update was stored, and otherwise learns of it at any later time.
  *
@@ -9,7 +10,7 @@
  * to the sink before it expires. And no read finds the window live after it has expired.
  *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
- * CHECK EPOCH_COUNT=4 NO_STOP REPLY_BEFORE_REPORT REPLY_BEFORE_FENCE OMIT_SEALED LOW_MAX_HORIZON
+ * CHECK EPOCH_COUNT=4 NO_STOP REPLY_BEFORE_REPORT REPLY_BEFORE_FENCE OMIT_SEALED LOW_MAX_HORIZON EXPIRE_ON_SEAL
  */
 
 #define LIVE 0
@@ -32,10 +33,13 @@
 #ifndef LOW_MAX_HORIZON
 #define LOW_MAX_HORIZON 0
 #endif
+#ifndef EXPIRE_ON_SEAL
+#define EXPIRE_ON_SEAL 0
+#endif
 
 /* The epoch that holds the lease. While it is revoked, its successor waits for the fence. */
 byte epoch = 1, window, sealedCheckpointCount;
-bool knowsSink, feedsSink, isFilling, isRevoked;
+bool knowsSink, feedsSink, isFilling, isConfirmed, isRevoked;
 
 byte olderCheckpoint, newerCheckpoint;
 bool isUpdateStored, hasReplied, isRequired, isWritten, hasExpired;
@@ -52,18 +56,21 @@ end:
        isRequired = !hasExpired
      }
   :: d_step { window == LIVE -> window = SEALED }
+  :: d_step { window != LIVE && !isFilling -> isConfirmed = true }
   :: d_step {
        olderCheckpoint = newerCheckpoint;
        newerCheckpoint =
-         (window == SEALED && knowsSink == feedsSink && !LOW_MAX_HORIZON -> MAYBE_EXPIRED : window);
+         (window == SEALED && isConfirmed && knowsSink == feedsSink && !LOW_MAX_HORIZON
+            -> MAYBE_EXPIRED : window);
        if
-       :: window != LIVE && sealedCheckpointCount < 2 -> sealedCheckpointCount++
+       :: window != LIVE && (isConfirmed || EXPIRE_ON_SEAL) && sealedCheckpointCount < 2 ->
+            sealedCheckpointCount++
        :: else
        fi
      }
   :: d_step { isFilling -> isFilling = false; isWritten = true }
   :: d_step {
-       sealedCheckpointCount == 2 && !isFilling && (knowsSink == feedsSink || NO_STOP);
+       sealedCheckpointCount == 2 && isConfirmed && (knowsSink == feedsSink || NO_STOP);
        assert(!isRequired || isWritten);
        window = EXPIRED;
        hasExpired = true
@@ -79,6 +86,7 @@ end:
        epoch++;
        isRevoked = false;
        sealedCheckpointCount = 0;
+       isConfirmed = false;
        knowsSink = isUpdateStored;
        feedsSink = isUpdateStored;
        isFilling = feedsSink && (OMIT_SEALED -> window == LIVE : window != EXPIRED)

@@ -22,6 +22,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.simulation.checker.IsolationChecker;
@@ -50,6 +51,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * A running job for scripted tests: two tasks of each kind, on eight workers. Every test ends with
@@ -76,6 +78,7 @@ final class ScriptedJob {
     int maxHotSetCount = TaskSettings.DEFAULT.maxHotSetCount();
     double maxClockDrift;
     boolean startsWithoutSink;
+    UnaryOperator<SinkPlan> sinkEditor = UnaryOperator.identity();
     Consumer<Simulation> beforeSubmission = simulation -> {};
     WindowShape window;
 
@@ -110,7 +113,12 @@ final class ScriptedJob {
     options.beforeSubmission.accept(simulation);
     JobPlan plan = simulation.getPlan();
     simulation.submitJob(
-        options.startsWithoutSink ? new JobPlan(plan.source(), plan.views(), List.of()) : plan);
+        new JobPlan(
+            plan.source(),
+            plan.views(),
+            options.startsWithoutSink
+                ? List.of()
+                : plan.sinks().stream().map(options.sinkEditor).toList()));
     simulation.runUntilAllTasksRun();
     // A coordinator ignores the closed connection of a worker that it has not heard from yet.
     simulation.runFor(SECOND);

@@ -3,6 +3,7 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.TaskId;
@@ -88,7 +89,7 @@ final class WindowExpiry {
   private final long restoredSealedMillis;
 
   /** No earlier epoch has had a higher horizon. */
-  private final long restoredMaxHorizonMillis;
+  private long restoredMaxHorizonMillis;
 
   private final long maxLagMillis;
   private long announcedMillis;
@@ -247,6 +248,14 @@ final class WindowExpiry {
 
   /** Takes a partial task's report. The rows of its frame must be applied before the next step. */
   void handleReport(int candidate, ExpiryReport report) {
+    ExpiryBackup backup = report.backup();
+    if (backup != null && replication.isRestoring()) {
+      // The bound of an outdated checkpoint does not cover the horizons that followed it.
+      restoredMaxHorizonMillis =
+          Math.max(
+              restoredMaxHorizonMillis,
+              Math.min(restoredSealedMillis, backup.version().horizonMillis()));
+    }
     long previousDurableMillis =
         isBackupUrgent() ? replication.computeDurableHorizonMillis() : Long.MAX_VALUE;
     raiseHorizon(replication.handleReport(candidate, report, sealedMillis, horizonMillis));
@@ -335,8 +344,10 @@ final class WindowExpiry {
     expiredCount.captureMetadata(metadata);
     lossDetector.captureMetadata(metadata);
     replication.captureMetadata(metadata);
-    // With a horizon that has stopped, the successor can serve sealed windows during its fill.
-    metadata.writeSignedVarLong(owner.lacksSinkOutput() ? getMaxHorizonMillis() : sealedMillis);
+    // While this checkpoint is retained, the horizon cannot pass its writtenMillis. So a successor
+    // can serve the later sealed windows without waiting for a slow sink or a fill.
+    metadata.writeSignedVarLong(
+        Math.max(getMaxHorizonMillis(), owner.lacksSinkOutput() ? Horizon.NO_TIME : writtenMillis));
   }
 
   void handleConfirmation() {

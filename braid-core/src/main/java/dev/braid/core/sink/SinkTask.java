@@ -23,11 +23,13 @@ import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.store.DiskCache;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +41,16 @@ import org.slf4j.LoggerFactory;
  * what it has not confirmed, and the position in the topic of what it has. {@link SinkState} lists
  * its states.
  *
- * <p>It confirms committed frames once in each commit interval. Owners answer a confirmation with
- * their next frame, so their frames arrive together and share a transaction.
+ * <p>It confirms the frames of a transaction one commit interval after its commit. Owners answer a
+ * confirmation with their next frame, so their frames arrive together and share a transaction.
  */
 public final class SinkTask implements Task, RowReceiver.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkTask.class);
 
   /** The size at which a transaction ends, as a multiple of the size limit of a frame. */
   private static final int TRANSACTION_SIZE_FACTOR = 16;
+
+  private record CommittedFrame(SinkFrame frame, long confirmationNanos) {}
 
   private final TaskContext context;
   private final ResultWriter writer;
@@ -57,7 +61,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private final long[] unconfirmedFrameBytes;
   private final long commitIntervalNanos;
   private final List<SinkFrame> readyFrames = new ArrayList<>();
-  private final List<SinkFrame> committedFrames = new ArrayList<>();
+  private final Queue<CommittedFrame> committedFrames = new ArrayDeque<>();
 
   /** The frames of the transaction that is being encoded or committed. */
   private List<SinkFrame> openFrames = List.of();
@@ -78,7 +82,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private long leaderCheckNanos;
   private long initializeNanos;
   private long lingerEndNanos;
-  private long nextConfirmationNanos;
+
   private long writtenRowCount;
   private long transactionCount;
   private long lossCount;
@@ -350,7 +354,8 @@ public final class SinkTask implements Task, RowReceiver.Listener {
                 if (open.frame().needsImmediateConfirmation()) {
                   confirmFrame(open);
                 } else {
-                  committedFrames.add(open);
+                  committedFrames.add(
+                      new CommittedFrame(open, context.getNanos() + commitIntervalNanos));
                 }
               }
               transitionTo(SinkState.IDLE);
@@ -358,15 +363,12 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   private long maybeConfirmFrames(long nowNanos) {
-    if (committedFrames.isEmpty()) {
-      return Clock.NEVER;
+    while (!committedFrames.isEmpty()) {
+      if (nowNanos < committedFrames.element().confirmationNanos() && !isStopping) {
+        return committedFrames.element().confirmationNanos();
+      }
+      confirmFrame(committedFrames.remove().frame());
     }
-    if (nowNanos < nextConfirmationNanos && !isStopping) {
-      return nextConfirmationNanos;
-    }
-    nextConfirmationNanos = nowNanos + commitIntervalNanos;
-    committedFrames.forEach(this::confirmFrame);
-    committedFrames.clear();
     return Clock.NEVER;
   }
 

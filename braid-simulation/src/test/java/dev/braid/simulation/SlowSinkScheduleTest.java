@@ -1,0 +1,80 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.read.ReadResult;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.simulation.workload.WindowShape;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a sink delays, and what it must not delay. */
+class SlowSinkScheduleTest {
+  private static final long MINUTE_MILLIS = 60_000;
+  private static final long OLD_MILLIS = SimulationContext.START_WALL_MILLIS - 1440 * MINUTE_MILLIS;
+
+  @Test
+  void commitIntervalHoldsAfterAnIdlePeriod() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options ->
+                options.sinkEditor =
+                    sink ->
+                        new SinkPlan(
+                            sink.name(), sink.view(), sink.bootstrapServers(), sink.topic(), 1000));
+    job.simulation.runFor(5 * SECOND);
+
+    long firstNanos = writeNextRow(job);
+    long secondNanos = writeNextRow(job);
+
+    assertThat(secondNanos - firstNanos).isGreaterThanOrEqualTo(SECOND);
+    job.assertConverges();
+  }
+
+  @Test
+  void restartedOwnerServesSealedWindowsThatItsSinkHasNotConfirmed() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.window = new WindowShape(MINUTE_MILLIS, 1, MINUTE_MILLIS);
+              options.windowStartMillis = OLD_MILLIS;
+            });
+    job.faults.restartTask(job.sink, 60 * SECOND);
+    job.simulation.runFor(200 * MILLISECOND);
+    runAtTime(job, OLD_MILLIS, 2);
+    runAtTime(job, OLD_MILLIS + 60 * MINUTE_MILLIS, 20);
+
+    job.restartTasks(job.owner);
+    ExportClient export = new ExportClient(job.simulation, job.owner);
+    export.requestPage();
+    job.simulation.runFor(20 * SECOND);
+
+    KeyHistory oldKey = job.simulation.getProducer().getWindowKey(job.key, OLD_MILLIS);
+    assertThat(job.readKey(job.getLoop(job.owner), oldKey).result().status())
+        .isEqualTo(ReadResult.Status.OK);
+    assertThat(export.getPassCount()).isPositive();
+    job.simulation.runFor(20 * SECOND);
+    job.assertConverges();
+  }
+
+  /** Returns the time at which the sink has committed the row. */
+  private static long writeNextRow(ScriptedJob job) {
+    long rowCount = job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN);
+    job.produceKeyEvents(1);
+    job.simulation.runUntil(
+        "the row is committed", () -> job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN) > rowCount);
+    return job.getNanos();
+  }
+
+  private static void runAtTime(ScriptedJob job, long timeMillis, int durationSeconds) {
+    for (int round = 0; round < 20 * durationSeconds; round++) {
+      job.simulation.getProducer().produceEvent(round % 2, List.of(job.key), false, timeMillis);
+      job.simulation.runFor(50 * MILLISECOND);
+    }
+  }
+}
