@@ -249,7 +249,7 @@ final class WindowExpiry {
   /** Takes a partial task's report. The rows of its frame must be applied before the next step. */
   void handleReport(int candidate, ExpiryReport report) {
     ExpiryBackup backup = report.backup();
-    if (backup != null && replication.isRestoring()) {
+    if (backup != null && replication.isRestoring(/* mayBeOutdated= */ true)) {
       // The bound of an outdated checkpoint does not cover the horizons that followed it.
       restoredMaxHorizonMillis =
           Math.max(
