@@ -8,18 +8,21 @@ import static dev.braid.connectors.kafka.KafkaFixture.waitForResult;
 import static dev.braid.connectors.kafka.KafkaFixture.waitUntil;
 import static dev.braid.connectors.kafka.ResultWriterIT.formatTransactionalId;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.Test;
@@ -90,12 +93,68 @@ class ResultWriterLimitsIT extends SingleBrokerTestBase {
     assertThat(fixture.consumeValues(topic, 1)).isEqualTo(values);
   }
 
+  /** The quota admits 1 MB in the broker's window, and another reader keeps using a part of it. */
+  @Test
+  void scansUnderAConsumerQuotaThatAdmitsNoFullResponse() throws Exception {
+    String inputTopic = fixture.createTopic(1);
+    fixture.produceValues(inputTopic, List.of("x".repeat(20_000)));
+    InputPartition input = fixture.openPartition(inputTopic, 0);
+    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
+    long[] endOffsets = waitForResult(writer::initialize);
+    for (int index = 0; index < 55; index++) {
+      endOffsets = commitValues(writer, 0, List.of("x".repeat(10_000)));
+    }
+    CompletableFuture<Long> recordCount = new CompletableFuture<>();
+    setByteRate(fixture, "consumer_byte_rate", 100_000.0);
+    try {
+      for (int round = 0; round < 120 && !recordCount.isDone(); round++) {
+        try (CheckedReader reader = new CheckedReader(input, 0)) {
+          reader.readThrough(1);
+        }
+        if (round == 10) {
+          writer.scanRecords(
+              new long[1],
+              endOffsets,
+              (key, value) -> {},
+              Callback.of(recordCount::complete, recordCount::completeExceptionally));
+        }
+        Thread.sleep(500);
+      }
+    } finally {
+      setByteRate(fixture, "consumer_byte_rate", null);
+    }
+    assertThat(recordCount).isCompletedWithValue(55L);
+  }
+
+  @Test
+  void repeatsARefusedWriteOnceASecond() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 1, 1);
+    ResultWriter writer = fixture.openWriter(job, 0);
+    waitForResult(writer::initialize);
+    long startNanos = System.nanoTime();
+
+    for (int attempt = 0; attempt < 4; attempt++) {
+      fixture.admin.fenceProducers(List.of(formatTransactionalId(job))).all().get();
+      assertThatThrownBy(() -> commitValues(writer, 0, List.of("refused")))
+          .isInstanceOf(KafkaException.class);
+      waitForResult(writer::initialize);
+    }
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(3));
+  }
+
   /** A null {@code bytesPerSecond} removes the quota. */
   static void setProducerByteRate(KafkaFixture kafka, Double bytesPerSecond) throws Exception {
+    setByteRate(kafka, "producer_byte_rate", bytesPerSecond);
+  }
+
+  private static void setByteRate(KafkaFixture kafka, String quotaName, Double bytesPerSecond)
+      throws Exception {
     ClientQuotaAlteration change =
         new ClientQuotaAlteration(
             new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "braid")),
-            List.of(new ClientQuotaAlteration.Op("producer_byte_rate", bytesPerSecond)));
+            List.of(new ClientQuotaAlteration.Op(quotaName, bytesPerSecond)));
     kafka.admin.alterClientQuotas(List.of(change)).all().get();
   }
 }

@@ -29,6 +29,11 @@ public record PartitionOffsets(
         Long.MAX_VALUE);
   }
 
+  public PartitionOffsets withPartitionCount(int count) {
+    return new PartitionOffsets(
+        startOffset, stableOffset, endOffset, count, leaderEpoch, epochEndOffset);
+  }
+
   public PartitionOffsets withEpochEndOffset(long offset) {
     return new PartitionOffsets(
         startOffset, stableOffset, endOffset, partitionCount, leaderEpoch, offset);

@@ -1,8 +1,10 @@
 package dev.braid.connectors.kafka.client;
 
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,25 +50,33 @@ final class BrokerConnections {
 
   private static final class Connection {
     final Node node;
+    final CompletableFuture<List<InetAddress>> lookup;
+
+    /** Null until {@link #lookup} has completed. */
+    @Nullable InetAddress ipAddress;
+
     boolean isEstablished;
     @Nullable Request request;
     boolean hasStartedTransfer;
     long transferredBytes;
     long progressMillis = getNowMillis();
 
-    Connection(Node node) {
+    Connection(Node node, CompletableFuture<List<InetAddress>> lookup) {
       this.node = node;
+      this.lookup = lookup;
     }
   }
 
   private final NetworkClient network;
   private final ProgressSelector selector;
+  private final AddressResolver resolver;
   private final ClientThread thread;
   private final String address;
   private final Supplier<Node> nodeFactory;
   private final List<Connection> connections = new ArrayList<>();
   private final Set<Request> queuedRequests = new LinkedHashSet<>();
   private final Map<RequestClass, ClassState> classStates = new EnumMap<>(RequestClass.class);
+  private final Set<InetAddress> failedIpAddresses = new HashSet<>();
   private long reconnectMillis;
   private long lastSubmissionMillis;
 
@@ -76,11 +86,13 @@ final class BrokerConnections {
   BrokerConnections(
       NetworkClient network,
       ProgressSelector selector,
+      AddressResolver resolver,
       ClientThread thread,
       String address,
       Supplier<Node> nodeFactory) {
     this.network = network;
     this.selector = selector;
+    this.resolver = resolver;
     this.thread = thread;
     this.address = address;
     this.nodeFactory = nodeFactory;
@@ -135,7 +147,7 @@ final class BrokerConnections {
     }
     if (nowMillis >= reconnectMillis) {
       for (; missingCount > 0; missingCount--) {
-        openConnection(nowMillis);
+        openConnection();
       }
     } else if (connections.isEmpty() && lastFailure != null) {
       for (Request request : queuedRequests) {
@@ -194,6 +206,9 @@ final class BrokerConnections {
       if (connection.request != null) {
         continue;
       }
+      if (connection.ipAddress == null && connection.lookup.isDone()) {
+        connectSocket(connection, nowMillis);
+      }
       if (network.isReady(connection.node, nowMillis)) {
         connection.isEstablished = true;
         idleConnections.add(connection);
@@ -202,6 +217,7 @@ final class BrokerConnections {
           closeConnection(connection);
         }
       } else if (network.connectionFailed(connection.node)
+          || (connection.lookup.isDone() && connection.lookup.join().isEmpty())
           || nowMillis - connection.progressMillis > HANDSHAKE_TIMEOUT_MILLIS) {
         Exception refusal = network.authenticationException(connection.node);
         reconnectMillis = nowMillis + RECONNECT_DELAY_MILLIS;
@@ -215,13 +231,29 @@ final class BrokerConnections {
     return idleConnections;
   }
 
-  private void openConnection(long nowMillis) {
-    Connection connection = new Connection(nodeFactory.get());
+  private void openConnection() {
+    Node node = nodeFactory.get();
+    Connection connection = new Connection(node, resolver.lookUpHost(node.host()));
     connections.add(connection);
-    network.ready(connection.node, nowMillis);
-    if (network.connectionFailed(connection.node)) {
-      // An unknown host name causes no network event that would end the next poll.
-      network.wakeup();
+    Futures.ignoreOutcome(
+        connection.lookup.thenRunAsync(() -> pollConnections(getNowMillis()), thread));
+  }
+
+  /** Uses the host's first address that has not failed, and starts over once all have. */
+  private void connectSocket(Connection connection, long nowMillis) {
+    List<InetAddress> candidates = connection.lookup.join();
+    failedIpAddresses.retainAll(candidates);
+    if (failedIpAddresses.containsAll(candidates)) {
+      failedIpAddresses.clear();
+    }
+    for (InetAddress candidate : candidates) {
+      if (!failedIpAddresses.contains(candidate)) {
+        connection.ipAddress = candidate;
+        connection.progressMillis = nowMillis;
+        resolver.setNextAddress(candidate);
+        network.ready(connection.node, nowMillis);
+        return;
+      }
     }
   }
 
@@ -274,6 +306,9 @@ final class BrokerConnections {
 
   private void abortConnection(Connection connection, Exception failure) {
     lastFailure = failure;
+    if (connection.ipAddress != null) {
+      failedIpAddresses.add(connection.ipAddress);
+    }
     closeConnection(connection);
     Request request = connection.request;
     if (request != null) {

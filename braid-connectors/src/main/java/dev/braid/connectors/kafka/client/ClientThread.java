@@ -3,6 +3,7 @@ package dev.braid.connectors.kafka.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.net.InetAddress;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.HostResolver;
 import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
@@ -44,26 +46,32 @@ public final class ClientThread implements Executor, AutoCloseable {
   private record Timer(long deadlineNanos, Runnable action) {}
 
   private final NetworkClient network;
+  private final AddressResolver resolver;
   private final ConnectionPool connections;
   private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>((left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos));
   private volatile boolean isClosed;
 
-  private ClientThread(Map<String, String> clientSettings) {
+  private ClientThread(Map<String, String> clientSettings, HostResolver nameService) {
     AbstractConfig config =
         new AbstractConfig(AdminClientConfig.configDef(), clientSettings, /* doLog= */ false);
     LogContext logContext = new LogContext();
     ProgressSelector selector =
         new ProgressSelector(
             ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext), logContext);
-    this.network = createNetworkClient(clientSettings, selector, logContext);
-    this.connections = new ConnectionPool(network, selector, this);
+    this.resolver = new AddressResolver(nameService);
+    this.network = createNetworkClient(clientSettings, selector, resolver, logContext);
+    this.connections = new ConnectionPool(network, selector, resolver, this);
   }
 
   /** Starts the thread. {@code clientSettings} holds Kafka's security settings. */
   public static ClientThread startThread(Map<String, String> clientSettings) {
-    ClientThread client = new ClientThread(clientSettings);
+    return startThread(clientSettings, InetAddress::getAllByName);
+  }
+
+  static ClientThread startThread(Map<String, String> clientSettings, HostResolver nameService) {
+    ClientThread client = new ClientThread(clientSettings, nameService);
     Thread thread = new Thread(client::runLoop, "braid-kafka-client");
     thread.setDaemon(true);
     thread.start();
@@ -86,6 +94,13 @@ public final class ClientThread implements Executor, AutoCloseable {
   /** Runs {@code action} after at least {@code delayNanos}, and never inside this call. */
   public void scheduleAction(long delayNanos, Runnable action) {
     timers.add(new Timer(System.nanoTime() + delayNanos, action));
+  }
+
+  /** Returns a future that completes after at least {@code delayNanos}. */
+  public CompletableFuture<?> startDelay(long delayNanos) {
+    CompletableFuture<Boolean> expiry = new CompletableFuture<>();
+    scheduleAction(delayNanos, () -> expiry.complete(true));
+    return expiry;
   }
 
   /** Sends {@code request} in the class that its type implies. */
@@ -142,6 +157,7 @@ public final class ClientThread implements Executor, AutoCloseable {
       }
     }
     network.close();
+    resolver.close();
   }
 
   private void pollNetwork() {
@@ -173,10 +189,14 @@ public final class ClientThread implements Executor, AutoCloseable {
   }
 
   private static NetworkClient createNetworkClient(
-      Map<String, String> clientSettings, Selector selector, LogContext logContext) {
+      Map<String, String> clientSettings,
+      Selector selector,
+      HostResolver resolver,
+      LogContext logContext) {
     return new NetworkClient(
-        selector,
         new ManualMetadataUpdater(),
+        /* metadata= */ null,
+        selector,
         clientSettings.getOrDefault(AdminClientConfig.CLIENT_ID_CONFIG, "braid"),
         /* maxInFlightRequestsPerConnection= */ 1,
         /* reconnectBackoffMs= */ 0,
@@ -189,7 +209,11 @@ public final class ClientThread implements Executor, AutoCloseable {
         MonotonicTime.INSTANCE,
         /* discoverBrokerVersions= */ true,
         new ApiVersions(),
+        /* throttleTimeSensor= */ null,
         logContext,
+        resolver,
+        /* clientTelemetrySender= */ null,
+        /* rebootstrapTriggerMs= */ Long.MAX_VALUE,
         MetadataRecoveryStrategy.NONE,
         BootstrapConfiguration.DISABLED,
         /* metadataClusterCheckEnable= */ false);

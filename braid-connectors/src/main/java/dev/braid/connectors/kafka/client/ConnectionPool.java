@@ -12,14 +12,20 @@ final class ConnectionPool {
 
   private final NetworkClient network;
   private final ProgressSelector selector;
+  private final AddressResolver resolver;
   private final ClientThread thread;
   private final Map<String, BrokerConnections> brokersByAddress = new HashMap<>();
   private int nextConnectionId;
   private long nextExpiryMillis;
 
-  ConnectionPool(NetworkClient network, ProgressSelector selector, ClientThread thread) {
+  ConnectionPool(
+      NetworkClient network,
+      ProgressSelector selector,
+      AddressResolver resolver,
+      ClientThread thread) {
     this.network = network;
     this.selector = selector;
+    this.resolver = resolver;
     this.thread = thread;
   }
 
@@ -27,7 +33,8 @@ final class ConnectionPool {
     return brokersByAddress.computeIfAbsent(
         ClientThread.formatAddress(broker),
         address ->
-            new BrokerConnections(network, selector, thread, address, () -> createNode(broker)));
+            new BrokerConnections(
+                network, selector, resolver, thread, address, () -> createNode(broker)));
   }
 
   boolean isFailing(Node broker) {

@@ -62,12 +62,21 @@ public final class KafkaInputPartition implements InputPartition {
         hasDeliveredOffsets
             ? client.offsets().requestBatchedOffsets(partition)
             : client.offsets().requestOffsets(partition);
-    return request.thenCompose(
-        offsets ->
-            client
-                .metadata()
-                .requestSettings()
-                .thenApply(settings -> acceptOffsets(offsets, settings)));
+    return request
+        .thenCompose(this::confirmPartitionCount)
+        .thenCompose(
+            offsets ->
+                client
+                    .metadata()
+                    .requestSettings()
+                    .thenApply(settings -> acceptOffsets(offsets, settings)));
+  }
+
+  /** A view is complete only as far as all its partitions are, so one of them can check for all. */
+  private CompletableFuture<PartitionOffsets> confirmPartitionCount(PartitionOffsets offsets) {
+    return partition == 0
+        ? client.metadata().requestPartitionCount(partition).thenApply(offsets::withPartitionCount)
+        : CompletableFuture.completedFuture(offsets);
   }
 
   /** This takes a request only from an election until the source has read the next record. */

@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka.fetch;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.fetch.PartitionFetcher.MissingOffsets;
 import dev.braid.connectors.kafka.topic.TopicClient;
@@ -206,19 +207,19 @@ final class KafkaRecordReader implements RecordReader {
         recordBytes += records.getRecordLength();
         recordCount++;
       }
-    } catch (KafkaException malformed) {
+    } catch (KafkaException | PermanentFailureException cause) {
       failure =
           new PermanentFailureException(
               "Cannot read "
                   + client.getTopic().describePartition(partition)
                   + ": "
-                  + malformed.getMessage(),
-              records.diagnoseBatch(),
-              malformed);
+                  + cause.getMessage(),
+              cause instanceof KafkaException ? records.diagnoseBatch() : Diagnosis.EXTERNAL,
+              cause);
     }
     long fromOffset = nextOffset;
     if (failure != null) {
-      nextOffset = Math.max(nextOffset, failure.getDiagnosis().fromOffset());
+      nextOffset = Math.max(nextOffset, records.diagnoseBatch().fromOffset());
     } else if (records.getRemainingCount() == 0) {
       nextOffset = records.getRecords().toOffset();
       closeCursor();

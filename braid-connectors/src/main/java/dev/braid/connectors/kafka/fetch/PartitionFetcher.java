@@ -41,6 +41,9 @@ public final class PartitionFetcher {
   private int unreadableCount;
   private boolean hasFailed;
 
+  /** Shrinks under a quota, because a broker withholds a whole response that would exceed it. */
+  private int separateRequestBytes = MAX_FETCH_BYTES;
+
   /**
    * Lets the leader notice that its log no longer holds what was read before {@code nextOffset}.
    */
@@ -104,11 +107,21 @@ public final class PartitionFetcher {
 
   private CompletableFuture<PartitionData> sendSeparateRequest(FetchPosition position) {
     BrokerFetch request = new BrokerFetch(position.leader());
-    CompletableFuture<PartitionData> response = request.addPartition(position, MAX_FETCH_BYTES);
+    CompletableFuture<PartitionData> response =
+        request.addPartition(position, separateRequestBytes);
     Futures.ignoreOutcome(
         request.sendRequest(
-            client.thread(), RequestClass.SCAN_FETCH, SHORT_POLL_MILLIS, MAX_FETCH_BYTES));
-    return response;
+            client.thread(), RequestClass.SCAN_FETCH, SHORT_POLL_MILLIS, separateRequestBytes));
+    return response.whenComplete(
+        (data, failure) -> {
+          if (failure == null) {
+            separateRequestBytes =
+                Math.min(MAX_FETCH_BYTES, separateRequestBytes + separateRequestBytes / 4);
+          } else if (Futures.unwrapFailure(failure) instanceof ThrottlingQuotaExceededException) {
+            separateRequestBytes =
+                Math.max(FetchBudget.MIN_REQUEST_BYTES, separateRequestBytes / 4);
+          }
+        });
   }
 
   private CompletableFuture<FetchedRecords> handleResponse(PartitionData data) {

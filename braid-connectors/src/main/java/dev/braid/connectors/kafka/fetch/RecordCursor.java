@@ -1,11 +1,13 @@
 package dev.braid.connectors.kafka.fetch;
 
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Iterator;
 import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -80,6 +82,7 @@ public final class RecordCursor implements AutoCloseable {
    * Moves to the next record, or returns false at the end.
    *
    * @throws org.apache.kafka.common.KafkaException if a batch is malformed or too large
+   * @throws PermanentFailureException if a decompressor cannot be loaded
    */
   public boolean advanceRecord() {
     return advanceRecord(Long.MAX_VALUE);
@@ -88,7 +91,24 @@ public final class RecordCursor implements AutoCloseable {
   /**
    * Also returns false, and stays where it is, if the next record exceeds {@code maxRecordBytes}.
    */
-  boolean advanceRecord(long maxRecordBytes) {
+  public boolean advanceRecord(long maxRecordBytes) {
+    try {
+      return readNextRecord(maxRecordBytes);
+    } catch (KafkaException | Error failure) {
+      // Kafka wraps the errors of opening a stream. Snappy loads its library at the first read.
+      Throwable cause = failure instanceof KafkaException ? failure.getCause() : failure;
+      if (!(cause instanceof Error) || cause instanceof VirtualMachineError) {
+        throw failure;
+      }
+      throw new PermanentFailureException(
+          ("the decompressor for the batch at offset %d cannot be loaded: %s. It needs a"
+                  + " java.io.tmpdir that is writable and not mounted noexec")
+              .formatted(baseOffset, cause),
+          cause);
+    }
+  }
+
+  private boolean readNextRecord(long maxRecordBytes) {
     while (remainingCount > 0) {
       while (batchRemainingCount == 0) {
         openBatch(batches.next());

@@ -38,7 +38,7 @@ final class BatchEncoder {
   private static final int MAX_RECORD_OVERHEAD_BYTES = ZERO_FIELD_BYTES + 4 * 5;
 
   private final ProducerIdAndEpoch producer;
-  private final long timestampMillis = System.currentTimeMillis();
+  private final long timestampMillis;
   private final int maxBatchBytes;
   private final Queue<MemoryRecords> batches = new ArrayDeque<>();
   private long expectedRemainingBytes;
@@ -48,8 +48,10 @@ final class BatchEncoder {
   /** Every transaction has a new producer epoch, so its sequence numbers start at zero. */
   private int baseSequence;
 
-  private BatchEncoder(ProducerIdAndEpoch producer, int maxBatchBytes, long expectedBytes) {
+  private BatchEncoder(
+      ProducerIdAndEpoch producer, long timestampMillis, int maxBatchBytes, long expectedBytes) {
     this.producer = producer;
+    this.timestampMillis = timestampMillis;
     this.maxBatchBytes = maxBatchBytes;
     this.expectedRemainingBytes = expectedBytes;
   }
@@ -63,13 +65,15 @@ final class BatchEncoder {
       UncommittedRecords records,
       int limitBytes,
       ProducerIdAndEpoch producer,
+      long timestampMillis,
       int partitionCount,
       int topicBatchBytes) {
     int maxBatchBytes = Math.min(topicBatchBytes, MAX_BATCH_BYTES);
     long totalBytes = records.estimateBytes(limitBytes, MAX_RECORD_OVERHEAD_BYTES);
     Int2ObjectMap<BatchEncoder> encoders = new Int2ObjectOpenHashMap<>();
     IntFunction<BatchEncoder> createEncoder =
-        partition -> new BatchEncoder(producer, maxBatchBytes, totalBytes / partitionCount);
+        partition ->
+            new BatchEncoder(producer, timestampMillis, maxBatchBytes, totalBytes / partitionCount);
     records.readRecords(
         limitBytes,
         (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->

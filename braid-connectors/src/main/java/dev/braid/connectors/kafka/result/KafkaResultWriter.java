@@ -35,6 +35,8 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A producer for {@code transaction.version=2} that has one transaction at a time, and gives up its
@@ -44,13 +46,18 @@ public final class KafkaResultWriter implements ResultWriter {
   /** The limit for each step of a request. It outlasts Kafka's default leader failover. */
   static final Duration TIMEOUT = Duration.ofSeconds(15);
 
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaResultWriter.class);
+
+  /** Without it, a write that Kafka always refuses would fill the topic with markers. */
+  private static final Duration REPEATED_FAILURE_DELAY = Duration.ofSeconds(1);
+
   private final TopicClient client;
   private final ResultExecutors executors;
   private final Supplier<ScanBudget> scanBudgets;
   private final Executor loop;
-  private final String transactionalId;
-  private final TransactionCoordinator coordinator;
-  private final TransactionProtocol protocol;
+  private final ProducerInitializer initializer;
+  private final HangingTransactions hangingTransactions;
+  private final RecordClock clock = new RecordClock(System::currentTimeMillis);
   private final TransactionLimit limit = new TransactionLimit();
   private final OtherWriterDetector otherWriters;
   private final WriterHealth health;
@@ -58,7 +65,10 @@ public final class KafkaResultWriter implements ResultWriter {
   private final int topicPartitionCount;
   private final int[] partitions;
   private final long[] endOffsets;
+  private TransactionCoordinator coordinator;
   private boolean hasStartedInitialization;
+  private boolean hasLastCommitFailed;
+  private CompletableFuture<?> retryDelay = completedFuture(null);
 
   /** Null until initialized, while a request is in progress, and after one has failed. */
   private @Nullable ProducerIdAndEpoch producer;
@@ -78,15 +88,17 @@ public final class KafkaResultWriter implements ResultWriter {
     this.executors = executors;
     this.scanBudgets = scanBudgets;
     this.loop = loop;
-    this.transactionalId = transactionalId;
-    this.coordinator = new TransactionCoordinator(client, transactionalId);
-    this.protocol = new TransactionProtocol(client, coordinator);
     this.otherWriters = new OtherWriterDetector(client);
     this.health = new WriterHealth(client.getTopic().name());
     this.claim = claim;
     this.topicPartitionCount = topic.startOffsets().size();
     this.partitions = topic.listPartitions(taskIndex);
     this.endOffsets = new long[partitions.length];
+    List<Integer> partitionList = Arrays.stream(partitions).boxed().toList();
+    this.hangingTransactions = new HangingTransactions(client, partitionList);
+    this.initializer =
+        new ProducerInitializer(client, transactionalId, partitionList, this::checkOpen);
+    this.coordinator = initializer.getFirstCoordinator();
   }
 
   /** Looks up the leaders and the transaction coordinator, which has no effect on other writers. */
@@ -174,16 +186,12 @@ public final class KafkaResultWriter implements ResultWriter {
    */
   private CompletableFuture<long[]> fenceEarlierWriters() {
     producer = null;
-    return checkTopic()
+    return retryDelay
+        .thenCompose(ignored -> checkTopic())
         .thenCompose(ignored -> repeatWhileOpen(claim::checkHeld))
         .thenCompose(ignored -> checkLeadersBeforeRetry())
-        .thenCompose(
-            ignored ->
-                repeatWhileOpen(() -> coordinator.initializeProducer(ProducerIdAndEpoch.NONE)))
-        .thenCompose(
-            identity ->
-                requestEndOffsets()
-                    .thenCompose(offsets -> protocol.commitEmptyTransaction(identity, offsets)))
+        .thenCompose(ignored -> initializer.initializeProducer())
+        .thenCompose(this::commitEmptyTransaction)
         // Another cluster may have acquired the claim while this process was paused.
         .thenCompose(commit -> repeatWhileOpen(claim::checkHeld).thenApply(ignored -> commit))
         .thenApply(
@@ -194,6 +202,43 @@ public final class KafkaResultWriter implements ResultWriter {
               recordEndOffsets(commit);
               return completeRequest(commit.nextProducer());
             });
+  }
+
+  private CompletableFuture<Commit> commitEmptyTransaction(
+      ProducerInitializer.Producer initialized) {
+    coordinator = initialized.coordinator();
+    return requestEndOffsets()
+        .thenCompose(
+            offsets -> createProtocol().commitEmptyTransaction(initialized.identity(), offsets))
+        .exceptionallyCompose(
+            failure ->
+                prepareRetry(Futures.unwrapFailure(failure))
+                    .thenCompose(ignored -> CompletableFuture.failedFuture(failure)));
+  }
+
+  /** Removes what could make the next initialization fail with {@code failure} too. */
+  private CompletableFuture<?> prepareRetry(Exception failure) {
+    // The coordinator's address may have passed to another cluster.
+    coordinator.invalidateCoordinator();
+    if (!(failure instanceof BlockedPartitionException)) {
+      return completedFuture(null);
+    }
+    return hangingTransactions
+        .commitTransactions(initializer.getStuckProducerIds())
+        .handle(
+            (ignored, cause) -> {
+              if (cause != null) {
+                LOG.warn(
+                    "Cannot end hanging transactions of {}: {}",
+                    client.getTopic(),
+                    Futures.unwrapFailure(cause).getMessage());
+              }
+              return cause == null;
+            });
+  }
+
+  private TransactionProtocol createProtocol() {
+    return new TransactionProtocol(client, coordinator, clock);
   }
 
   private CompletableFuture<long[]> startReadOnly() {
@@ -260,41 +305,58 @@ public final class KafkaResultWriter implements ResultWriter {
     }
     long startNanos = System.nanoTime();
     Futures.handleOutcome(
-        protocol
+        createProtocol()
             .skipReservedEpochs(identity)
             .thenCompose(current -> writeTransaction(records, current)),
         commit -> {
+          hasLastCommitFailed = false;
           otherWriters.recordCommit();
           recordEndOffsets(commit);
           writeRemainingRecords(records, commit.nextProducer(), result);
         },
-        failure ->
-            result.completeExceptionally(
-                otherWriters.classifyFailure(
-                    failure, Duration.ofNanos(System.nanoTime() - startNanos))));
+        failure -> {
+          clock.recordFailure(failure);
+          if (hasLastCommitFailed) {
+            retryDelay =
+                client
+                    .thread()
+                    .startDelay(startNanos + REPEATED_FAILURE_DELAY.toNanos() - System.nanoTime());
+          }
+          hasLastCommitFailed = true;
+          result.completeExceptionally(
+              otherWriters.classifyFailure(
+                  failure, Duration.ofNanos(System.nanoTime() - startNanos)));
+        });
   }
 
   private CompletableFuture<Commit> writeTransaction(
       UncommittedRecords records, ProducerIdAndEpoch identity) {
     int limitBytes = limit.getLimitBytes();
+    long timestampMillis = clock.getMillis();
     return checkTopic()
         .thenApplyAsync(
             settings ->
                 BatchEncoder.encodeTransaction(
-                    records, limitBytes, identity, partitions.length, settings.maxBatchBytes()),
+                    records,
+                    limitBytes,
+                    identity,
+                    timestampMillis,
+                    partitions.length,
+                    settings.maxBatchBytes()),
             executors.encoder())
         .thenComposeAsync(this::uploadBatches, client.thread())
         .thenCompose(
             upload -> {
               checkFirstRecords(upload);
               records.removeRecords(upload.getRecordCounts());
-              return protocol.commitTransaction(identity, upload.getEndOffsets());
+              return createProtocol().commitTransaction(identity, upload.getEndOffsets());
             });
   }
 
   private CompletableFuture<TransactionUpload> uploadBatches(
       Map<Integer, Queue<MemoryRecords>> batches) {
-    TransactionUpload upload = new TransactionUpload(client, transactionalId, batches);
+    TransactionUpload upload =
+        new TransactionUpload(client, coordinator.getTransactionalId(), batches);
     return (limit.isActive() ? upload.appendWithOneRequest() : upload.appendBatches())
         .whenComplete(
             (ignored, failure) -> {
@@ -361,11 +423,17 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   private <T> CompletableFuture<T> repeatWhileOpen(Supplier<CompletableFuture<T>> attempt) {
+    return repeatWhileOpen(client, this::checkOpen, attempt);
+  }
+
+  /** Repeats {@code attempt} for up to {@link #TIMEOUT}, or until {@code checkOpen} throws. */
+  static <T> CompletableFuture<T> repeatWhileOpen(
+      TopicClient client, Runnable checkOpen, Supplier<CompletableFuture<T>> attempt) {
     return Retry.repeatAttempt(
         client.thread(),
         TIMEOUT,
         () -> {
-          checkOpen();
+          checkOpen.run();
           return attempt.get();
         });
   }

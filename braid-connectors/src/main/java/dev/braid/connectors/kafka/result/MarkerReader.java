@@ -46,6 +46,7 @@ final class MarkerReader {
 
   private final TopicClient client;
   private final ProducerIdAndEpoch producer;
+  private final RecordClock clock;
   private final long startNanos = System.nanoTime();
 
   /** Where the search continues, for each partition whose marker is not stable yet. */
@@ -59,9 +60,14 @@ final class MarkerReader {
    *
    * @param fromOffsets for each partition of the transaction, an offset at or before its marker
    */
-  MarkerReader(TopicClient client, ProducerIdAndEpoch producer, Map<Integer, Long> fromOffsets) {
+  MarkerReader(
+      TopicClient client,
+      ProducerIdAndEpoch producer,
+      Map<Integer, Long> fromOffsets,
+      RecordClock clock) {
     this.client = client;
     this.producer = producer;
+    this.clock = clock;
     this.nextOffsets = new HashMap<>(fromOffsets);
   }
 
@@ -136,6 +142,7 @@ final class MarkerReader {
           && batch.producerId() == producer.producerId
           && batch.producerEpoch() > producer.epoch) {
         checkCommitMarker(batch, partition);
+        clock.recordMarker(batch.maxTimestamp());
         if (data.lastStableOffset() >= batch.nextOffset()) {
           nextOffsets.remove(partition);
           endOffsets.put(partition, batch.nextOffset());

@@ -5,7 +5,6 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 
@@ -46,10 +45,10 @@ final class OtherWriterDetector {
    *     transaction has timed out.
    */
   Exception classifyFailure(Exception failure, Duration duration) {
+    // INVALID_PRODUCER_ID_MAPPING is no fence: Kafka has expired the id of an idle writer.
     boolean isFenced =
         failure instanceof ProducerFencedException
-            || failure instanceof InvalidProducerEpochException
-            || failure instanceof InvalidPidMappingException;
+            || failure instanceof InvalidProducerEpochException;
     if (!isFenced || duration.toMillis() >= TransactionCoordinator.TRANSACTION_TIMEOUT_MILLIS) {
       return failure;
     }

@@ -4,20 +4,27 @@ import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MIL
 
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.topic.TopicClient;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -39,13 +46,29 @@ final class TransactionCoordinator {
   /** How long an abandoned transaction can block consumers, if no successor fences it. */
   static final int TRANSACTION_TIMEOUT_MILLIS = 30_000;
 
+  /** A deposed coordinator can answer {@code CONCURRENT_TRANSACTIONS} for good. */
+  private static final long MAX_BUSY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long SUSPECT_ANSWER_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+
   private final TopicClient client;
   private final String transactionalId;
   private @Nullable CompletableFuture<Node> coordinator;
+  private OptionalLong busySinceNanos = OptionalLong.empty();
+
+  /**
+   * A coordinator that may be isolated, and would then keep naming itself. A lookup prefers any
+   * other answer.
+   */
+  private @Nullable Node suspectedCoordinator;
 
   TransactionCoordinator(TopicClient client, String transactionalId) {
     this.client = client;
     this.transactionalId = transactionalId;
+  }
+
+  String getTransactionalId() {
+    return transactionalId;
   }
 
   /** Fences nobody. The first call on a cluster also makes it create its transaction log. */
@@ -54,6 +77,16 @@ final class TransactionCoordinator {
       coordinator = client.metadata().queryBrokers(this::requestCoordinator);
     }
     return coordinator;
+  }
+
+  /** Makes the next request go to the coordinator that {@code broker} names. */
+  void findCoordinatorAt(Node broker) {
+    coordinator = requestCoordinator(broker);
+  }
+
+  /** Makes the next request look the coordinator up again. */
+  void invalidateCoordinator() {
+    coordinator = null;
   }
 
   /**
@@ -82,18 +115,23 @@ final class TransactionCoordinator {
 
   /** Returns whether any producer has registered the id. It does not register it. */
   CompletableFuture<Boolean> checkExistence() {
+    return describeTransaction().thenApply(Optional::isPresent);
+  }
+
+  /** Returns the state of the id, or nothing if no producer has registered it. */
+  CompletableFuture<Optional<TransactionState>> describeTransaction() {
     DescribeTransactionsRequestData request =
         new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId));
     return sendRequest(
         new DescribeTransactionsRequest.Builder(request),
         DescribeTransactionsResponse.class,
         response -> {
-          short errorCode = response.data().transactionStates().get(0).errorCode();
-          if (errorCode == Errors.TRANSACTIONAL_ID_NOT_FOUND.code()) {
-            return false;
+          TransactionState state = response.data().transactionStates().get(0);
+          if (state.errorCode() == Errors.TRANSACTIONAL_ID_NOT_FOUND.code()) {
+            return Optional.empty();
           }
-          Futures.checkErrorCode(errorCode, this);
-          return true;
+          Futures.checkErrorCode(state.errorCode(), this);
+          return Optional.of(state);
         });
   }
 
@@ -145,15 +183,38 @@ final class TransactionCoordinator {
     return findCoordinator()
         .thenCompose(
             node ->
-                client.thread().sendRequest(node, request, responseType, REQUEST_TIMEOUT_MILLIS))
-        .thenApply(parser)
-        .whenComplete(
-            (result, failure) -> {
-              if (failure != null
-                  && !(Futures.unwrapFailure(failure) instanceof ConcurrentTransactionsException)) {
-                coordinator = null;
-              }
-            });
+                client
+                    .thread()
+                    .sendRequest(node, request, responseType, REQUEST_TIMEOUT_MILLIS)
+                    .thenApply(parser)
+                    .whenComplete(
+                        (result, failure) -> {
+                          if (failure != null) {
+                            handleFailure(node, Futures.unwrapFailure(failure));
+                          } else if (request.apiKey() != ApiKeys.DESCRIBE_TRANSACTIONS) {
+                            // Unlike a description, this request has changed the transaction log.
+                            busySinceNanos = OptionalLong.empty();
+                            suspectedCoordinator = null;
+                          }
+                        }));
+  }
+
+  private void handleFailure(Node broker, Exception failure) {
+    if (failure instanceof ConcurrentTransactionsException) {
+      long nowNanos = System.nanoTime();
+      busySinceNanos = OptionalLong.of(busySinceNanos.orElse(nowNanos));
+      if (nowNanos - busySinceNanos.getAsLong() < MAX_BUSY_NANOS) {
+        return;
+      }
+    }
+    busySinceNanos = OptionalLong.empty();
+    coordinator = null;
+    boolean mayBeDeposed =
+        failure instanceof RetriableException
+            && !(failure instanceof CoordinatorLoadInProgressException);
+    if (mayBeDeposed) {
+      suspectedCoordinator = broker;
+    }
   }
 
   private CompletableFuture<Node> requestCoordinator(Node broker) {
@@ -173,6 +234,14 @@ final class TransactionCoordinator {
               Coordinator found = response.coordinators().get(0);
               Futures.checkErrorCode(found.errorCode(), this);
               return new Node(found.nodeId(), found.host(), found.port());
-            });
+            })
+        .thenCompose(
+            found ->
+                suspectedCoordinator != null && found.id() == suspectedCoordinator.id()
+                    ? client
+                        .thread()
+                        .startDelay(SUSPECT_ANSWER_DELAY_NANOS)
+                        .thenApply(ignored -> found)
+                    : CompletableFuture.completedFuture(found));
   }
 }

@@ -33,10 +33,12 @@ final class TransactionProtocol {
 
   private final TopicClient client;
   private final TransactionCoordinator coordinator;
+  private final RecordClock clock;
 
-  TransactionProtocol(TopicClient client, TransactionCoordinator coordinator) {
+  TransactionProtocol(TopicClient client, TransactionCoordinator coordinator, RecordClock clock) {
     this.client = client;
     this.coordinator = coordinator;
+    this.clock = clock;
   }
 
   /**
@@ -67,7 +69,7 @@ final class TransactionProtocol {
     return repeatAttempt(() -> coordinator.commitTransaction(producer))
         .thenCompose(
             nextProducer ->
-                new MarkerReader(client, producer, endOffsets)
+                new MarkerReader(client, producer, endOffsets, clock)
                     .waitForMarkers()
                     .thenApply(markerEndOffsets -> new Commit(nextProducer, markerEndOffsets)));
   }

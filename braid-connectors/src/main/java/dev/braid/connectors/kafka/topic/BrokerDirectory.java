@@ -47,6 +47,15 @@ final class BrokerDirectory {
     brokersById.putAll(liveBrokersById);
   }
 
+  List<Node> listLiveBrokers() {
+    return liveBrokers;
+  }
+
+  /** Returns the live brokers and the topic's replicas. */
+  List<Node> listKnownBrokers() {
+    return List.copyOf(brokersById.values());
+  }
+
   @Nullable Node findBroker(int id) {
     return brokersById.get(id);
   }

@@ -2,26 +2,50 @@ package dev.braid.connectors.kafka.topic;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
 import java.time.Duration;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a topic was deleted or recreated. One broker's denial is not enough, because that
- * broker may not have learned of a new topic yet.
+ * broker may not have learned of a new topic yet. A broker of another cluster proves nothing.
  */
 final class TopicIdentity {
   /** How long brokers must deny the topic, with no broker confirming it in between. */
   static final Duration DENIAL_PERIOD = Duration.ofSeconds(2);
 
   private final TopicReference topic;
+  private @Nullable String clusterId;
   private boolean isDenied;
   private long firstDenialNanos;
 
   TopicIdentity(TopicReference topic) {
     this.topic = topic;
+    this.clusterId = topic.clusterId();
+  }
+
+  /** Throws as if {@code broker} were unreachable, if it belongs to another cluster. */
+  void checkCluster(Node broker, @Nullable String brokerClusterId) {
+    if (clusterId != null && !clusterId.equals(brokerClusterId)) {
+      throw new DisconnectException(
+          "The broker at %s belongs to Kafka cluster %s, but %s is in cluster %s"
+              .formatted(ClientThread.formatAddress(broker), brokerClusterId, topic, clusterId));
+    }
+  }
+
+  /** Records the cluster of a broker that has confirmed the topic's id. */
+  void recordCluster(@Nullable String brokerClusterId) {
+    clusterId = brokerClusterId;
+  }
+
+  void recordConfirmation() {
+    isDenied = false;
   }
 
   /** Returns normally only if {@code metadata} describes the expected topic. */
@@ -30,7 +54,7 @@ final class TopicIdentity {
     if (!isMissing) {
       Futures.checkErrorCode(metadata.errorCode(), topic);
       if (metadata.topicId().equals(topic.id())) {
-        isDenied = false;
+        recordConfirmation();
         return;
       }
     }

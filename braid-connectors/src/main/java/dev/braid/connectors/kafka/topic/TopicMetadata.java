@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -41,6 +43,9 @@ public final class TopicMetadata {
   /** Readers learn of a new leader from a failure, so this only updates the list of brokers. */
   private static final Duration BACKGROUND_MAX_AGE = Duration.ofMinutes(5);
 
+  /** How long a silent broker can delay {@link #requestPartitionCount}. */
+  private static final Duration PARTITION_COUNT_TIMEOUT = Duration.ofMillis(200);
+
   private final ClientThread client;
   private final TopicReference topic;
   private final TopicIdentity identity;
@@ -55,7 +60,7 @@ public final class TopicMetadata {
     this.topic = topic;
     this.identity = new TopicIdentity(topic);
     this.brokers = new BrokerDirectory(client, topic);
-    this.leaders = new CachedRequest<>(() -> queryBrokers(this::requestAllPartitions));
+    this.leaders = new CachedRequest<>(() -> brokers.queryBrokers(this::requestAllPartitions));
     this.settings = new CachedRequest<>(() -> queryBrokers(this::describeSettings));
   }
 
@@ -119,9 +124,46 @@ public final class TopicMetadata {
     return leader;
   }
 
-  /** Sends the same query to several brokers, and returns the first successful answer. */
+  /**
+   * Sends the same query to several brokers, and returns the first successful answer from the
+   * topic's cluster.
+   */
   public <T> CompletableFuture<T> queryBrokers(Function<Node, CompletableFuture<T>> query) {
-    return brokers.queryBrokers(query);
+    return brokers.queryBrokers(
+        broker -> {
+          CompletableFuture<T> answer = query.apply(broker);
+          return requestMetadata(broker, List.of()).thenCompose(ignored -> answer);
+        });
+  }
+
+  /** Returns the brokers that the last response has listed. */
+  public List<Node> listLiveBrokers() {
+    return brokers.listLiveBrokers();
+  }
+
+  /**
+   * Asks for added partitions at the brokers that an {@link OffsetRound} of {@code partition}
+   * leaves out. The replicas of the known partitions may have lost Kafka's controller, but a broker
+   * that has acknowledged a record knows its partition.
+   */
+  public CompletableFuture<Integer> requestPartitionCount(int partition) {
+    List<CompletableFuture<Boolean>> awaitedAnswers = new ArrayList<>();
+    for (Node broker : brokers.listKnownBrokers()) {
+      if (getPartition(partition).replicaIds().contains(broker.id())) {
+        continue;
+      }
+      CompletableFuture<Boolean> answer =
+          requestRange(
+                  broker, new PartitionRange(partitionCount, Integer.MAX_VALUE), new HashMap<>())
+              .handle((ignored, failure) -> true);
+      if (!client.isFailing(broker)) {
+        awaitedAnswers.add(answer);
+      }
+    }
+    return CompletableFuture.anyOf(
+            Futures.collectResults(awaitedAnswers),
+            client.startDelay(PARTITION_COUNT_TIMEOUT.toNanos()))
+        .thenApply(ignored -> partitionCount);
   }
 
   /**
@@ -157,16 +199,26 @@ public final class TopicMetadata {
   }
 
   private CompletableFuture<Void> requestAllPartitions(Node broker) {
+    return requestMetadata(broker, List.of(topic.name())).thenAccept(this::mergeAllPartitions);
+  }
+
+  private CompletableFuture<MetadataResponse> requestMetadata(
+      Node broker, List<String> topicNames) {
     MetadataRequest.Builder request =
-        new MetadataRequest.Builder(List.of(topic.name()), /* allowAutoTopicCreation= */ false);
+        new MetadataRequest.Builder(topicNames, /* allowAutoTopicCreation= */ false);
     return client
         .sendRequest(broker, request, MetadataResponse.class, REQUEST_TIMEOUT_MILLIS)
-        .thenAccept(this::mergeAllPartitions);
+        .thenApply(
+            response -> {
+              identity.checkCluster(broker, response.clusterId());
+              return response;
+            });
   }
 
   private void mergeAllPartitions(MetadataResponse response) {
     MetadataResponseTopic metadata = response.data().topics().iterator().next();
     identity.checkMetadata(metadata, System.nanoTime());
+    identity.recordCluster(response.clusterId());
     for (MetadataResponsePartition partition : metadata.partitions()) {
       mergePartition(
           partition.partitionIndex(),
@@ -205,11 +257,13 @@ public final class TopicMetadata {
 
   private void mergeRange(
       DescribeTopicPartitionsResponseTopic description, Map<Integer, PartitionState> reported) {
-    identity.checkMetadata(
-        new MetadataResponseTopic()
-            .setErrorCode(description.errorCode())
-            .setTopicId(description.topicId()),
-        System.nanoTime());
+    // This response names no cluster, so it cannot count as a denial of the topic.
+    Futures.checkErrorCode(description.errorCode(), topic);
+    if (!description.topicId().equals(topic.id())) {
+      throw new UnknownTopicIdException(
+          "A broker has the id " + description.topicId() + " for " + topic);
+    }
+    identity.recordConfirmation();
     for (DescribeTopicPartitionsResponsePartition partition : description.partitions()) {
       PartitionState state =
           new PartitionState(

@@ -5,9 +5,19 @@ import java.util.List;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
-/** One incarnation of a topic: a topic of the same name with another id is a different one. */
-public record TopicReference(String bootstrapServers, String name, Uuid id) {
+/**
+ * One incarnation of a topic: a topic of the same name with another id is a different one.
+ *
+ * @param clusterId the id of the topic's Kafka cluster, or null if the job has not stored it
+ */
+public record TopicReference(
+    String bootstrapServers, String name, Uuid id, @Nullable String clusterId) {
+  public TopicReference(String bootstrapServers, String name, Uuid id) {
+    this(bootstrapServers, name, id, null);
+  }
+
   /** Parses {@code bootstrapServers} without resolving its host names. */
   List<Node> listBootstrapNodes() {
     List<Node> nodes = new ArrayList<>();

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.HostResolver;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -57,8 +59,47 @@ class ClientThreadTest {
     }
   }
 
+  @Test
+  void triesTheNextAddressOfAName() throws IOException {
+    InetAddress refusing = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
+    restartClient(host -> new InetAddress[] {refusing, server.getInetAddress()});
+
+    Futures.ignoreOutcome(
+        client.submitOperation(
+            () ->
+                Retry.repeatAttempt(
+                    client, Duration.ofSeconds(30), () -> sendRequest("brokers.test"))));
+
+    server.accept().close();
+  }
+
+  @Test
+  void hangingLookupDelaysNoOtherHost() throws IOException {
+    CompletableFuture<InetAddress[]> lookup = new CompletableFuture<>();
+    InetAddress[] addresses = {server.getInetAddress()};
+    restartClient(host -> host.equals("hanging.test") ? lookup.join() : addresses);
+    try {
+      assertRetriableFailure(sendRequest("hanging.test"));
+      Futures.ignoreOutcome(sendRequest("broker.test"));
+
+      server.accept().close();
+    } finally {
+      lookup.complete(addresses);
+    }
+  }
+
+  private void restartClient(HostResolver nameService) throws IOException {
+    client.close();
+    client = ClientThread.startThread(Map.of(), nameService);
+    server.setSoTimeout(30_000);
+  }
+
   private CompletableFuture<?> sendRequest() {
-    Node node = new Node(0, server.getInetAddress().getHostAddress(), server.getLocalPort());
+    return sendRequest(server.getInetAddress().getHostAddress());
+  }
+
+  private CompletableFuture<MetadataResponse> sendRequest(String host) {
+    Node node = new Node(0, host, server.getLocalPort());
     return client.submitOperation(
         () ->
             client.sendRequest(

@@ -60,6 +60,27 @@ class FetchedRecordsTest {
   }
 
   @Test
+  void unloadableDecompressorIsNoFaultOfTheBatch() {
+    FetchedRecords records =
+        parseBatches(
+            0,
+            MemoryRecords.withRecords(Compression.snappy().build(), new SimpleRecord(new byte[1])));
+    BufferSupplier failingBuffers =
+        new BufferSupplier.GrowableBufferSupplier() {
+          @Override
+          public ByteBuffer get(int capacity) {
+            throw new UnsatisfiedLinkError("injected");
+          }
+        };
+
+    assertThatThrownBy(() -> new RecordCursor(records, failingBuffers).advanceRecord())
+        .hasMessageContaining("java.io.tmpdir")
+        .isInstanceOfSatisfying(
+            PermanentFailureException.class,
+            failure -> assertThat(failure.getDiagnosis()).isEqualTo(Diagnosis.EXTERNAL));
+  }
+
+  @Test
   void decompressesALargeBatchInSmallWindows() {
     SimpleRecord[] expected = new SimpleRecord[1000];
     Arrays.fill(expected, new SimpleRecord(new byte[32 << 10]));

@@ -1,0 +1,123 @@
+package dev.braid.connectors.kafka.result;
+
+import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MILLIS;
+
+import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.client.RequestClass;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.requests.ListTransactionsRequest;
+import org.apache.kafka.common.requests.ListTransactionsResponse;
+import org.apache.kafka.common.requests.TransactionResult;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest.TxnMarkerEntry;
+import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends the transactions in result partitions that no transaction coordinator will ever end, because
+ * Kafka has expired or lost their producer id. They are committed, for the reason that {@link
+ * TransactionProtocol#commitEmptyTransaction} gives.
+ */
+record HangingTransactions(TopicClient client, List<Integer> partitions) {
+  private static final Logger LOG = LoggerFactory.getLogger(HangingTransactions.class);
+  private static final List<String> UNFINISHED_STATES =
+      List.of("Ongoing", "PrepareCommit", "PrepareAbort", "PrepareEpochFence");
+
+  /** With this version, a marker has the epoch of its transaction, and cannot end a later one. */
+  private static final short MARKER_TRANSACTION_VERSION = 0;
+
+  /**
+   * A transaction hangs if it is open both before and after a moment at which it was unfinished at
+   * no coordinator. Those of {@code stuckProducerIds} hang although a coordinator lists them.
+   */
+  CompletableFuture<?> commitTransactions(Set<Long> stuckProducerIds) {
+    return PartitionProducer.listProducers(client, partitions)
+        .thenCompose(
+            earlier ->
+                listUnfinishedProducerIds()
+                    .thenApply(
+                        activeIds -> {
+                          activeIds.removeAll(stuckProducerIds);
+                          return earlier.stream()
+                              .filter(PartitionProducer::hasOpenTransaction)
+                              .filter(
+                                  producer -> !activeIds.contains(producer.state().producerId()))
+                              .toList();
+                        }))
+        .thenCompose(this::commitUnchangedTransactions);
+  }
+
+  private CompletableFuture<List<Void>> commitUnchangedTransactions(
+      List<PartitionProducer> candidates) {
+    return PartitionProducer.listProducers(client, partitions)
+        .thenCompose(
+            later ->
+                Futures.collectResults(
+                    candidates.stream().filter(later::contains).map(this::writeMarker).toList()));
+  }
+
+  private CompletableFuture<Set<Long>> listUnfinishedProducerIds() {
+    Set<Long> producerIds = new HashSet<>();
+    return Futures.collectResults(
+            client.metadata().listLiveBrokers().stream()
+                .map(broker -> addUnfinishedProducerIds(broker, producerIds))
+                .toList())
+        .thenApply(ignored -> producerIds);
+  }
+
+  private CompletableFuture<Void> addUnfinishedProducerIds(Node broker, Set<Long> producerIds) {
+    ListTransactionsRequest.Builder request =
+        new ListTransactionsRequest.Builder(
+            new ListTransactionsRequestData().setStateFilters(UNFINISHED_STATES));
+    return client
+        .thread()
+        .sendRequest(broker, request, ListTransactionsResponse.class, REQUEST_TIMEOUT_MILLIS)
+        .thenAccept(
+            response -> {
+              Futures.checkErrorCode(response.data().errorCode(), "a list of transactions");
+              response
+                  .data()
+                  .transactionStates()
+                  .forEach(state -> producerIds.add(state.producerId()));
+            });
+  }
+
+  private CompletableFuture<Void> writeMarker(PartitionProducer producer) {
+    String description = client.getTopic().describePartition(producer.partition());
+    TxnMarkerEntry marker =
+        new TxnMarkerEntry(
+            producer.state().producerId(),
+            (short) producer.state().producerEpoch(),
+            Math.max(0, producer.state().coordinatorEpoch()),
+            TransactionResult.COMMIT,
+            List.of(new TopicPartition(client.getTopic().name(), producer.partition())),
+            MARKER_TRANSACTION_VERSION);
+    return client
+        .thread()
+        .sendRequest(
+            producer.leader(),
+            RequestClass.TRANSACTION,
+            new WriteTxnMarkersRequest.Builder(List.of(marker)),
+            WriteTxnMarkersResponse.class,
+            REQUEST_TIMEOUT_MILLIS)
+        .thenAccept(
+            response -> {
+              response
+                  .errorCounts()
+                  .keySet()
+                  .forEach(error -> Futures.checkErrorCode(error.code(), description));
+              LOG.warn(
+                  "Committed the hanging transaction at offset {} of {}",
+                  producer.state().currentTxnStartOffset(),
+                  description);
+            });
+  }
+}

@@ -1,0 +1,75 @@
+package dev.braid.connectors.kafka;
+
+import static dev.braid.connectors.kafka.KafkaFixture.retryUntilResult;
+import static dev.braid.connectors.kafka.KafkaFixture.waitForResult;
+import static dev.braid.connectors.kafka.KafkaFixture.waitUntil;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.base.memory.MemoryPool;
+import dev.braid.connectors.kafka.client.ClientThread;
+import dev.braid.connectors.kafka.fetch.FetchBudget;
+import dev.braid.connectors.kafka.fetch.FetchScheduler;
+import dev.braid.connectors.kafka.fetch.KafkaInputPartition;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.core.connector.InputPartition;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Brokers that answer, but have stale metadata or belong to another cluster. */
+class MisleadingBrokerTest {
+  @AutoClose private final ClientThread thread = ClientThread.startThread(Map.of());
+
+  @Test
+  void brokerOfAnotherClusterNeitherDeniesNorDescribesTheTopic() throws Exception {
+    try (FakeBroker broker = new FakeBroker(0)) {
+      TopicClient client = broker.createClient(thread);
+      thread.submitOperation(client.metadata()::refreshLeadersAndSettings).get(60, SECONDS);
+
+      broker.clusterId = "other-cluster";
+      broker.topicId = new Uuid(2, 2);
+      thread.execute(client.metadata()::invalidateSettings);
+
+      assertThatThrownBy(() -> waitForResult(openFirstPartition(client)::requestOffsets))
+          .isInstanceOf(RetriableException.class);
+      assertThatThrownBy(
+              () -> thread.submitOperation(client.metadata()::requestSettings).get(60, SECONDS))
+          .hasMessageContaining("belongs to Kafka cluster other-cluster");
+    }
+  }
+
+  @Test
+  void partitionThatOnlyAnotherBrokerKnowsIsCounted() throws Exception {
+    try (FakeBroker stale = new FakeBroker(0);
+        FakeBroker current = new FakeBroker(1)) {
+      stale.liveBrokers.add(current.node);
+      current.liveBrokers.add(stale.node);
+      ListOffsetsTopicResponse offsets =
+          new ListOffsetsTopicResponse()
+              .setName(FakeBroker.TOPIC)
+              .setPartitions(List.of(new ListOffsetsPartitionResponse().setOffset(0)));
+      stale.setResponse(
+          ApiKeys.LIST_OFFSETS, () -> new ListOffsetsResponseData().setTopics(List.of(offsets)));
+      InputPartition input = openFirstPartition(stale.createClient(thread));
+      assertThat(retryUntilResult(input::requestOffsets).partitionCount()).isEqualTo(1);
+
+      current.partitionCount = 2;
+
+      waitUntil(() -> retryUntilResult(input::requestOffsets).partitionCount() == 2);
+    }
+  }
+
+  private InputPartition openFirstPartition(TopicClient client) {
+    FetchBudget budget = new FetchBudget(new MemoryPool(KafkaFixture.FETCH_BUDGET_BYTES));
+    return new KafkaInputPartition(client, 0, new FetchScheduler(thread, budget), 1, Runnable::run);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.braid.connectors.kafka;
+
+import static dev.braid.connectors.kafka.KafkaFixture.commitValues;
+import static dev.braid.connectors.kafka.KafkaFixture.generateValues;
+import static dev.braid.connectors.kafka.KafkaFixture.sendValues;
+import static dev.braid.connectors.kafka.KafkaFixture.waitForResult;
+import static dev.braid.connectors.kafka.KafkaFixture.waitUntil;
+import static dev.braid.connectors.kafka.ResultWriterIT.formatTransactionalId;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.JobTopology;
+import dev.braid.localkafka.KafkaBroker;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The only broker loses the end of its transaction log, and the result partitions lose nothing. */
+class TransactionLogLossIT extends SingleBrokerTestBase {
+  /** The state of a sink's transactional id in what remains of the log. */
+  enum RemainingState {
+    COMPLETE_COMMIT,
+    ONGOING,
+    PREPARE_COMMIT,
+    /** As after the id's expiration. */
+    ABSENT
+  }
+
+  private static final Map<RemainingState, JobTopology> JOBS = new EnumMap<>(RemainingState.class);
+
+  @BeforeAll
+  static void truncateTransactionLog() throws Exception {
+    KafkaBroker broker = fixture.kafka.getBrokers().get(0);
+    Path log =
+        broker.getDataDirectory().resolve("__transaction_state-0/" + "0".repeat(20) + ".log");
+    Map<RemainingState, KafkaProducer<String, String>> producers =
+        new EnumMap<>(RemainingState.class);
+    long remainingBytes = 0;
+    for (RemainingState state : RemainingState.values()) {
+      if (state == RemainingState.ABSENT) {
+        remainingBytes = findLastBatchPosition(log);
+      }
+      JOBS.put(state, fixture.createResultJob(state.name(), 1, 1));
+      String id = formatTransactionalId(JOBS.get(state));
+      KafkaProducer<String, String> producer =
+          fixture.createProducer(
+              Map.of("transactional.id", id, "transaction.timeout.ms", "600000"));
+      producers.put(state, producer);
+      producer.initTransactions();
+      producer.beginTransaction();
+      sendValues(producer, state.name(), List.of("v0"));
+      if (state != RemainingState.ONGOING) {
+        producer.commitTransaction();
+        producer.beginTransaction();
+        waitUntil(
+            () ->
+                fixture.admin.describeTransactions(List.of(id)).description(id).get().state()
+                    == TransactionState.COMPLETE_COMMIT);
+      }
+    }
+    for (RemainingState state : RemainingState.values()) {
+      KafkaProducer<String, String> producer = producers.get(state);
+      for (int index = 1; index < 5; index++) {
+        sendValues(producer, state.name(), List.of("v" + index));
+        producer.commitTransaction();
+        producer.beginTransaction();
+      }
+      sendValues(producer, state.name(), List.of("v5"));
+    }
+    broker.kill();
+    producers.values().forEach(producer -> producer.close(Duration.ZERO));
+    try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
+      file.truncate(remainingBytes);
+    }
+    broker.start();
+    broker.waitUntilReady();
+  }
+
+  @ParameterizedTest
+  @EnumSource(RemainingState.class)
+  void writerContinuesAndIsFencedByItsSuccessor(RemainingState state) throws Exception {
+    ResultWriter writer = initializeWriter(state);
+    commitValues(writer, 0, List.of("v6"));
+    ResultWriter successor = initializeWriter(state);
+
+    assertThatThrownBy(() -> commitValues(writer, 0, List.of("fenced")))
+        .isInstanceOf(KafkaException.class);
+    commitValues(successor, 0, List.of("v7"));
+    assertThat(fixture.consumeValues(state.name(), 0)).isEqualTo(generateValues("v", 8));
+  }
+
+  private static ResultWriter initializeWriter(RemainingState state) throws Exception {
+    ResultWriter writer = fixture.openWriter(JOBS.get(state), 0);
+    waitUntil(() -> catchThrowable(() -> waitForResult(writer::initialize)) == null);
+    return writer;
+  }
+
+  private static long findLastBatchPosition(Path log) throws IOException {
+    MemoryRecords records = MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(log)));
+    return records.sizeInBytes() - records.lastBatch().orElseThrow().sizeInBytes();
+  }
+}
