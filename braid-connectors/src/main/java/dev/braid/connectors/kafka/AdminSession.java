@@ -27,10 +27,13 @@ import org.apache.kafka.clients.admin.DescribeTransactionsResult;
 import org.apache.kafka.clients.admin.FinalizedVersionRange;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -38,6 +41,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -45,6 +49,7 @@ import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Blocking requests about one topic through Kafka's admin client, with failures in users' terms.
@@ -52,6 +57,12 @@ import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 final class AdminSession implements TransactionalIds {
   private static final int TIMEOUT_MILLIS = 5000;
   private static final int CREATION_TIMEOUT_MILLIS = 30_000;
+
+  /**
+   * Lets a request try several addresses of a host name, or several brokers, within its timeout.
+   */
+  private static final long CONNECT_TIMEOUT_MILLIS = 1000;
+
   private static final int RETRY_DELAY_MILLIS = 10;
 
   private static final String PLAINTEXT_HINT =
@@ -61,22 +72,40 @@ final class AdminSession implements TransactionalIds {
   private final String topicName;
   private final KafkaSettings security;
   private final Admin admin;
+  private final String clusterId;
 
-  AdminSession(List<KafkaSettings> candidates, String bootstrapServers, String topicName)
+  AdminSession(
+      AdminConnector connector,
+      List<KafkaSettings> candidates,
+      String bootstrapServers,
+      String topicName,
+      @Nullable String expectedClusterId)
       throws TopicException {
     this.bootstrapServers = bootstrapServers;
     this.topicName = topicName;
     this.security = KafkaSettings.select(candidates, bootstrapServers);
     Map<String, Object> settings = new HashMap<>(security.getProperties());
-    settings.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+    settings.put(
+        AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, CONNECT_TIMEOUT_MILLIS);
     settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, TIMEOUT_MILLIS);
     settings.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, TIMEOUT_MILLIS);
     settings.put(AdminClientConfig.RETRY_BACKOFF_MS_CONFIG, RETRY_DELAY_MILLIS);
     try {
-      this.admin = Admin.create(settings);
+      AdminConnector.Connection connection =
+          connector.openConnection(settings, bootstrapServers, expectedClusterId);
+      this.admin = connection.admin();
+      this.clusterId = connection.clusterId();
+    } catch (InterruptedException interrupted) {
+      throw translateInterruption(interrupted);
+    } catch (ApiException failure) {
+      throw translateFailure(failure);
     } catch (KafkaException failure) {
       throw translateFailure(failure.getCause() != null ? failure.getCause() : failure);
     }
+  }
+
+  String getClusterId() {
+    return clusterId;
   }
 
   int describeTransactionVersion() throws TopicException {
@@ -220,6 +249,15 @@ final class AdminSession implements TransactionalIds {
         == 0;
   }
 
+  /** Returns the transactional ids that have never had a transaction. */
+  List<String> listUnusedTransactionalIds() throws TopicException {
+    ListTransactionsOptions options =
+        new ListTransactionsOptions().filterStates(List.of(TransactionState.EMPTY));
+    return waitForResult(admin.listTransactions(options).all()).stream()
+        .map(TransactionListing::transactionalId)
+        .toList();
+  }
+
   void commitOffsets(String groupId, Map<Integer, Long> offsetsByPartition) throws TopicException {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     offsetsByPartition.forEach(
@@ -283,12 +321,16 @@ final class AdminSession implements TransactionalIds {
     } catch (ExecutionException failure) {
       throw translateFailure(requireNonNull(failure.getCause()));
     } catch (InterruptedException interrupted) {
-      Thread.currentThread().interrupt();
-      throw new TopicException(
-          "Interrupted while waiting for Kafka at " + bootstrapServers,
-          /* isTransient= */ true,
-          interrupted);
+      throw translateInterruption(interrupted);
     }
+  }
+
+  private TopicException translateInterruption(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new TopicException(
+        "Interrupted while waiting for Kafka at " + bootstrapServers,
+        /* isTransient= */ true,
+        cause);
   }
 
   private TopicException translateFailure(Throwable cause) {

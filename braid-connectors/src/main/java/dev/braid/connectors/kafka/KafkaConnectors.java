@@ -156,7 +156,8 @@ public final class KafkaConnectors implements AutoCloseable {
       JobTopology job, TaskId sinkTask, Executor loop, Supplier<TopicClaim> claim) {
     SinkPlan sink = job.plan().sinks().get(sinkTask.stage());
     ResultTopic topic = job.results().get(sinkTask.stage());
-    TopicClient client = getClient(sink.bootstrapServers(), sink.topic(), topic.topicId());
+    TopicClient client =
+        getClient(sink.bootstrapServers(), sink.topic(), topic.topicId(), topic.clusterId());
     KafkaResultWriter writer =
         new KafkaResultWriter(
             client,
@@ -200,11 +201,14 @@ public final class KafkaConnectors implements AutoCloseable {
 
   private TopicClient getInputClient(JobTopology job) {
     SourcePlan source = job.plan().source();
-    return getClient(source.bootstrapServers(), source.topic(), job.input().topicId());
+    return getClient(
+        source.bootstrapServers(), source.topic(), job.input().topicId(), job.input().clusterId());
   }
 
-  private synchronized TopicClient getClient(String bootstrapServers, String name, String topicId) {
-    TopicReference topic = new TopicReference(bootstrapServers, name, Uuid.fromString(topicId));
+  private synchronized TopicClient getClient(
+      String bootstrapServers, String name, String topicId, @Nullable String clusterId) {
+    TopicReference topic =
+        new TopicReference(bootstrapServers, name, Uuid.fromString(topicId), clusterId);
     TopicClient client = clients.get(topic);
     if (client == null) {
       client = TopicClient.createClient(selectThread(bootstrapServers), topic);

@@ -10,6 +10,7 @@ import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.repair.TopicSnapshot;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,11 +30,67 @@ public final class TopicAdministrator {
 
   private final List<KafkaSettings> clientSettings;
   private final String storage;
+  private final AdminConnector connector;
+  private final Map<String, String> clusterIdsByBootstrapServers;
 
   /** {@code storage} is the URI of this cluster's store, which owns the topics that it prepares. */
   public TopicAdministrator(List<KafkaSettings> clientSettings, String storage) {
-    this.clientSettings = List.copyOf(clientSettings);
+    this(List.copyOf(clientSettings), storage, new AdminConnector(), Map.of());
+  }
+
+  private TopicAdministrator(
+      List<KafkaSettings> clientSettings,
+      String storage,
+      AdminConnector connector,
+      Map<String, String> clusterIdsByBootstrapServers) {
+    this.clientSettings = clientSettings;
     this.storage = storage;
+    this.connector = connector;
+    this.clusterIdsByBootstrapServers = clusterIdsByBootstrapServers;
+  }
+
+  /** Returns an administrator that accepts only the job's own Kafka clusters at its addresses. */
+  public TopicAdministrator bindToJob(JobTopology job) {
+    TopicAdministrator bound =
+        bindToCluster(job.plan().source().bootstrapServers(), job.input().clusterId());
+    for (int sink = 0; sink < job.results().size(); sink++) {
+      bound =
+          bound.bindToCluster(
+              job.plan().sinks().get(sink).bootstrapServers(), job.results().get(sink).clusterId());
+    }
+    return bound;
+  }
+
+  /**
+   * Returns an administrator that accepts only {@code clusterId}, unless null, at {@code
+   * bootstrapServers}.
+   */
+  public TopicAdministrator bindToCluster(String bootstrapServers, @Nullable String clusterId) {
+    if (clusterId == null) {
+      return this;
+    }
+    Map<String, String> clusterIds = new HashMap<>(clusterIdsByBootstrapServers);
+    clusterIds.put(bootstrapServers, clusterId);
+    return new TopicAdministrator(clientSettings, storage, connector, clusterIds);
+  }
+
+  /**
+   * Returns the id of the cluster at {@code bootstrapServers}, which must have {@code topic} with
+   * {@code topicId}.
+   */
+  public String describeClusterId(String bootstrapServers, String topic, String topicId)
+      throws TopicException {
+    try (AdminSession session = openSession(bootstrapServers, topic)) {
+      if (session
+          .findTopic()
+          .filter(found -> found.topicId().toString().equals(topicId))
+          .isEmpty()) {
+        throw TopicException.ofRefusal(
+            "Kafka at %s has no topic '%s' with the id %s"
+                .formatted(bootstrapServers, topic, topicId));
+      }
+      return session.getClusterId();
+    }
   }
 
   public String getStorage() {
@@ -42,33 +99,33 @@ public final class TopicAdministrator {
 
   /** Returns the input topic, with the offsets that the source's {@code start_from} denotes now. */
   public InputTopic describeInputTopic(SourcePlan source) throws TopicException {
-    try (AdminSession session =
-        new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
+    try (AdminSession session = openSession(source.bootstrapServers(), source.topic())) {
       TopicDescription topic = findInputTopic(session, source);
       return new InputTopic(
           topic.topicId().toString(),
           StartOffsets.resolveOffsets(session, topic, source.startMillis()),
-          storage);
+          storage,
+          session.getClusterId(),
+          List.of());
     }
   }
 
   /** Returns the id of {@code topic}, or nothing if Kafka at {@code bootstrapServers} lacks it. */
   public Optional<String> findTopicId(String bootstrapServers, String topic) throws TopicException {
-    try (AdminSession session = new AdminSession(clientSettings, bootstrapServers, topic)) {
+    try (AdminSession session = openSession(bootstrapServers, topic)) {
       return session.findTopic().map(description -> description.topicId().toString());
     }
   }
 
   /** Passes the values of some of the input topic's newest records to {@code onValue}. */
-  public void sampleInputTopic(SourcePlan source, Consumer<byte[]> onValue) {
-    TopicSampler.readSample(clientSettings, source, onValue);
+  public void sampleInputTopic(SourcePlan source, InputTopic input, Consumer<byte[]> onValue) {
+    TopicSampler.readSample(clientSettings, source, input, onValue);
   }
 
   /** Returns the present bounds of the input topic, together with {@code newResultTopicIds}. */
   public TopicSnapshot captureTopics(SourcePlan source, Map<Integer, String> newResultTopicIds)
       throws TopicException {
-    try (AdminSession session =
-        new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
+    try (AdminSession session = openSession(source.bootstrapServers(), source.topic())) {
       TopicDescription topic = findInputTopic(session, source);
       return new TopicSnapshot(
           topic.topicId().toString(),
@@ -93,8 +150,7 @@ public final class TopicAdministrator {
       int defaultPartitionCount,
       int maxTaskCount)
       throws TopicException {
-    try (AdminSession session =
-        new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
+    try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {
       int transactionVersion = session.describeTransactionVersion();
       if (transactionVersion < REQUIRED_TRANSACTION_VERSION) {
         throw TopicException.ofRefusal(
@@ -119,7 +175,8 @@ public final class TopicAdministrator {
       List<Long> endOffsets = session.listOffsets(topic, OffsetSpec.latest());
       int taskCount = Math.min(maxTaskCount, endOffsets.size());
       return new ResultTopic(topic.topicId().toString(), endOffsets, taskCount)
-          .withOwnerStorage(storage);
+          .withOwnerStorage(storage)
+          .withClusterId(session.getClusterId());
     }
   }
 
@@ -131,8 +188,7 @@ public final class TopicAdministrator {
    */
   public void adjustCleanupSettings(SinkPlan sink, @Nullable WindowPlan window, boolean isJobInput)
       throws TopicException {
-    try (AdminSession session =
-        new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
+    try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {
       CleanupSettings settings = new CleanupSettings(window, session.describeConfig());
       Map<String, String> changes = isJobInput ? Map.of() : settings.planChanges();
       boolean isChanged = !changes.isEmpty() && tryAlterSettings(session, sink, changes);
@@ -145,8 +201,7 @@ public final class TopicAdministrator {
   /** Returns the explanation if the topic's settings let Kafka delete current rows of the view. */
   public Optional<String> findRowLoss(SinkPlan sink, @Nullable WindowPlan window)
       throws TopicException {
-    try (AdminSession session =
-        new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
+    try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {
       return Optional.of(new CleanupSettings(window, session.describeConfig()))
           .filter(CleanupSettings::losesRows)
           .map(settings -> settings.describeLoss(sink.topic()));
@@ -163,8 +218,7 @@ public final class TopicAdministrator {
   public Optional<List<Long>> findDeletedRows(
       SinkPlan sink, @Nullable WindowPlan window, String topicId, List<Long> checkedOffsets)
       throws TopicException {
-    try (AdminSession session =
-        new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
+    try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {
       TopicDescription topic = session.findTopic().orElse(null);
       if (topic == null || !topic.topicId().toString().equals(topicId)) {
         return Optional.empty();
@@ -185,7 +239,7 @@ public final class TopicAdministrator {
   public List<Long> listStableInputOffsets(JobTopology job) throws TopicException {
     SourcePlan source = job.plan().source();
     try (AdminSession session =
-        new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
+        bindToJob(job).openSession(source.bootstrapServers(), source.topic())) {
       TopicDescription topic = session.findTopic().orElse(null);
       return topic == null || !topic.topicId().toString().equals(job.input().topicId())
           ? List.of()
@@ -195,8 +249,7 @@ public final class TopicAdministrator {
 
   /** Returns the end offset of each partition of the sink's topic, or none if it was deleted. */
   public List<Long> listEndOffsets(SinkPlan sink) throws TopicException {
-    try (AdminSession session =
-        new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
+    try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {
       TopicDescription topic = session.findTopic().orElse(null);
       return topic == null ? List.of() : session.listOffsets(topic, OffsetSpec.latest());
     }
@@ -204,24 +257,21 @@ public final class TopicAdministrator {
 
   /**
    * Reserves a result topic that has no records yet for one Braid cluster, and returns false if
-   * another has reserved it. The first registration of a transactional id is the compare-and-swap,
-   * and a second id records its winner. See journal/job-life-cycle.md.
+   * another has reserved it.
    */
   public boolean tryReserveResultTopic(SinkPlan sink, ResultTopic topic, long clusterId)
       throws TopicException {
     ReservationIds ids = ReservationIds.ofTopic(topic, clusterId, storage);
     try (AdminSession session =
-        new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic())) {
-      return session.hasTransactionalId(ids.holderId())
-          || session.hasTransactionalId(ids.earlierReleaseHolderId())
-          || (session.tryCreateTransactionalId(ids.lockId())
-              && session.tryCreateTransactionalId(ids.holderId()));
+        bindToCluster(sink.bootstrapServers(), topic.clusterId())
+            .openSession(sink.bootstrapServers(), sink.topic())) {
+      return new TopicReservation(session, ids).tryReserveTopic();
     }
   }
 
   /** Connects to the Kafka cluster of {@code sink}, for requests about claims. */
   public TransactionalIds openTransactionalIds(SinkPlan sink) throws TopicException {
-    return new AdminSession(clientSettings, sink.bootstrapServers(), sink.topic());
+    return openSession(sink.bootstrapServers(), sink.topic());
   }
 
   /** Returns the job's consumer group. It has no members, and only holds offsets for lag tools. */
@@ -234,14 +284,22 @@ public final class TopicAdministrator {
       throws TopicException {
     SourcePlan source = job.plan().source();
     try (AdminSession session =
-        new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
+        bindToJob(job).openSession(source.bootstrapServers(), source.topic())) {
       session.commitOffsets(formatGroupId(job), offsets);
     }
   }
 
+  private AdminSession openSession(String bootstrapServers, String topic) throws TopicException {
+    return new AdminSession(
+        connector,
+        clientSettings,
+        bootstrapServers,
+        topic,
+        clusterIdsByBootstrapServers.get(bootstrapServers));
+  }
+
   private Replication describeReplication(SourcePlan source) throws TopicException {
-    try (AdminSession session =
-        new AdminSession(clientSettings, source.bootstrapServers(), source.topic())) {
+    try (AdminSession session = openSession(source.bootstrapServers(), source.topic())) {
       int replicaCount =
           findInputTopic(session, source).partitions().stream()
               .mapToInt(partition -> partition.replicas().size())

@@ -1,22 +1,28 @@
 package dev.braid.connectors.kafka;
 
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.connectors.kafka.client.ClientThread;
+import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.client.Retry;
+import dev.braid.connectors.kafka.fetch.FetchedRecords;
+import dev.braid.connectors.kafka.fetch.PartitionFetcher;
+import dev.braid.connectors.kafka.fetch.RecordCursor;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.connectors.kafka.topic.TopicReference;
+import dev.braid.core.job.InputTopic;
 import dev.braid.core.plan.SourcePlan;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.common.utils.Timer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,96 +31,87 @@ final class TopicSampler {
   private static final Logger LOG = LoggerFactory.getLogger(TopicSampler.class);
   private static final int MAX_OFFSET_COUNT = 1000;
   private static final int MAX_PARTITION_COUNT = 16;
-  private static final int MAX_POLL_RECORD_COUNT = 10;
-  private static final int PARTITION_FETCH_BYTES = 256 << 10;
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
 
-  private TopicSampler() {}
+  /** A larger record is not decompressed, and ends the sample of its fetch response. */
+  private static final int MAX_RECORD_BYTES = 1 << 20;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private record Range(int partition, long startOffset, long endOffset) {}
+
+  private final TopicClient client;
+  private final Consumer<byte[]> onValue;
+  private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+
+  private TopicSampler(TopicClient client, Consumer<byte[]> onValue) {
+    this.client = client;
+    this.onValue = onValue;
+  }
 
   /** Passes each value to {@code onValue}. After a failure or a timeout, the sample is smaller. */
   static void readSample(
-      List<KafkaSettings> candidates, SourcePlan source, Consumer<byte[]> onValue) {
-    KafkaConsumer<byte[], byte[]> consumer = null;
-    try {
-      consumer = createConsumer(candidates, source.bootstrapServers());
-      Timer timer = Time.SYSTEM.timer(TIMEOUT);
-      readRecords(consumer, seekToSample(consumer, source.topic(), timer), timer, onValue);
-    } catch (KafkaException failure) {
-      LOG.warn("Cannot sample input topic {}: {}", source.topic(), failure.getMessage());
-    } finally {
-      if (consumer != null) {
-        consumer.close(CloseOptions.timeout(POLL_TIMEOUT));
-      }
-    }
-  }
-
-  private static KafkaConsumer<byte[], byte[]> createConsumer(
-      List<KafkaSettings> candidates, String bootstrapServers) {
-    Map<String, Object> settings =
-        new HashMap<>(KafkaSettings.select(candidates, bootstrapServers).getProperties());
-    settings.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
-    settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-    settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    settings.put(ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
-    settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORD_COUNT);
-    settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, PARTITION_FETCH_BYTES);
-    settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) POLL_TIMEOUT.toMillis());
-    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-  }
-
-  /** Assigns the largest partitions, and returns their end offsets. */
-  private static Map<TopicPartition, Long> seekToSample(
-      KafkaConsumer<byte[], byte[]> consumer, String topic, Timer timer) {
-    List<TopicPartition> partitions =
-        consumer.partitionsFor(topic, getRemainingTime(timer)).stream()
-            .map(partition -> new TopicPartition(topic, partition.partition()))
-            .toList();
-    Map<TopicPartition, Long> startOffsets =
-        consumer.beginningOffsets(partitions, getRemainingTime(timer));
-    Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions, getRemainingTime(timer));
-    record Range(TopicPartition partition, long startOffset, long endOffset) {}
-    List<Range> ranges =
-        partitions.stream()
-            .map(
-                key ->
-                    new Range(
-                        key, startOffsets.getOrDefault(key, 0L), endOffsets.getOrDefault(key, 0L)))
-            .filter(range -> range.endOffset > range.startOffset)
-            .sorted(Comparator.comparingLong(range -> range.startOffset - range.endOffset))
-            .limit(MAX_PARTITION_COUNT)
-            .toList();
-    consumer.assign(ranges.stream().map(Range::partition).toList());
-    Map<TopicPartition, Long> sampledEndOffsets = new HashMap<>();
-    for (Range range : ranges) {
-      consumer.seek(
-          range.partition,
-          Math.max(range.startOffset, range.endOffset - MAX_OFFSET_COUNT / ranges.size()));
-      sampledEndOffsets.put(range.partition, range.endOffset);
-    }
-    return sampledEndOffsets;
-  }
-
-  private static void readRecords(
-      KafkaConsumer<byte[], byte[]> consumer,
-      Map<TopicPartition, Long> endOffsets,
-      Timer timer,
+      List<KafkaSettings> candidates,
+      SourcePlan source,
+      InputTopic input,
       Consumer<byte[]> onValue) {
-    while (consumer.paused().size() < endOffsets.size() && timer.notExpired()) {
-      for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-        onValue.accept(Objects.requireNonNullElse(record.value(), new byte[0]));
+    TopicReference topic =
+        new TopicReference(
+            source.bootstrapServers(),
+            source.topic(),
+            Uuid.fromString(input.topicId()),
+            input.clusterId());
+    KafkaSettings settings = KafkaSettings.select(candidates, source.bootstrapServers());
+    try (ClientThread thread = ClientThread.startThread(settings.getProperties())) {
+      TopicSampler sampler = new TopicSampler(TopicClient.createClient(thread, topic), onValue);
+      List<Range> ranges = sampler.listLargestPartitions(input.startOffsets().size());
+      for (Range range : ranges) {
+        sampler.readLastRecords(range, MAX_OFFSET_COUNT / ranges.size());
       }
-      endOffsets.forEach(
-          (partition, endOffset) -> {
-            if (consumer.position(partition, getRemainingTime(timer)) >= endOffset) {
-              consumer.pause(List.of(partition));
-            }
-          });
+    } catch (KafkaException | CompletionException | PermanentFailureException failure) {
+      LOG.warn("Cannot sample input topic {}: {}", source.topic(), failure.getMessage());
     }
   }
 
-  private static Duration getRemainingTime(Timer timer) {
-    timer.update();
-    return Duration.ofMillis(timer.remainingMs());
+  private List<Range> listLargestPartitions(int partitionCount) {
+    return waitForResult(
+            () ->
+                Futures.collectResults(
+                    IntStream.range(0, partitionCount).mapToObj(this::requestRange).toList()))
+        .stream()
+        .filter(range -> range.endOffset > range.startOffset)
+        .sorted(Comparator.comparingLong(range -> range.startOffset - range.endOffset))
+        .limit(MAX_PARTITION_COUNT)
+        .toList();
+  }
+
+  private CompletableFuture<Range> requestRange(int partition) {
+    return client
+        .offsets()
+        .requestOffsets(partition)
+        .thenApply(offsets -> new Range(partition, offsets.startOffset(), offsets.stableOffset()));
+  }
+
+  private void readLastRecords(Range range, int offsetCount) {
+    long offset = Math.max(range.startOffset, range.endOffset - offsetCount);
+    PartitionFetcher fetcher =
+        new PartitionFetcher(client, range.partition, offset, PartitionFetcher.MissingOffsets.SKIP);
+    while (offset < range.endOffset) {
+      FetchedRecords records =
+          waitForResult(() -> Retry.repeatAttempt(client.thread(), TIMEOUT, fetcher::fetchRecords));
+      try (RecordCursor cursor = new RecordCursor(records, BufferSupplier.create())) {
+        while (cursor.advanceRecord(MAX_RECORD_BYTES) && cursor.getOffset() < range.endOffset) {
+          onValue.accept(cursor.copyValue());
+        }
+      }
+      offset = records.toOffset();
+    }
+  }
+
+  private <T> T waitForResult(Supplier<CompletableFuture<T>> operation) {
+    return client
+        .thread()
+        .submitOperation(operation)
+        .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+        .join();
   }
 }

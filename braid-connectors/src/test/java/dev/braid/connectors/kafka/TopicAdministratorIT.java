@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.FeatureUpdate;
@@ -20,6 +22,8 @@ import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +51,13 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
             .toString();
 
     assertThat(fixture.administrator.describeInputTopic(fixture.createSourcePlan(topic)))
-        .isEqualTo(new InputTopic(topicId, List.of(3L, 0L), "file:///store"));
+        .isEqualTo(
+            new InputTopic(
+                topicId,
+                List.of(3L, 0L),
+                "file:///store",
+                fixture.admin.describeCluster().clusterId().get(),
+                List.of()));
   }
 
   @Test
@@ -100,6 +110,65 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
                   .tryReserveResultTopic(sink, result, 1))
           .isFalse();
     }
+  }
+
+  @Test
+  void completesAReservationThatWasInterruptedAfterItsLock() throws Exception {
+    SinkPlan sink = fixture.createSinkPlan(topic);
+    ResultTopic result = fixture.prepareResultTopic(topic, 1, 1);
+    fixture.admin.fenceProducers(List.of("braid-reservation-" + result.topicId())).all().get();
+
+    assertThat(fixture.administrator.tryReserveResultTopic(sink, result, 1)).isTrue();
+    assertThat(fixture.administrator.tryReserveResultTopic(sink, result, 2)).isFalse();
+  }
+
+  @Test
+  void everyRequestSucceedsAlthoughMostBootstrapServersAreSilent() throws Exception {
+    fixture.kafka.createTopic(topic, 1);
+    try (ServerSocket first = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        ServerSocket second = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      String servers =
+          "127.0.0.1:%d,127.0.0.1:%d,%s"
+              .formatted(
+                  first.getLocalPort(), second.getLocalPort(), fixture.kafka.getBootstrapServers());
+
+      for (int attempt = 0; attempt < 10; attempt++) {
+        assertThat(fixture.administrator.findTopicId(servers, topic)).isPresent();
+      }
+    }
+  }
+
+  @Test
+  void topicOfAnotherKafkaClusterFailsNoTaskAndPermitsNoRepair() throws Exception {
+    fixture.kafka.createTopic(topic, 1);
+    InputTopic stored =
+        new InputTopic(Uuid.randomUuid().toString(), List.of(0L)).withClusterId("original");
+    JobTopology job = fixture.createInputJob(topic).withInput(stored);
+
+    assertThatThrownBy(
+            () -> KafkaFixture.waitForResult(fixture.openPartition(job, 0)::requestOffsets))
+        .isInstanceOf(RetriableException.class)
+        .hasMessageContaining("is in cluster original");
+    assertThatThrownBy(
+            () -> fixture.administrator.bindToJob(job).captureTopics(job.plan().source(), Map.of()))
+        .hasMessageContaining("the job uses cluster original");
+  }
+
+  @Test
+  void sampleDoesNotDecompressALargeRecord() throws Exception {
+    fixture.kafka.createTopic(topic, 1);
+    try (KafkaProducer<String, String> producer =
+        fixture.createProducer(
+            Map.of("compression.type", "zstd", "max.request.size", "20000000"))) {
+      KafkaFixture.sendValues(producer, topic, List.of("small", "x".repeat(10_000_000)));
+    }
+    JobTopology job = fixture.createInputJob(topic);
+    List<Integer> valueLengths = new ArrayList<>();
+
+    fixture.administrator.sampleInputTopic(
+        job.plan().source(), job.input(), value -> valueLengths.add(value.length));
+
+    assertThat(valueLengths).containsExactly(5);
   }
 
   @Test

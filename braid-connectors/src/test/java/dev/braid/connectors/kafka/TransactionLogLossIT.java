@@ -111,7 +111,7 @@ class TransactionLogLossIT extends SingleBrokerTestBase {
     return writer;
   }
 
-  private static long findLastBatchPosition(Path log) throws IOException {
+  private static int findLastBatchPosition(Path log) throws IOException {
     MemoryRecords records = MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(log)));
     return records.sizeInBytes() - records.lastBatch().orElseThrow().sizeInBytes();
   }

@@ -172,7 +172,7 @@ public record JobTopology(
         newPlan,
         parallelism,
         hotKeyPolicy,
-        new InputTopic(input.topicId(), startOffsets, input.groupOwnerStorage()),
+        input.withStartOffsets(startOffsets),
         newResults,
         newGroups,
         repairs,
@@ -188,7 +188,7 @@ public record JobTopology(
         plan,
         parallelism,
         hotKeyPolicy,
-        new InputTopic(inputTopicId, input.startOffsets(), input.groupOwnerStorage()),
+        input.withTopicId(inputTopicId),
         newResults,
         addedGroups,
         newRepairs,
@@ -196,6 +196,10 @@ public record JobTopology(
   }
 
   public JobTopology withGroupOwnerStorage(String storage) {
+    return withInput(input.withGroupOwnerStorage(storage));
+  }
+
+  public JobTopology withInput(InputTopic newInput) {
     return new JobTopology(
         id,
         name,
@@ -203,7 +207,7 @@ public record JobTopology(
         plan,
         parallelism,
         hotKeyPolicy,
-        new InputTopic(input.topicId(), input.startOffsets(), storage),
+        newInput,
         results,
         addedGroups,
         repairs,

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     of an earlier release until this release has run it.
  * @param rewrittenOffsets each partition's log start offset when the sink was last rebuilt because
  *     Kafka had deleted records. It is empty before the first such rebuild.
+ * @param clusterId the id of the topic's Kafka cluster. It is null in a job of an earlier release
+ *     until this release has run it.
  */
 public record ResultTopic(
     String topicId,
@@ -24,18 +26,24 @@ public record ResultTopic(
     int taskCount,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String ownerStorage,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Long> rewrittenOffsets) {
+        List<Long> rewrittenOffsets,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterId) {
   /** Creates a topic without an owner. */
   public ResultTopic(String topicId, List<Long> startOffsets, int taskCount) {
-    this(topicId, startOffsets, taskCount, null, List.of());
+    this(topicId, startOffsets, taskCount, null, List.of(), null);
   }
 
   public ResultTopic withOwnerStorage(String storage) {
-    return new ResultTopic(topicId, startOffsets, taskCount, storage, rewrittenOffsets);
+    return new ResultTopic(topicId, startOffsets, taskCount, storage, rewrittenOffsets, clusterId);
   }
 
   public ResultTopic withRewrittenOffsets(List<Long> logStartOffsets) {
-    return new ResultTopic(topicId, startOffsets, taskCount, ownerStorage, logStartOffsets);
+    return new ResultTopic(
+        topicId, startOffsets, taskCount, ownerStorage, logStartOffsets, clusterId);
+  }
+
+  public ResultTopic withClusterId(@Nullable String id) {
+    return new ResultTopic(topicId, startOffsets, taskCount, ownerStorage, rewrittenOffsets, id);
   }
 
   /** Returns whether the store at {@code storage} is a copy of the one that owns this topic. */

@@ -336,7 +336,9 @@ public final class RepairPlanner {
                 return;
               }
               results.set(
-                  sink, new ResultTopic(topicId, deleted.startOffsets(), deleted.taskCount()));
+                  sink,
+                  new ResultTopic(topicId, deleted.startOffsets(), deleted.taskCount())
+                      .withClusterId(deleted.clusterId()));
               for (int index = 0; index < deleted.taskCount(); index++) {
                 rebuildCounts.merge(new TaskId(TaskKind.SINK, sink, index).pack(), 1, Integer::sum);
               }

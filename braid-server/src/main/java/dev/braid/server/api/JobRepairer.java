@@ -44,7 +44,9 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
         .thenCombineAsync(
             access.submitQuery(
                 coordinator -> coordinator.getClusterState().getHeader().clusterId()),
-            (failures, clusterId) -> planRepair(job, failures, clusterId, takesOver),
+            (failures, clusterId) ->
+                new JobRepairer(access, topics.bindToJob(job), executor)
+                    .planRepair(job, failures, clusterId, takesOver),
             executor)
         .thenCompose(plan -> applyPlan(plan, acceptsLoss));
   }

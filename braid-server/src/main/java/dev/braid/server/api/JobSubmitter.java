@@ -176,7 +176,10 @@ final class JobSubmitter {
     StoredJobChecks.checkAddresses(job, KafkaAddresses.adoptAddresses(job, request.plan()), topics);
     List<Long> startOffsets = List.of();
     if (!change.addedViews().isEmpty()) {
-      InputTopic input = topics.describeInputTopic(change.source());
+      InputTopic input =
+          topics
+              .bindToJob(KafkaAddresses.adoptAddresses(job, request.plan()))
+              .describeInputTopic(change.source());
       if (!input.topicId().equals(job.input().topicId())) {
         throw HttpException.ofConflict(
             "input topic '%s' was recreated after job '%s' had started"
@@ -212,11 +215,14 @@ final class JobSubmitter {
     for (SinkPlan sink : sinks) {
       WindowPlan window = plan.views().get(sink.view()).window();
       ResultTopic topic =
-          topics.prepareResultTopic(
-              plan.source(), window, sink, defaultPartitionCount, maxTaskCount);
+          topics
+              .bindToCluster(plan.source().bootstrapServers(), input.clusterId())
+              .prepareResultTopic(plan.source(), window, sink, defaultPartitionCount, maxTaskCount);
       reserveTopic(sink, topic, usersByTopicId, cluster.status().clusterId());
-      topics.adjustCleanupSettings(
-          sink, window, ResultTopicMonitor.isJobInput(topic, cluster.jobs()));
+      topics
+          .bindToCluster(sink.bootstrapServers(), topic.clusterId())
+          .adjustCleanupSettings(
+              sink, window, ResultTopicMonitor.isJobInput(topic, cluster.jobs()));
       results.put(sink.name(), topic);
     }
     return results;

@@ -4,6 +4,7 @@ import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.ResultTopic;
@@ -12,6 +13,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.server.runtime.PeriodicThread;
@@ -34,8 +36,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Checks the cleanup settings of running jobs' result topics, and has deleted rows written again
  * while the settings are correct. It also adopts the topics of jobs that an earlier release has
- * submitted: it corrects their settings once, and stores their owner and that of the consumer
- * group.
+ * submitted: it corrects their settings once, and stores their Kafka cluster, their owner and that
+ * of the consumer group.
  */
 public final class ResultTopicMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ResultTopicMonitor.class);
@@ -134,15 +136,46 @@ public final class ResultTopicMonitor implements AutoCloseable {
     }
     Repairs repairs = new Repairs(job.repairs().gaps(), rebuildCounts);
     boolean isGroupUnowned = job.input().groupOwnerStorage() == null;
-    if (isGroupUnowned || !results.equals(job.results()) || !repairs.equals(job.repairs())) {
-      JobTopology owned = isGroupUnowned ? job.withGroupOwnerStorage(topics.getStorage()) : job;
-      RepairPlan plan =
-          new RepairPlan(
-              job, owned.withRepairs(job.input().topicId(), results, repairs), List.of());
+    JobTopology owned = isGroupUnowned ? job.withGroupOwnerStorage(topics.getStorage()) : job;
+    JobTopology changed = addClusterIds(owned.withRepairs(job.input().topicId(), results, repairs));
+    if (!changed.input().equals(job.input())
+        || !changed.results().equals(job.results())
+        || !repairs.equals(job.repairs())) {
+      RepairPlan plan = new RepairPlan(job, changed, List.of());
       access
           .<JobTopology>runOperation(
               (coordinator, callback) -> coordinator.repairJob(plan, callback))
           .join();
+    }
+  }
+
+  /** Adds the Kafka cluster ids that a job of an earlier release lacks. */
+  private JobTopology addClusterIds(JobTopology job) {
+    try {
+      InputTopic input = job.input();
+      if (input.clusterId() == null) {
+        SourcePlan source = job.plan().source();
+        input =
+            input.withClusterId(
+                topics.describeClusterId(
+                    source.bootstrapServers(), source.topic(), input.topicId()));
+      }
+      List<ResultTopic> results = new ArrayList<>(job.results());
+      for (int index = 0; index < results.size(); index++) {
+        SinkPlan sink = job.plan().sinks().get(index);
+        ResultTopic topic = results.get(index);
+        if (topic.clusterId() == null) {
+          results.set(
+              index,
+              topic.withClusterId(
+                  topics.describeClusterId(
+                      sink.bootstrapServers(), sink.topic(), topic.topicId())));
+        }
+      }
+      return job.withInput(input).withRepairs(input.topicId(), results, job.repairs());
+    } catch (TopicException failure) {
+      LOG.debug("A later round looks up the Kafka clusters of job {} again", job.name(), failure);
+      return job;
     }
   }
 
@@ -155,13 +188,15 @@ public final class ResultTopicMonitor implements AutoCloseable {
     SinkPlan sink = job.plan().sinks().get(sinkIndex);
     WindowPlan window = job.plan().views().get(sink.view()).window();
     String topicId = job.results().get(sinkIndex).topicId();
-    Optional<String> message = topics.findRowLoss(sink, window);
+    Optional<String> message = topics.bindToJob(job).findRowLoss(sink, window);
     if (message.isPresent()) {
       lossesByTopicId.put(topicId, message.get());
       return Optional.empty();
     }
     Optional<List<Long>> logStartOffsets =
-        topics.findDeletedRows(sink, window, topicId, listCheckedOffsets(job, sinkIndex));
+        topics
+            .bindToJob(job)
+            .findDeletedRows(sink, window, topicId, listCheckedOffsets(job, sinkIndex));
     if (logStartOffsets.isPresent()) {
       LOG.info(
           "Job {} will write the rows that Kafka has deleted from topic {} again",
@@ -195,7 +230,9 @@ public final class ResultTopicMonitor implements AutoCloseable {
       throws TopicException {
     SinkPlan sink = job.plan().sinks().get(sinkIndex);
     try {
-      topics.adjustCleanupSettings(sink, job.plan().views().get(sink.view()).window(), isJobInput);
+      topics
+          .bindToJob(job)
+          .adjustCleanupSettings(sink, job.plan().views().get(sink.view()).window(), isJobInput);
     } catch (TopicException failure) {
       if (failure.isTransient()) {
         throw failure;

@@ -13,7 +13,7 @@ record SubmitReply(@JsonUnwrapped JobReport job, List<String> warnings) {
   static List<String> checkInputSample(JobTopology job, TopicAdministrator topics) {
     JobPlan plan = job.selectGroup(job.countGroups() - 1).plan();
     SampleCheck check = new SampleCheck(plan);
-    topics.sampleInputTopic(plan.source(), check::addRecord);
+    topics.sampleInputTopic(plan.source(), job.input(), check::addRecord);
     return check.listWarnings();
   }
 }

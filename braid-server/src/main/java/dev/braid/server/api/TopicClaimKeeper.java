@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -41,14 +42,17 @@ public final class TopicClaimKeeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicClaimKeeper.class);
   private static final long INTERVAL_MILLIS = ClaimProtocol.ROUND_INTERVAL.toMillis();
 
-  private record ClaimedSink(SinkPlan plan, StoredClaim stored) {}
+  /** {@code id} is null for a job of an earlier release that has not stored it yet. */
+  private record KafkaCluster(String bootstrapServers, @Nullable String id) {}
+
+  private record ClaimedSink(KafkaCluster cluster, SinkPlan plan, StoredClaim stored) {}
 
   private final CoordinatorAccess access;
   private final Supplier<ClusterState> clusterState;
   private final TopicAdministrator topics;
   private final PeriodicThread timer;
   private final ExecutorService threads;
-  private final Set<String> servedBootstrapServers = ConcurrentHashMap.newKeySet();
+  private final Set<KafkaCluster> servedClusters = ConcurrentHashMap.newKeySet();
 
   public TopicClaimKeeper(
       String nodeId,
@@ -71,20 +75,22 @@ public final class TopicClaimKeeper implements AutoCloseable {
 
   private void startMissingThreads() {
     for (ClaimedSink sink : listSinks()) {
-      if (servedBootstrapServers.add(sink.plan().bootstrapServers())) {
-        threads.execute(() -> serveKafkaCluster(sink.plan()));
+      if (servedClusters.add(sink.cluster())) {
+        threads.execute(() -> serveKafkaCluster(sink));
       }
     }
   }
 
   /** Returns after a failure, or once no sink uses the Kafka cluster of {@code firstSink}. */
-  private void serveKafkaCluster(SinkPlan firstSink) {
-    String servers = firstSink.bootstrapServers();
-    try (TransactionalIds kafka = topics.openTransactionalIds(firstSink)) {
+  private void serveKafkaCluster(ClaimedSink firstSink) {
+    KafkaCluster cluster = firstSink.cluster();
+    String servers = cluster.bootstrapServers();
+    try (TransactionalIds kafka =
+        topics.bindToCluster(servers, cluster.id()).openTransactionalIds(firstSink.plan())) {
       ClaimProtocol protocol = new ClaimProtocol(kafka);
-      for (List<StoredClaim> claims = listClaims(servers);
+      for (List<StoredClaim> claims = listClaims(cluster);
           !claims.isEmpty();
-          claims = listClaims(servers)) {
+          claims = listClaims(cluster)) {
         if (reachesMajority()) {
           for (var change : protocol.runRound(claims).entrySet()) {
             storeClaim(change.getKey(), addRequiredOffsets(change.getKey(), change.getValue()));
@@ -95,7 +101,7 @@ public final class TopicClaimKeeper implements AutoCloseable {
       }
     } catch (TopicException | CompletionException failure) {
       boolean delaysSinks =
-          listClaims(servers).stream().anyMatch(stored -> !stored.claim().isHeld());
+          listClaims(cluster).stream().anyMatch(stored -> !stored.claim().isHeld());
       LOG.atLevel(delaysSinks ? Level.WARN : Level.DEBUG)
           .log(
               "The claims to result topics at {} will be checked again: {}",
@@ -104,7 +110,7 @@ public final class TopicClaimKeeper implements AutoCloseable {
     } catch (InterruptedException stopping) {
       Thread.currentThread().interrupt();
     } finally {
-      servedBootstrapServers.remove(servers);
+      servedClusters.remove(cluster);
     }
   }
 
@@ -164,9 +170,9 @@ public final class TopicClaimKeeper implements AutoCloseable {
         result.generation());
   }
 
-  private List<StoredClaim> listClaims(String bootstrapServers) {
+  private List<StoredClaim> listClaims(KafkaCluster cluster) {
     return listSinks().stream()
-        .filter(sink -> sink.plan().bootstrapServers().equals(bootstrapServers))
+        .filter(sink -> sink.cluster().equals(cluster))
         .map(ClaimedSink::stored)
         .toList();
   }
@@ -181,9 +187,11 @@ public final class TopicClaimKeeper implements AutoCloseable {
         ResultTopic topic = topology.results().get(index);
         TopicClaim claim = job.getDefinition().getClaim(index);
         if (!claim.isLost() && !topic.hasOtherOwner(topics.getStorage())) {
+          SinkPlan sink = topology.plan().sinks().get(index);
           sinks.add(
               new ClaimedSink(
-                  topology.plan().sinks().get(index),
+                  new KafkaCluster(sink.bootstrapServers(), topic.clusterId()),
+                  sink,
                   new StoredClaim(
                       job.getId(),
                       index,

@@ -16,4 +16,9 @@ public record ReservationIds(String lockId, String holderId, String earlierRelea
     return new ReservationIds(
         lockId, clusterHolderId + "-" + Integer.toHexString(storage.hashCode()), clusterHolderId);
   }
+
+  /** Returns whether {@code transactionalId} is the holder id of another cluster. */
+  public boolean isOtherHolderId(String transactionalId) {
+    return transactionalId.startsWith(lockId + "-") && !transactionalId.equals(holderId);
+  }
 }
