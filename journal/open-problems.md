@@ -48,8 +48,8 @@ This page lists every known fault and unexplained failure until it is fixed.
 - [Claims](copied-stores.md#claims) cannot tell a copy from the original if its coordinators have the stored identity tokens, as clones of a running
   virtual machine do. Nor can they exclude an earlier release that is down or stalled while its copy writes the first rows, or that is idle while
   its copy writes deleted rows again. Only the sinks' mutual fencing detects those.
-- A sink cannot end a transaction of another producer id: a foreign one, or its own after Kafka has expired the transactional id. That
-  takes `kafka-transactions.sh abort`.
+- Without `Alter` on the Kafka cluster, a sink cannot end its own transaction after Kafka has expired or lost the transactional id. That
+  takes `kafka-transactions.sh abort` ([hanging transactions](bugs/hanging-transaction-of-expired-id.md)).
 
 ## Windows, repairs and the simulation
 
@@ -74,6 +74,10 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
   records until one of those tasks returns. Before markers, an owner's wait for its partial tasks [hid some of these cases](changed-checks.md#a-violation-of-p2-in-topicchangetest).
+- `complete_through` can pass the events of an added partition while the worker of partition 0 reaches only brokers that have lost Kafka's
+  controller ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
+- `braid cluster up` starts Kafka 4.4.0, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44). The broker shares
+  its jars with Braid's client, which needs 4.4, and 4.4.1 is not released.
 - The fetch budget can be exceeded by one Kafka batch for each request in flight, of which a broker has at most twelve.
 - The connector alone reads a backlog of 16 partitions from one local broker [about a third slower](shared-fetches.md) than with a
   connection for each partition.
