@@ -223,6 +223,8 @@ paths:
       operationId: updateJob
       summary: Add views and sinks to a running job
       security: [{}, { adminToken: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/instance" }
       requestBody:
         required: true
         content:
@@ -244,6 +246,7 @@ paths:
       summary: Cancel a job
       security: [{}, { adminToken: [] }]
       parameters:
+        - { $ref: "#/components/parameters/instance" }
         - name: delete_state
           in: query
           description: Also delete its checkpoints, and free its name.
@@ -327,6 +330,7 @@ paths:
       summary: Restart or rebuild the failed tasks of a job
       security: [{}, { adminToken: [] }]
       parameters:
+        - { $ref: "#/components/parameters/instance" }
         - name: accept_loss
           in: query
           description: Continue without records that Kafka cannot supply. Otherwise such a repair is refused with 409.
@@ -371,6 +375,11 @@ paths:
       operationId: drainWorker
       summary: Move all tasks off a worker
       security: [{}, { adminToken: [] }]
+      parameters:
+        - name: poll
+          in: query
+          description: Only report on a drain that has begun. A worker that is not draining gets 409.
+          schema: { type: boolean, default: false }
       responses:
         "202":
           description: Repeat the request until `task_count` is 0.
@@ -423,6 +432,11 @@ components:
 
   parameters:
     job: { name: job, in: path, required: true, schema: { type: string }, example: pollenfeed }
+    instance:
+      name: instance
+      in: query
+      description: The `instance` of the job's status. Another job with the same name gets 409.
+      schema: { type: string }
     view: { name: view, in: path, required: true, schema: { type: string }, example: sellers }
     key:
       name: key
@@ -454,6 +468,7 @@ components:
       required: [error]
       properties:
         error: { type: string }
+        may_take_effect: { type: boolean, description: "In a 503, whether the change was passed on or begun." }
         line: { type: integer, description: For a mistake in the SQL. }
         column: { type: integer }
         owner: { type: string, description: "The key's owner, in a 503 from `getPath`." }
@@ -546,6 +561,7 @@ components:
               topic: { type: string }
               view: { type: string }
               lag_ms: { $ref: "#/components/schemas/OptionalCount" }
+        instance: { type: string, description: What tells this job from earlier and later jobs with its name. }
         consumer_group: { type: string, description: The Kafka group that holds the checkpointed offsets. }
         task_count: { type: integer }
         running_task_count: { type: integer }

@@ -13,8 +13,11 @@ import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +72,12 @@ public final class BraidClient {
       String name, String sql, Map<String, String> parameters, @Nullable Integer parallelism) {
     String body = formatJob(name, sql, parameters, parallelism);
     return transport.sendRequest(
-        new ApiRequest("PUT", formatJobPath(name), body, true, CHANGE_TIMEOUT));
+        new ApiRequest(
+            "PUT",
+            formatJobPath(name) + formatQuery(findInstance(name)),
+            body,
+            true,
+            CHANGE_TIMEOUT));
   }
 
   private static String formatJob(
@@ -140,21 +148,38 @@ public final class BraidClient {
 
   /** Starts to drain a worker unless it is draining, and returns its id and remaining tasks. */
   public JsonNode drainWorker(String worker) {
-    String target = "/v1/workers/" + encodeSegment(worker) + "/drain";
+    return sendDrainRequest(worker, "");
+  }
+
+  /** Like {@link #drainWorker}, but does not drain a worker that has restarted since. */
+  public JsonNode pollDrain(String worker) {
+    return sendDrainRequest(worker, "?poll=true");
+  }
+
+  private JsonNode sendDrainRequest(String worker, String query) {
+    String target = "/v1/workers/" + encodeSegment(worker) + "/drain" + query;
     return transport.sendRequest(new ApiRequest("POST", target, "", true, CHANGE_TIMEOUT));
   }
 
   /** Stops a job. Unless its state is deleted, submitting it again resumes it. */
   public JsonNode cancelJob(String job, boolean deleteState) {
-    String target = formatJobPath(job) + (deleteState ? "?delete_state=true" : "");
-    return transport.sendRequest(
-        new ApiRequest("DELETE", target, null, !deleteState, CHANGE_TIMEOUT));
+    return cancelJob(job, findInstance(job), deleteState, false);
   }
 
-  /** Stops a job without waiting for final checkpoints. */
-  public JsonNode forceCancellation(String job) {
+  /** Stops the job only if it is {@code instance}. {@code isForced} skips the final checkpoints. */
+  public JsonNode cancelJob(
+      String job, Optional<String> instance, boolean deleteState, boolean isForced) {
+    String target =
+        formatJobPath(job)
+            + formatQuery(instance, "delete_state=" + deleteState, "force=" + isForced);
+    // Without a body, HttpURLConnection repeats a request whose connection breaks.
     return transport.sendRequest(
-        new ApiRequest("DELETE", formatJobPath(job) + "?force=true", null, true, CHANGE_TIMEOUT));
+        new ApiRequest("DELETE", target, "", !deleteState && !isForced, CHANGE_TIMEOUT));
+  }
+
+  /** Returns what tells the job from others with its name. Nodes before 0.4.0 do not report it. */
+  public Optional<String> findInstance(String job) {
+    return Optional.ofNullable(getJob(job).path("instance").textValue());
   }
 
   /** Returns the response that {@link #listTasks} parses, with all of its fields. */
@@ -181,7 +206,10 @@ public final class BraidClient {
   /** Starts the repair of the job's failed tasks, and returns the route's response. */
   public JsonNode repairJob(String job, boolean acceptsLoss, boolean takesOver) {
     String target =
-        formatJobPath(job) + "/repair?accept_loss=" + acceptsLoss + "&take_over=" + takesOver;
+        formatJobPath(job)
+            + "/repair"
+            + formatQuery(
+                findInstance(job), "accept_loss=" + acceptsLoss, "take_over=" + takesOver);
     return transport.sendRequest(new ApiRequest("POST", target, "", false, CHANGE_TIMEOUT));
   }
 
@@ -269,6 +297,13 @@ public final class BraidClient {
       text.append(": ").append(failure.path("cause").asText());
     }
     return text.toString();
+  }
+
+  private static String formatQuery(Optional<String> instance, String... parameters) {
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    Arrays.stream(parameters).forEach(query::add);
+    instance.ifPresent(value -> query.add("instance=" + encodeSegment(value)));
+    return query.toString();
   }
 
   private static String formatJobPath(String job) {

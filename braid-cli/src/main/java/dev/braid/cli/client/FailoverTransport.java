@@ -12,6 +12,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each request to the node that answered last, and to the next node if that one fails. */
 final class FailoverTransport {
@@ -55,6 +56,11 @@ final class FailoverTransport {
             return parseResponse(node, response);
           }
           transientFailure = toException(node, response);
+          if (!request.isIdempotent() && mayTakeEffect(response)) {
+            throw new ApiException(
+                response.statusCode(),
+                describeUnknownOutcome(node, request, transientFailure.getMessage()));
+          }
         } catch (SocketTimeoutException e) {
           transientFailure =
               new ApiException(ApiException.UNREACHABLE, node + " did not answer: " + e);
@@ -83,10 +89,20 @@ final class FailoverTransport {
         throw e;
       }
       throw new ApiException(
-          ApiException.UNREACHABLE,
-          "%s %s%s got no response and may have taken effect: %s"
-              .formatted(request.method(), node, request.target(), e));
+          ApiException.UNREACHABLE, describeUnknownOutcome(node, request, e.toString()));
     }
+  }
+
+  /** A 503 without an error of Braid comes from a proxy, which may have passed the request on. */
+  private static boolean mayTakeEffect(Response response) {
+    JsonNode body = parseBody(response);
+    return !body.has("error") || body.path("may_take_effect").asBoolean();
+  }
+
+  private static String describeUnknownOutcome(
+      URI node, ApiRequest request, @Nullable String cause) {
+    return "%s %s%s got no result and may have taken effect: %s"
+        .formatted(request.method(), node, request.target(), cause);
   }
 
   private static JsonNode parseResponse(URI node, Response response) {

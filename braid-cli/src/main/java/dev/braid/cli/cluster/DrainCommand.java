@@ -36,14 +36,13 @@ public final class DrainCommand implements Runnable {
   @Mixin private ClientOptions clientOptions;
   @Mixin private OutputOptions outputOptions;
 
-  /** Repeats the request, which changes nothing but reports the progress. */
   @Override
   public void run() {
     BraidClient client = clientOptions.openClient();
     Deadline deadline = new Deadline(timeout);
     int printedCount = 0;
     while (true) {
-      JsonNode drain = client.drainWorker(worker);
+      JsonNode drain = printedCount == 0 ? client.drainWorker(worker) : client.pollDrain(worker);
       int taskCount = drain.required("task_count").asInt();
       if (taskCount == 0) {
         outputOptions.printResult(drain, output -> output.println(worker + " is drained."));

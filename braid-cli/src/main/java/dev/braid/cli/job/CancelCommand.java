@@ -10,6 +10,7 @@ import dev.braid.cli.output.OutputOptions;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -74,11 +75,10 @@ public final class CancelCommand implements Runnable {
   /** A request times out long before {@link #timeout}, while the cancellation continues. */
   private JsonNode cancelJob(BraidClient client) {
     Deadline deadline = new Deadline(timeout);
+    Optional<String> instance = client.findInstance(job);
     while (true) {
       try {
-        return isForced && !deleteState
-            ? client.forceCancellation(job)
-            : client.cancelJob(job, deleteState);
+        return client.cancelJob(job, instance, deleteState, isForced);
       } catch (ApiException e) {
         if (e.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE
             || !isCancelling(client)

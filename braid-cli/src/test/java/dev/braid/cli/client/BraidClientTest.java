@@ -12,6 +12,9 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BraidClientTest {
   @AutoClose private final FakeNode first = new FakeNode();
@@ -65,6 +68,33 @@ class BraidClientTest {
 
     assertThat(first.listRequests()).hasSize(1);
     assertThat(second.listRequests()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(
+      strings = {"{'error':'no reply from coordinator-0','may_take_effect':true}", "<html>"})
+  void deletionWithAnUnknownOutcomeIsNotSentAgain(String unavailableBody) {
+    first.addResponse(200, "{'instance':'job-1'}");
+    if (unavailableBody != null) {
+      first.addResponse(503, unavailableBody);
+    }
+
+    assertThatThrownBy(() -> client.cancelJob("job", true))
+        .hasMessageContaining("may have taken effect");
+    assertThat(first.listRequests()).filteredOn(request -> request.startsWith("DELETE")).hasSize(1);
+    assertThat(second.listRequests()).isEmpty();
+  }
+
+  @Test
+  void refusedRepairIsRepeatedOnlyOnTheSameInstance() {
+    first.addResponse(200, "{'instance':'job-1'}");
+    first.addResponse(503, "{'error':'the coordinator is not ready'}");
+    second.addResponse(202, "{}");
+
+    client.repairJob("job", true, false);
+
+    assertThat(second.listRequests()).singleElement().asString().endsWith("&instance=job-1");
   }
 
   @Test

@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class CancelOperation implements Operation<Boolean> {
   private final String jobName;
+  private final @Nullable String uniqueName;
   private final CancelMode mode;
   private final CancelPlanner planner;
   private @Nullable JobState target;
 
-  CancelOperation(String jobName, CancelMode mode, CancelPlanner planner) {
+  CancelOperation(
+      String jobName, @Nullable String uniqueName, CancelMode mode, CancelPlanner planner) {
     this.jobName = jobName;
+    this.uniqueName = uniqueName;
     this.mode = mode;
     this.planner = planner;
   }
@@ -45,6 +48,10 @@ final class CancelOperation implements Operation<Boolean> {
         throw new OperationException(Reason.NOT_FOUND, "job " + jobName + " does not exist");
       }
       return false;
+    }
+    if (uniqueName != null && !uniqueName.equals(job.getTopology().uniqueName())) {
+      throw new OperationException(
+          Reason.CONFLICT, "job " + jobName + " is not the instance " + uniqueName);
     }
     target = job;
     Phase phase = job.getDefinition().phase();

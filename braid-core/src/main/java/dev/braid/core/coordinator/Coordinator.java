@@ -292,7 +292,14 @@ public final class Coordinator {
    * result tells whether its state covers all that it has published.
    */
   public void cancelJob(String jobName, CancelMode mode, Callback<Boolean> callback) {
-    addOperation(new CancelOperation(jobName, mode, new CancelPlanner(reports)), callback);
+    cancelJob(jobName, null, mode, callback);
+  }
+
+  /** With a {@code uniqueName}, it refuses any other job that has {@code jobName}. */
+  public void cancelJob(
+      String jobName, @Nullable String uniqueName, CancelMode mode, Callback<Boolean> callback) {
+    addOperation(
+        new CancelOperation(jobName, uniqueName, mode, new CancelPlanner(reports)), callback);
   }
 
   /** Gives a task that has reported {@link TaskState#FAILED} a new epoch. */
@@ -331,7 +338,12 @@ public final class Coordinator {
    * stored, with the number of tasks that the worker still has.
    */
   public void drainWorker(String workerId, Callback<Integer> callback) {
-    addOperation(new DrainOperation(workerId, detector), callback);
+    drainWorker(workerId, /* mayBegin= */ true, callback);
+  }
+
+  /** Unless {@code mayBegin}, it only reports on a drain that has begun. */
+  public void drainWorker(String workerId, boolean mayBegin, Callback<Integer> callback) {
+    addOperation(new DrainOperation(workerId, mayBegin, detector), callback);
   }
 
   /**

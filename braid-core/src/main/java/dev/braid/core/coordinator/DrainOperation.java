@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 /** Marks a worker as draining. The result is the number of tasks that it still has. */
 final class DrainOperation implements Operation<Integer> {
   private final String workerId;
+  private final boolean mayBegin;
   private final FailureDetector detector;
 
-  DrainOperation(String workerId, FailureDetector detector) {
+  DrainOperation(String workerId, boolean mayBegin, FailureDetector detector) {
     this.workerId = workerId;
+    this.mayBegin = mayBegin;
     this.detector = detector;
   }
 
@@ -36,6 +38,10 @@ final class DrainOperation implements Operation<Integer> {
     int taskCount = state.countTasksBySession().getOrDefault(session.id(), 0);
     if (session.isDraining() && (taskCount == 0 || state.canPlaceTasks())) {
       return taskCount;
+    }
+    if (!session.isDraining() && !mayBegin) {
+      throw new OperationException(
+          Reason.CONFLICT, "worker " + workerId + " is not draining; it may have restarted");
     }
     // In a rolling upgrade, the workers of the earlier release have sessions but no leases.
     if (sessions.stream().noneMatch(other -> other.id() != session.id() && canTakeTasks(other))) {

@@ -76,6 +76,33 @@ class JobOperationsTest {
   }
 
   @Test
+  void deletionOfAnEarlierInstanceSparesTheNewJob() {
+    cluster.cancelJob(true);
+    cluster.submitJob(submission);
+
+    assertRefused(
+        () ->
+            cluster.<Boolean>runOperation(
+                (coordinator, callback) ->
+                    coordinator.cancelJob(
+                        topology.name(), topology.uniqueName(), CancelMode.DELETE_STATE, callback)),
+        Reason.CONFLICT,
+        "is not the instance");
+
+    cluster.awaitRunningJob(2000);
+  }
+
+  @Test
+  void pollOfADrainDoesNotBeginOne() {
+    assertRefused(
+        () ->
+            cluster.<Integer>runOperation(
+                (coordinator, callback) -> coordinator.drainWorker("worker-0", false, callback)),
+        Reason.CONFLICT,
+        "is not draining");
+  }
+
+  @Test
   void objectsThatArriveAfterTheDeletionAreDeletedToo() {
     String lateName = "jobs/" + topology.uniqueName() + "/late.run";
     cluster.cancelJob(true);

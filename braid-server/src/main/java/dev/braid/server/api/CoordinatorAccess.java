@@ -59,7 +59,7 @@ public record CoordinatorAccess(
     return switch (refusal.getReason()) {
       case NOT_FOUND -> HttpException.ofNotFound(message);
       case CONFLICT -> HttpException.ofConflict(message);
-      case UNAVAILABLE -> HttpException.ofUnavailable(message);
+      case UNAVAILABLE -> HttpException.ofUnknownOutcome(message);
     };
   }
 }

@@ -90,7 +90,7 @@ public final class CoordinatorRoutes {
 
   private CompletableFuture<Response> updateJob(Request request) {
     return reportOutcome(
-        captureJob(request.getSegment(Routes.JOB))
+        captureInstance(request)
             .thenCompose(job -> submitter.updateJob(job.getTopology(), request.body())),
         HttpResponseStatus.OK);
   }
@@ -138,7 +138,8 @@ public final class CoordinatorRoutes {
         request.getBooleanParameter("delete_state") ? CancelMode.DELETE_STATE : modeWithState;
     return access
         .<Boolean>runOperation(
-            (coordinator, callback) -> coordinator.cancelJob(name, mode, callback))
+            (coordinator, callback) ->
+                coordinator.cancelJob(name, request.findParameter(Routes.INSTANCE), mode, callback))
         .thenCompose(
             hasFinalCheckpoint ->
                 access.submitQuery(
@@ -174,7 +175,7 @@ public final class CoordinatorRoutes {
   }
 
   private CompletableFuture<Response> repairJob(Request request) {
-    return captureJob(request.getSegment(Routes.JOB))
+    return captureInstance(request)
         .thenCompose(job -> repairer.repairJob(job.getTopology(), request));
   }
 
@@ -186,9 +187,10 @@ public final class CoordinatorRoutes {
 
   private CompletableFuture<Response> drainWorker(Request request) {
     String workerId = request.getSegment(Routes.WORKER);
+    boolean mayBegin = !request.getBooleanParameter("poll");
     return access
         .<Integer>runOperation(
-            (coordinator, callback) -> coordinator.drainWorker(workerId, callback))
+            (coordinator, callback) -> coordinator.drainWorker(workerId, mayBegin, callback))
         .thenApply(
             taskCount ->
                 Response.ofJson(HttpResponseStatus.ACCEPTED, new Drain(workerId, taskCount)));
@@ -253,6 +255,19 @@ public final class CoordinatorRoutes {
               rejections.retainJobs(jobIds);
               deliveries.retainJobs(jobIds);
               return rejections.listEntries(job.id());
+            });
+  }
+
+  private CompletableFuture<JobSnapshot> captureInstance(Request request) {
+    String name = request.getSegment(Routes.JOB);
+    String instance = request.findParameter(Routes.INSTANCE);
+    return captureJob(name)
+        .thenApply(
+            job -> {
+              if (instance != null && !instance.equals(job.getTopology().uniqueName())) {
+                throw HttpException.ofConflict("job " + name + " is not the instance " + instance);
+              }
+              return job;
             });
   }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The reply of {@code GET /v1/jobs/{job}}. docs/http.md defines the fields. */
 record JobReport(
     String name,
+    String instance,
     String state,
     List<Delivery.Problem> problems,
     List<String> views,
@@ -79,6 +80,7 @@ record JobReport(
     List<ViewExpiry> expiry = ViewExpiry.describeViews(job, statistics);
     return new JobReport(
         job.name(),
+        job.uniqueName(),
         delivery.formatState(snapshot.status().state()),
         delivery.problems(),
         Labels.listViewNames(job),

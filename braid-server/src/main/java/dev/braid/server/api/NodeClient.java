@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -96,7 +97,8 @@ public final class NodeClient {
       Duration timeout,
       CompletableFuture<?> cancellation) {
     if (!permits.tryAcquire()) {
-      return CompletableFuture.completedFuture(describeFailure(node, "too many open requests"));
+      return CompletableFuture.completedFuture(
+          describeFailure(node, "too many open requests", false));
     }
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     return client
@@ -128,8 +130,11 @@ public final class NodeClient {
               completion.complete(true);
               if (failure != null) {
                 FatalErrors.haltOnError(failure);
+                Throwable cause = failure.getCause() == null ? failure : failure.getCause();
                 return describeFailure(
-                    node, (failure.getCause() == null ? failure : failure.getCause()).toString());
+                    node,
+                    cause.toString(),
+                    !method.equals(HttpMethod.GET) && !(cause instanceof ConnectException));
               }
               return reply.body();
             },
@@ -195,7 +200,11 @@ public final class NodeClient {
         : Optional.empty();
   }
 
-  private static Response describeFailure(NodeInfo node, String cause) {
-    return HttpException.ofUnavailable("no reply from " + node.id() + ": " + cause).getResponse();
+  private static Response describeFailure(NodeInfo node, String cause, boolean mayTakeEffect) {
+    String message = "no reply from " + node.id() + ": " + cause;
+    return (mayTakeEffect
+            ? HttpException.ofUnknownOutcome(message)
+            : HttpException.ofUnavailable(message))
+        .getResponse();
   }
 }

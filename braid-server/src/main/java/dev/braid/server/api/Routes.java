@@ -15,6 +15,9 @@ final class Routes {
   static final String TASK = "{task}";
   static final String WORKER = "{worker}";
 
+  /** The query parameter that tells a job from earlier and later ones with its name. */
+  static final String INSTANCE = "instance";
+
   static final Route GET_ROW =
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/rows/{key}")
           .withParameters("min_version", "timeout_ms");
@@ -32,20 +35,22 @@ final class Routes {
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/paths/{key}").withParameters("timeout_ms");
 
   static final Route SUBMIT_JOB = Route.ofCommand(POST, "/v1/jobs");
-  static final Route UPDATE_JOB = Route.ofCommand(PUT, "/v1/jobs/{job}");
+  static final Route UPDATE_JOB = Route.ofCommand(PUT, "/v1/jobs/{job}").withParameters(INSTANCE);
   static final Route LIST_JOBS = Route.ofQuery(GET, "/v1/jobs");
   static final Route GET_JOB = Route.ofQuery(GET, "/v1/jobs/{job}");
   static final Route GET_OVERVIEW = Route.ofQuery(GET, "/v1/jobs/{job}/overview");
   static final Route CANCEL_JOB =
-      Route.ofCommand(DELETE, "/v1/jobs/{job}").withParameters("force", "delete_state");
+      Route.ofCommand(DELETE, "/v1/jobs/{job}").withParameters("force", "delete_state", INSTANCE);
   static final Route LIST_TASKS = Route.ofQuery(GET, "/v1/jobs/{job}/tasks");
   static final Route RESTART_TASK =
       Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart").withParameters("hold_ms");
   static final Route REPAIR_JOB =
-      Route.ofCommand(POST, "/v1/jobs/{job}/repair").withParameters("accept_loss", "take_over");
+      Route.ofCommand(POST, "/v1/jobs/{job}/repair")
+          .withParameters("accept_loss", "take_over", INSTANCE);
   static final Route GET_CLUSTER = Route.ofQuery(GET, "/v1/cluster");
 
-  static final Route DRAIN_WORKER = Route.ofCommand(POST, "/v1/workers/{worker}/drain");
+  static final Route DRAIN_WORKER =
+      Route.ofCommand(POST, "/v1/workers/{worker}/drain").withParameters("poll");
   static final Route GET_METRICS = Route.ofQuery(GET, "/metrics");
   static final Route GET_HEALTH = Route.ofPublic("/healthz");
   static final Route GET_READINESS = Route.ofPublic("/readyz");

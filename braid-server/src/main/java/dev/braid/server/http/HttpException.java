@@ -1,6 +1,7 @@
 package dev.braid.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Map;
 
 /** Ends a request with an error reply. The message is for the client. */
 public final class HttpException extends RuntimeException {
@@ -30,6 +31,15 @@ public final class HttpException extends RuntimeException {
 
   public static HttpException ofUnavailable(String message) {
     return new HttpException(HttpResponseStatus.SERVICE_UNAVAILABLE, message);
+  }
+
+  /** Returns a 503 after which a client must not repeat a request that is not idempotent. */
+  public static HttpException ofUnknownOutcome(String message) {
+    return new HttpException(
+        message,
+        Response.ofJson(
+            HttpResponseStatus.SERVICE_UNAVAILABLE,
+            Map.of("error", message, "may_take_effect", true)));
   }
 
   public Response getResponse() {
