@@ -157,7 +157,13 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       boolean sendsRows = claimBarriers[index].checkProgress() && isPublishing();
       deadline = Math.min(deadline, output.step(nowNanos, sendsRows, isCurrent()));
     }
-    if (pages.hasQueries() && isPublishingAllKeys() && (expiry == null || expiry.isSettled())) {
+    if (isPublishing()) {
+      completeThrough.startPublishing(nowNanos);
+    }
+    if (pages.hasQueries()
+        && isPublishingAllKeys()
+        && !completeThrough.isPending(completeThrough.getTaskMillis())
+        && (expiry == null || expiry.isSettled())) {
       deadline = Math.min(deadline, pages.step(nowNanos, completeThrough.getTaskMillis()));
     }
     return deltas.isStarted() ? Math.min(deadline, checkpointer.step(nowNanos)) : deadline;
@@ -334,7 +340,10 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   /** Reads the key before the barrier too, so that its value is loaded by then. */
   private ReadResult readKey(byte[] key) {
-    ReadResult result = ownedRows.readKey(key, completeThrough.getKeyMillis(key));
-    return isPublishing() ? result : ReadResult.UNAVAILABLE;
+    long completeThroughMillis = completeThrough.getKeyMillis(key);
+    ReadResult result = ownedRows.readKey(key, completeThroughMillis);
+    return isPublishing() && !completeThrough.isPending(completeThroughMillis)
+        ? result
+        : ReadResult.UNAVAILABLE;
   }
 }

@@ -1,6 +1,8 @@
 package dev.braid.core.aggregate;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.edge.DeltaReceiver;
+import dev.braid.core.task.Cadence;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.table.KeyHash;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -34,6 +36,11 @@ final class CompleteThroughTimes {
   private long deltaMillis;
   private long taskMillis;
   private long cacheExpiryNanos;
+
+  /**
+   * Reads wait for an unknown time until then, since a source that is down may never report one.
+   */
+  private long readDeadlineNanos = Clock.NEVER;
 
   CompleteThroughTimes(TaskContext context, DeltaReceiver deltas, OutstandingMarkers markers) {
     this.context = context;
@@ -71,6 +78,22 @@ final class CompleteThroughTimes {
         .removeIf(keyHash -> !markers.isMarked(candidate, keyHash));
   }
 
+  /** Declares that the task publishes. Only the first call has an effect. */
+  void startPublishing(long nowNanos) {
+    if (readDeadlineNanos == Clock.NEVER) {
+      // A time takes one notice from a source, and another from a partial task.
+      Cadence cadence = context.getCadence();
+      readDeadlineNanos =
+          cadence.getNextNoticeNanos(
+              cadence.getNextNoticeNanos(cadence.getNextNoticeNanos(nowNanos)));
+    }
+  }
+
+  /** Returns whether a read must wait because {@code millis} is unknown, as just after a move. */
+  boolean isPending(long millis) {
+    return millis == 0 && context.getNanos() < readDeadlineNanos && !deltas.hasUsedReplayTask();
+  }
+
   /** Returns a time that is true for all keys. */
   long getTaskMillis() {
     maybeRefreshCache();
@@ -98,7 +121,7 @@ final class CompleteThroughTimes {
 
   private void maybeRefreshCache() {
     long nowNanos = context.getNanos();
-    if (nowNanos < cacheExpiryNanos) {
+    if (nowNanos < cacheExpiryNanos && !isPending(taskMillis)) {
       return;
     }
     cacheExpiryNanos = nowNanos + context.getSettings().flushIntervalNanos();

@@ -252,6 +252,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     return Arrays.stream(completeThroughMillis).min().orElse(0);
   }
 
+  /** Returns whether a replay task has served this epoch in place of a source. */
+  public boolean hasUsedReplayTask() {
+    return !replayNumbers.isEmpty();
+  }
+
   /** Returns the first offset of each partition that is not applied. */
   public long[] copyCursors() {
     long[] offsets = new long[cursors.size()];

@@ -1,0 +1,44 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.simulation.checker.Observation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MovedCompleteThroughTest {
+  private final ScriptedJob job = new ScriptedJob();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyRowHasACompleteThroughDuringPlannedMoves(boolean isKeyHot) {
+    job.produceKeyEvents(isKeyHot ? 3 * ScriptedJob.BLOCK_SIZE : 1);
+    job.simulation.runFor(2 * SECOND);
+    Stream.concat(Stream.of(job.owner, ScriptedJob.SOURCE), job.partials.stream())
+        .map(job::getMachine)
+        .distinct()
+        .forEach(
+            machine ->
+                job.faults.drainWorker(
+                    machine, job.simulation.getCluster().listCoordinators().get(0)));
+
+    List<Observation.Read> reads = new ArrayList<>();
+    for (int elapsedMillis = 0; elapsedMillis < 8000; elapsedMillis++) {
+      job.produceKeyEvents(isKeyHot && elapsedMillis % 20 == 0 ? 1 : 0);
+      job.simulation
+          .getClient()
+          .sendRead(job.getLoop(job.sink), List.of(job.key), 0, SECOND, reads::add);
+      job.simulation.runFor(MILLISECOND);
+    }
+
+    assertThat(job.getEpoch(job.owner)).isGreaterThan(1);
+    assertThat(reads.stream().filter(read -> read.result().completeThroughMillis() == 0).limit(3))
+        .isEmpty();
+    job.assertConverges();
+  }
+}

@@ -1,0 +1,17 @@
+# Expiry waits for a silent or old partition, and for a download
+
+**Found by.** The developers (models).
+
+**How it showed.** Nothing expires after a burst that leaves a partition empty, while one partition has mostly old timestamps, or until a
+restarted owner has downloaded its state. An owner that crashes during an added sink's fill serves no sealed window until the fill ends.
+
+**Cause.** Each wait protects against a loss. An empty or old partition looks exactly like that of a producer that is behind in a replay. A
+restored run can still prove corrupt, and the fallback would then precede the horizon. An owner that has crashed cannot know which sealed
+windows its predecessor has declared expired.
+
+**Fix.** None. Expiry by elapsed time [lost 30 of 70 events](../silent-input.md), and any rule that ends the first two waits expires events
+that arrive in order. The other two need a change to R13, which was not attempted.
+
+**Test.** `InputProgressScheduleTest.windowsExpireAlthoughAPartitionIsEmptyOrOld` is expected to fail.
+
+**Cost.** Windows stay for longer than their retention. No row is wrong.
