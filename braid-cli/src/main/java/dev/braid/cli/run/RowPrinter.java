@@ -17,6 +17,11 @@ final class RowPrinter {
   private static final int SLICE_ROW_COUNT = 512;
   private static final int PENDING_SLICE_COUNT = 64;
 
+  /** A pending slice is formatted only up to this size, and its rest when it is printed. */
+  private static final int MAX_SLICE_BYTES = 192 << 10;
+
+  private record FormattedSlice(ByteWriter lines, List<RowReference> remainingRows) {}
+
   private final ViewPlan view;
   private final PrintWriter output;
   private final byte[] prefix;
@@ -28,31 +33,39 @@ final class RowPrinter {
   }
 
   void printRows(List<RowReference> rows) {
-    Deque<CompletableFuture<ByteWriter>> pending = new ArrayDeque<>();
+    Deque<CompletableFuture<FormattedSlice>> pending = new ArrayDeque<>();
     int start = 0;
     while (start < rows.size() || !pending.isEmpty()) {
       if (start < rows.size() && pending.size() < PENDING_SLICE_COUNT) {
         List<RowReference> slice =
             rows.subList(start, Math.min(rows.size(), start + SLICE_ROW_COUNT));
-        pending.add(
-            CompletableFuture.supplyAsync(() -> formatRows(slice), ForkJoinPool.commonPool()));
+        pending.add(startFormatting(slice));
         start += slice.size();
       } else {
-        ByteWriter lines = pending.remove().join();
-        Utf8Writer.writeEncodedText(output, lines.getArray(), lines.size());
+        FormattedSlice slice = pending.remove().join();
+        if (!slice.remainingRows().isEmpty()) {
+          pending.addFirst(startFormatting(slice.remainingRows()));
+        }
+        Utf8Writer.writeEncodedText(output, slice.lines().getArray(), slice.lines().size());
       }
     }
   }
 
-  private ByteWriter formatRows(List<RowReference> rows) {
+  private CompletableFuture<FormattedSlice> startFormatting(List<RowReference> rows) {
+    return CompletableFuture.supplyAsync(() -> formatRows(rows), ForkJoinPool.commonPool());
+  }
+
+  private FormattedSlice formatRows(List<RowReference> rows) {
     RowFormatter formatter = new RowFormatter(view);
     ByteWriter lines = new ByteWriter();
-    for (RowReference reference : rows) {
+    int rowCount = 0;
+    while (rowCount < rows.size() && lines.size() < MAX_SLICE_BYTES) {
+      RowReference reference = rows.get(rowCount++);
       lines.writeBytes(prefix, 0, prefix.length);
       reference.rows().writeFields(reference.row(), formatter, lines);
       lines.writeByte('}');
       lines.writeByte('\n');
     }
-    return lines;
+    return new FormattedSlice(lines, rows.subList(rowCount, rows.size()));
   }
 }

@@ -75,6 +75,7 @@ public final class DirectoryObjectStore implements BlockingObjectStore {
     ObjectNames.checkPrefix(prefix);
     Path directory = root.resolveName(prefix.substring(0, prefix.length() - 1));
     List<ObjectSummary> objects = listDirectory(directory, prefix);
+    objects.removeIf(object -> !ObjectNames.isValidName(object.name()));
     objects.sort(Comparator.comparing(ObjectSummary::name));
     return objects;
   }

@@ -1,5 +1,6 @@
 package dev.braid.connectors.storage;
 
+import java.util.Arrays;
 import java.util.regex.Pattern;
 
 /** The syntax of object names, which is the same in every store. */
@@ -7,6 +8,11 @@ final class ObjectNames {
   private static final Pattern SEGMENT = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9._-]+");
 
   private ObjectNames() {}
+
+  /** A file or key with another name belongs to another program, and no listing has it. */
+  static boolean isValidName(String name) {
+    return Arrays.stream(name.split("/", -1)).allMatch(SEGMENT.asMatchPredicate());
+  }
 
   static void checkName(String name) {
     for (String segment : name.split("/", -1)) {

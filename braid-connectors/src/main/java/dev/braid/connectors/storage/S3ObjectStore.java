@@ -164,6 +164,7 @@ final class S3ObjectStore implements BlockingObjectStore {
     } catch (SdkException failure) {
       throw describeFailure("LIST", keyPrefix, failure);
     }
+    objects.removeIf(object -> !ObjectNames.isValidName(object.name()));
     // Directory buckets do not sort their listings.
     objects.sort(Comparator.comparing(ObjectSummary::name));
     return objects;

@@ -36,6 +36,14 @@ class DirectoryObjectStoreTest {
   }
 
   @Test
+  void fileOfAnotherProgramIsNotListed() throws IOException {
+    store.put("a/b", new byte[1]);
+    Files.createFile(root.resolve("a/b~"));
+
+    assertThat(store.list("a/")).map(object -> object.name()).containsExactly("a/b");
+  }
+
+  @Test
   void writerPausedBeforeItsRenameNeitherBlocksNorOverwrites() throws IOException {
     String tag = store.put("a/b", encodeText("old"));
     try (StagedFile paused = new StagedFile(new StorageRoot(root), "a/b")) {

@@ -48,6 +48,16 @@ class S3ObjectStoreTest {
   }
 
   @Test
+  void directoryMarkerIsNotListed() throws IOException {
+    server.addReplies(
+        createReply(
+            200,
+            "<Result><IsTruncated>false</IsTruncated><Contents><Key>root/a/</Key><Size>0</Size></Contents></Result>"));
+
+    assertThat(store.list("a/")).isEmpty();
+  }
+
+  @Test
   void replyWithoutALengthAndABodyIsNoEmptyObject() throws IOException {
     server.addReplies(
         exchange -> {

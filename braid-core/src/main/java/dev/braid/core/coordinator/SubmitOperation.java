@@ -8,6 +8,7 @@ import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobDefinition.Phase;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts a new job, or resumes a cancelled one with the same name and plan. */
 final class SubmitOperation implements Operation<JobTopology> {
   private static final int MAX_JOB_COUNT = 256;
+  private static final long MAX_DEFINITION_BYTES = 24 << 20;
 
   private final JobSubmission submission;
   private final String uniqueName;
@@ -71,7 +73,31 @@ final class SubmitOperation implements Operation<JobTopology> {
             submission.input(),
             submission.results());
     checkResultTopics(state, topology);
-    draft.putJob(JobDefinition.of(topology, Phase.RUNNING));
+    draft.putJob(createDefinition(state, topology));
+  }
+
+  /** Refuses a new or extended plan that would make the cluster state too large for its nodes. */
+  static JobDefinition createDefinition(ClusterState state, JobTopology job) {
+    JobDefinition definition = JobDefinition.of(job, Phase.RUNNING);
+    long ownBytes = definition.topologyJson().getBytes(StandardCharsets.UTF_8).length;
+    long otherBytes =
+        state.getJobs().stream()
+            .filter(other -> other.getId() != job.id())
+            .mapToLong(
+                other ->
+                    other.getDefinition().topologyJson().getBytes(StandardCharsets.UTF_8).length)
+            .sum();
+    // An earlier release may have stored more, and its jobs can still change their addresses.
+    JobState stored = state.findJob(job.id());
+    boolean addsViews =
+        stored == null || job.plan().views().size() > stored.getTopology().plan().views().size();
+    if (addsViews && ownBytes + otherBytes > MAX_DEFINITION_BYTES) {
+      throw new OperationException(
+          Reason.CONFLICT,
+          "the compiled job has %d bytes and the other jobs have %d, but the cluster's limit is %d; cancel one with delete_state"
+              .formatted(ownBytes, otherBytes, MAX_DEFINITION_BYTES));
+    }
+    return definition;
   }
 
   /** Two jobs would give one key two sequences of versions in the topic (P2). */

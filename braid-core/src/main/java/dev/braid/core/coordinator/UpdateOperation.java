@@ -4,7 +4,6 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
-import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.plan.JobPlan;
@@ -56,7 +55,7 @@ final class UpdateOperation implements Operation<JobTopology> {
           OperationException.Reason.CONFLICT, String.valueOf(excess.getMessage()));
     }
     SubmitOperation.checkResultTopics(state, updated);
-    draft.putJob(JobDefinition.of(updated, JobDefinition.Phase.RUNNING));
+    draft.putJob(SubmitOperation.createDefinition(state, updated));
     return null;
   }
 

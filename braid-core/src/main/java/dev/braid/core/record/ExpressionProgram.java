@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionProgram {
   private final Map<Expression, Node> nodes = new HashMap<>();
   private final List<Node> failedNodes = new ArrayList<>();
+  private final List<Value> computedValues = new ArrayList<>();
   private Runnable[] steps = new Runnable[8];
   private int stepCount;
 
@@ -83,6 +84,10 @@ final class ExpressionProgram {
     return !failedNodes.isEmpty();
   }
 
+  void clearComputedValues() {
+    computedValues.forEach(Value::clearValue);
+  }
+
   private Node compileExpression(Expression expression) {
     Value input = inputFinder.apply(expression);
     if (input != null) {
@@ -97,6 +102,7 @@ final class ExpressionProgram {
       node.value.setNumber(number.value());
     } else if (!(expression instanceof Expression.NullLiteral)) {
       Value[] values = Arrays.stream(operands).map(operand -> operand.value).toArray(Value[]::new);
+      computedValues.add(node.value);
       steps = ObjectArrays.grow(steps, stepCount + 1);
       steps[stepCount++] = compileStep(expression, values, node);
     }

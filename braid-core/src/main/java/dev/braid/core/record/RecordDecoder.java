@@ -90,6 +90,12 @@ final class RecordDecoder {
     return reason;
   }
 
+  void clearValues() {
+    for (Field field : fields) {
+      field.value.clearValue();
+    }
+  }
+
   private @Nullable String convertFields() {
     for (Field field : neededFields) {
       String failure = field.isFinal() ? null : converter.convertField(field);

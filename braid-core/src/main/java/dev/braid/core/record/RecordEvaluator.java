@@ -91,6 +91,15 @@ public final class RecordEvaluator {
     return decoder.isUnmatched();
   }
 
+  /**
+   * Drops the references to the records so far. Each column would otherwise retain the whole fetch
+   * response in which it last occurred.
+   */
+  public void releaseRecords() {
+    decoder.clearValues();
+    program.clearComputedValues();
+  }
+
   /** Returns whether the last scanned record had a field for the source's {@code column}. */
   boolean hasField(int column) {
     return decoder.hasField(column);

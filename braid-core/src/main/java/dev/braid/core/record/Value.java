@@ -91,6 +91,12 @@ final class Value {
     setText(encoded, 0, encoded.length);
   }
 
+  /** Makes the value NULL, and drops its reference to an array. */
+  void clearValue() {
+    setText(NO_BYTES, 0, 0);
+    isNull = true;
+  }
+
   void copyFrom(Value other) {
     setText(other.bytes, other.offset, other.length);
     number = other.number;

@@ -18,6 +18,7 @@ import dev.braid.core.routing.HotSetHistory;
 import dev.braid.core.routing.KeyRouter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decodes, routes and combines consecutive records of one partition. Live reading and backfill both
@@ -26,6 +27,8 @@ import java.util.Arrays;
 final class BatchBuilder implements DeltaConsumer {
   /** G1 rounds an array of 512 KiB or more up to whole regions, which no budget would count. */
   static final int DEFAULT_MAX_BATCH_BYTES = 400 << 10;
+
+  private static final int RECORDS_PER_DEADLINE_CHECK = 32;
 
   private final int partition;
   private final int blockSize;
@@ -154,6 +157,11 @@ final class BatchBuilder implements DeltaConsumer {
    * block's end. It stops earlier at the size limit of a batch, and at the rule switch.
    */
   void addRecords(RecordBatch records, long endOffset) {
+    addRecords(records, endOffset, () -> false);
+  }
+
+  /** Also stops soon after {@code isOverdue} has become true. */
+  void addRecords(RecordBatch records, long endOffset, BooleanSupplier isOverdue) {
     if (rules.getRules(position) != evaluatorRules) {
       evaluatorRules = rules.getRules(position);
       evaluator = new RecordEvaluator(plan, evaluatorRules);
@@ -178,7 +186,8 @@ final class BatchBuilder implements DeltaConsumer {
     isInGap = gaps.skipUncounted(position) > position;
     stopOffset = isInGap ? Math.min(stopOffset, gaps.skipUncounted(position)) : stopOffset;
     int endIndex = records.findIndex(stopOffset);
-    int stopIndex = evaluateRecords(records, records.findIndex(position), endIndex);
+    int stopIndex = evaluateRecords(records, records.findIndex(position), endIndex, isOverdue);
+    evaluator.releaseRecords();
     for (int view = 0; view < groups.length; view++) {
       combineGroup(view);
       combiners[view].markSplitKeys(block);
@@ -190,13 +199,17 @@ final class BatchBuilder implements DeltaConsumer {
   }
 
   /** Returns the index of the first record that it has not added. */
-  private int evaluateRecords(RecordBatch records, int fromIndex, int toIndex) {
+  private int evaluateRecords(
+      RecordBatch records, int fromIndex, int toIndex, BooleanSupplier isOverdue) {
     long[] offsets = records.offsets();
     long[] timestamps = records.timestamps();
     int sampleCount = 0;
     int index = fromIndex;
     try {
       for (; index < toIndex && sizeBytes < maxBatchBytes; index++) {
+        if ((index - fromIndex + 1) % RECORDS_PER_DEADLINE_CHECK == 0 && isOverdue.getAsBoolean()) {
+          break;
+        }
         maxRecordBytes = Math.max(maxRecordBytes, records.valueLengths()[index]);
         sampleBit = observer.computeSampleBit(offsets[index]);
         sampledTimestamps[sampleCount] = timestamps[index];

@@ -54,6 +54,7 @@ final class EarlierGroups {
                 records.valueStarts()[index],
                 records.valueLengths()[index],
                 (view, key, keyOffset, keyLength, delta, blobs) -> {});
+        evaluator.releaseRecords();
         return new Outcome(reason != null, evaluator.isUnmatched());
       } catch (PermanentFailureException functionFailure) {
         // A function of these views stops their own source, which therefore does not count the

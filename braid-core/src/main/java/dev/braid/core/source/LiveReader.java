@@ -6,6 +6,7 @@ import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.PartitionRules;
 import dev.braid.core.task.TaskContext;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class LiveReader {
   /** Builders may keep their tables up to this fraction of the area. The rest is for chunks. */
   private static final double BUILDER_MEMORY_FRACTION = 0.5;
+
+  /** Only costly expressions or a cold JVM reach this before the limit on offsets. */
+  private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final TaskContext context;
   private final RecordWindow window;
@@ -85,7 +89,7 @@ final class LiveReader {
     long cutOffset = sender.findNextCut(position);
     BatchBuilder batch = openBuilder();
     long previousRecordCount = batch.getRecordCount();
-    batch.addRecords(records, Math.min(cutOffset, limit));
+    batch.addRecords(records, Math.min(cutOffset, limit), () -> isStepOverdue(nowNanos));
     recordCount += batch.getRecordCount() - previousRecordCount;
     clocks.observeRecords(window, position, batch.getPosition());
     if (batch.getPosition() == cutOffset || batch.isFull(limits.maxBatchDeltas())) {
@@ -93,6 +97,10 @@ final class LiveReader {
     }
     setBuilderBytes(batch.getMemoryBytes());
     return true;
+  }
+
+  boolean isStepOverdue(long stepStartNanos) {
+    return context.getNanos() - stepStartNanos >= MAX_STEP_NANOS;
   }
 
   /** Takes the stored switch, which lies at or after the position. */

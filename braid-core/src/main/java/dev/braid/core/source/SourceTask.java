@@ -410,6 +410,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
           || !reader.readRecords(offsetLimit, nowNanos)) {
         return false;
       }
+      if (reader.isStepOverdue(nowNanos)) {
+        break;
+      }
     }
     return true;
   }

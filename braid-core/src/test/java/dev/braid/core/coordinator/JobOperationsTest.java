@@ -10,6 +10,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,29 @@ class JobOperationsTest {
   private final TestWorker worker = cluster.workers.get(0);
   private final TestWorker.Epoch epoch = worker.epochs.get(0);
   private final TaskId task = epoch.assignment.task();
+
+  @Test
+  void jobThatWouldMakeTheClusterStateTooLargeIsRefused() {
+    JobPlan plan = submission.plan();
+    JobPlan largePlan =
+        new JobPlan(
+            plan.source().withBootstrapServers("x".repeat(13 << 20)), plan.views(), List.of());
+    Function<String, JobSubmission> createLargeJob =
+        name ->
+            new JobSubmission(
+                name,
+                largePlan,
+                submission.parallelism(),
+                submission.hotKeyPolicy(),
+                submission.input(),
+                List.of());
+    cluster.submitJob(createLargeJob.apply("first"));
+
+    assertRefused(
+        () -> cluster.submitJob(createLargeJob.apply("second")),
+        Reason.CONFLICT,
+        "the cluster's limit");
+  }
 
   @Test
   void stoppedTaskRestartsInPlaceAfterOneRoundTripAndOneWrite() {

@@ -14,6 +14,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.state.table.KeyHash;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,28 @@ class BatchBuilderTest {
     boolean isMarker() {
       return Marker.isMarker(words);
     }
+  }
+
+  @Test
+  void overdueStepEndsAfterAFewRecords() {
+    BatchBuilder builder = new BatchBuilder(TOPOLOGY, 0);
+
+    builder.addRecords(RECORDS, RECORD_COUNT, () -> true);
+
+    assertThat(builder.getPosition()).isBetween(1L, 32L);
+  }
+
+  @Test
+  void columnThatLaterRecordsLackRetainsNoFetchResponse() {
+    BatchBuilder builder = new BatchBuilder(TOPOLOGY, 0);
+    String click = "{\"type\":\"click\",\"seller_id\":\"s\",\"item_id\":\"i\"";
+
+    WeakReference<byte[]> response = addRecord(builder, click + ",\"amount_cents\":1}");
+    addRecord(builder, click + "}");
+    System.gc();
+
+    assertThat(response.get()).isNull();
+    assertThat(builder.getRecordCount()).isEqualTo(2);
   }
 
   @Test
@@ -129,6 +152,14 @@ class BatchBuilderTest {
       }
     }
     return entries;
+  }
+
+  private static WeakReference<byte[]> addRecord(BatchBuilder builder, String value) {
+    long offset = builder.getPosition();
+    RecordBatch records =
+        SampleRecords.createBatch(new long[] {offset}, offset, offset + 1, unused -> value);
+    builder.addRecords(records, offset + 1);
+    return new WeakReference<>(records.valueArrays()[0]);
   }
 
   private static RecordBatch createRecords() {
