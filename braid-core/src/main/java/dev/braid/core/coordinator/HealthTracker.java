@@ -53,8 +53,8 @@ final class HealthTracker {
         .filter(session -> session.isRecent(nowNanos))
         .forEach(session -> recentSessions.put(session.id, session));
     verdict = new HealthVerdict();
-    new SilentLinkGraph(recentSessions, nowNanos).addFindings(verdict, state);
     services.addFindings(verdict, state, recentSessions, nowNanos);
+    new SilentLinkGraph(recentSessions, nowNanos).addFindings(verdict, state);
     // The heartbeats of a lossy or starved worker have gaps, so its last one counts at any age.
     impairments.addFindings(verdict, state, sessions.values(), nowNanos);
     if (state.listActiveSessions().stream()

@@ -65,7 +65,8 @@ final class SilentLinkGraph {
     if (linksBySession.isEmpty()) {
       return;
     }
-    Set<Integer> excluded = selectVertexCover(state.countTasksBySession());
+    Set<Integer> excluded =
+        selectVertexCover(state.countTasksBySession(), verdict.excludedSessions());
     long keptCount =
         sessions.values().stream().filter(SessionHealth::isAdmitted).count() - excluded.size();
     if (keptCount * MAX_SHRINK_FACTOR < state.listActiveSessions().size()) {
@@ -127,13 +128,17 @@ final class SilentLinkGraph {
    * this repeatedly takes the session that has lost the largest share of its links. When a cut has
    * two sides, those are the sessions of the smaller one. A count in place of the share would blame
    * a worker with sources, which has links to everyone.
+   *
+   * @param unusableSessions those that miss a service. They are taken first.
    */
-  private Set<Integer> selectVertexCover(Map<Integer, Integer> taskCounts) {
+  private Set<Integer> selectVertexCover(
+      Map<Integer, Integer> taskCounts, Set<Integer> unusableSessions) {
     Map<Integer, Integer> degrees = new TreeMap<>();
     linksBySession.forEach((session, links) -> degrees.put(session, links.size()));
     Comparator<Map.Entry<Integer, Integer>> order =
-        Comparator.<Map.Entry<Integer, Integer>>comparingDouble(
-                entry -> computeLostShare(entry.getKey(), entry.getValue()))
+        Comparator.<Map.Entry<Integer, Integer>, Boolean>comparing(
+                entry -> unusableSessions.contains(entry.getKey()))
+            .thenComparingDouble(entry -> computeLostShare(entry.getKey(), entry.getValue()))
             .thenComparingInt(entry -> getSession(entry.getKey()).countFaultSigns(nowNanos))
             .thenComparingInt(entry -> -taskCounts.getOrDefault(entry.getKey(), 0));
     Deque<Integer> selected = new ArrayDeque<>();
