@@ -164,7 +164,11 @@ public final class KafkaConnectors implements AutoCloseable {
             executors,
             () -> new ScanBudget(client.thread(), fetchBudget, job.id()),
             loop,
-            "braid-" + job.uniqueName() + "-" + job.getTaskName(sinkTask),
+            "braid-"
+                + job.uniqueName()
+                + "-"
+                + job.getTaskName(sinkTask)
+                + Objects.requireNonNullElse(topic.transactionalIdSuffix(), ""),
             topic,
             sinkTask.index(),
             new WriterClaim(client, job, sinkTask.stage(), claim));

@@ -79,6 +79,7 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
     List<ResultTopic> addedResults =
         addedSinks.stream()
             .map(sink -> Objects.requireNonNull(update.resultsBySink().get(sink.name())))
+            .map(topic -> topic.withTransactionalIdSuffix("-" + topic.topicId()))
             .toList();
     return job.withStages(
             new JobPlan(

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     Kafka had deleted records. It is empty before the first such rebuild.
  * @param clusterId the id of the topic's Kafka cluster. It is null in a job of an earlier release
  *     until this release has run it.
+ * @param transactionalIdSuffix distinguishes an added sink's producers from those of a sink that a
+ *     copy of the store has added under the same name. Earlier releases stored none.
  */
 public record ResultTopic(
     String topicId,
@@ -27,23 +29,49 @@ public record ResultTopic(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String ownerStorage,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Long> rewrittenOffsets,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterId) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterId,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String transactionalIdSuffix) {
   /** Creates a topic without an owner. */
   public ResultTopic(String topicId, List<Long> startOffsets, int taskCount) {
-    this(topicId, startOffsets, taskCount, null, List.of(), null);
+    this(topicId, startOffsets, taskCount, null, List.of(), null, null);
   }
 
   public ResultTopic withOwnerStorage(String storage) {
-    return new ResultTopic(topicId, startOffsets, taskCount, storage, rewrittenOffsets, clusterId);
+    return new ResultTopic(
+        topicId,
+        startOffsets,
+        taskCount,
+        storage,
+        rewrittenOffsets,
+        clusterId,
+        transactionalIdSuffix);
   }
 
   public ResultTopic withRewrittenOffsets(List<Long> logStartOffsets) {
     return new ResultTopic(
-        topicId, startOffsets, taskCount, ownerStorage, logStartOffsets, clusterId);
+        topicId,
+        startOffsets,
+        taskCount,
+        ownerStorage,
+        logStartOffsets,
+        clusterId,
+        transactionalIdSuffix);
   }
 
   public ResultTopic withClusterId(@Nullable String id) {
-    return new ResultTopic(topicId, startOffsets, taskCount, ownerStorage, rewrittenOffsets, id);
+    return new ResultTopic(
+        topicId,
+        startOffsets,
+        taskCount,
+        ownerStorage,
+        rewrittenOffsets,
+        id,
+        transactionalIdSuffix);
+  }
+
+  public ResultTopic withTransactionalIdSuffix(@Nullable String suffix) {
+    return new ResultTopic(
+        topicId, startOffsets, taskCount, ownerStorage, rewrittenOffsets, clusterId, suffix);
   }
 
   /** Returns whether the store at {@code storage} is a copy of the one that owns this topic. */

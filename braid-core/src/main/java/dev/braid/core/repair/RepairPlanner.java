@@ -338,7 +338,8 @@ public final class RepairPlanner {
               results.set(
                   sink,
                   new ResultTopic(topicId, deleted.startOffsets(), deleted.taskCount())
-                      .withClusterId(deleted.clusterId()));
+                      .withClusterId(deleted.clusterId())
+                      .withTransactionalIdSuffix(deleted.transactionalIdSuffix()));
               for (int index = 0; index < deleted.taskCount(); index++) {
                 rebuildCounts.merge(new TaskId(TaskKind.SINK, sink, index).pack(), 1, Integer::sum);
               }

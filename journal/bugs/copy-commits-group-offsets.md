@@ -1,0 +1,19 @@
+# A copy commits offsets to the original's consumer group
+
+**Found by:** An independent tester (a model).
+
+**How it showed:** The copy of a job without a sink moved the group from 5,000 to 317,440. The original failed once the records
+below that were deleted (`reproductions/upgrade/copy-commits-group-offsets`).
+
+**Cause:** Only a result topic named the store that owns it.
+
+**Fix:** The job stores the URI that owns its consumer group, and a cluster with another URI commits nothing. `braid repair
+--take-over` moves it, also in a job without a failed task. A job of an earlier release gets the URI at which this release first
+runs it.
+
+**Test:** `CopiedConsumerGroupIT`.
+
+**Cost:** After a store has moved, jobs without a sink need the take-over too.
+
+**What remains:** For a job without a sink, a copy still commits if it has the same URI, or was made of an earlier release's
+store. Such a job has no claim, because it needs no permission for transactional ids.
