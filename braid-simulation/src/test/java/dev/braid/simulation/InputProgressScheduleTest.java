@@ -5,7 +5,9 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.WindowShape;
@@ -80,6 +82,29 @@ class InputProgressScheduleTest {
         "Expiry waits for an empty or old partition",
         "to be greater than",
         () -> assertThat(getHorizonMillis()).isGreaterThan(OLD_MILLIS));
+  }
+
+  @Test
+  void ownerReportsTheWriteTimeOfAFutureWindowAcrossARestart() {
+    long futureMillis = OLD_MILLIS + 48 * HOUR_MILLIS;
+    TaskId owner =
+        new KeyRouter(job.simulation.getTopology())
+            .getOwner(0, producer.getWindowKey(job.key, futureMillis).encodeKey());
+    long writeMillis = job.simulation.getContext().getWallMillis();
+    producer.produceEvent(0, List.of(job.key), false, futureMillis);
+    for (int round = 0; round < 30; round++) {
+      produceEvents(0, OLD_MILLIS + round * MINUTE_MILLIS);
+      produceEvents(1, OLD_MILLIS + round * MINUTE_MILLIS);
+      job.simulation.runFor(SECOND);
+    }
+    job.restartTasks(owner);
+    job.assertConverges();
+
+    assertThat(job.getMetric(owner, TaskMetric.OLDEST_LIVE_ROW_MILLIS))
+        .isBetween(writeMillis - 2000, writeMillis);
+    TaskId otherOwner = new TaskId(owner.kind(), 0, 1 - owner.index());
+    assertThat(job.getMetric(otherOwner, TaskMetric.OLDEST_LIVE_ROW_MILLIS))
+        .isGreaterThan(writeMillis + 10_000);
   }
 
   private void produceEvents(int partition, long timeMillis) {

@@ -12,9 +12,11 @@ import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.repair.TopicSnapshot;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -214,9 +216,14 @@ public final class TopicAdministrator {
    * anyone saw the settings or the request that caused the deletion.
    *
    * @param checkedOffsets for each partition, the offset before which deletions are ignored
+   * @param hasLiveRowsThrough tests whether an unexpired window may have a row written by that time
    */
   public Optional<List<Long>> findDeletedRows(
-      SinkPlan sink, @Nullable WindowPlan window, String topicId, List<Long> checkedOffsets)
+      SinkPlan sink,
+      @Nullable WindowPlan window,
+      String topicId,
+      List<Long> checkedOffsets,
+      LongPredicate hasLiveRowsThrough)
       throws TopicException {
     try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {
       TopicDescription topic = session.findTopic().orElse(null);
@@ -229,7 +236,8 @@ public final class TopicAdministrator {
               .filter(partition -> logStartOffsets.get(partition) > checkedOffsets.get(partition))
               .toArray();
       return trimmedPartitions.length > 0
-              && !startWithExpiredRows(session, topic, window, trimmedPartitions)
+              && !startWithExpiredRows(
+                  session, topic, window, trimmedPartitions, hasLiveRowsThrough)
           ? Optional.of(logStartOffsets)
           : Optional.empty();
     }
@@ -314,7 +322,11 @@ public final class TopicAdministrator {
    * the view still has. The deleted records before it are then rows of expired windows too.
    */
   private static boolean startWithExpiredRows(
-      AdminSession session, TopicDescription topic, @Nullable WindowPlan window, int[] partitions)
+      AdminSession session,
+      TopicDescription topic,
+      @Nullable WindowPlan window,
+      int[] partitions,
+      LongPredicate hasLiveRowsThrough)
       throws TopicException {
     Optional<Long> lifetimeMillis = CleanupSettings.findRowLifetimeMillis(window);
     if (lifetimeMillis.isEmpty()) {
@@ -322,9 +334,11 @@ public final class TopicAdministrator {
     }
     long expiredThroughMillis = System.currentTimeMillis() - lifetimeMillis.get();
     List<Long> timestamps = session.listFirstTimestamps(topic);
-    return IntStream.of(partitions)
-        .mapToLong(timestamps::get)
-        .allMatch(millis -> millis >= 0 && millis <= expiredThroughMillis);
+    LongSummaryStatistics firstMillis =
+        IntStream.of(partitions).mapToLong(timestamps::get).summaryStatistics();
+    return firstMillis.getMin() >= 0
+        && firstMillis.getMax() <= expiredThroughMillis
+        && !hasLiveRowsThrough.test(firstMillis.getMax());
   }
 
   /** Returns false if Kafka refuses the change, as it does without the permission AlterConfigs. */

@@ -2,6 +2,7 @@ package dev.braid.connectors.kafka;
 
 import static dev.braid.connectors.kafka.KafkaFixture.generateTopicName;
 import static dev.braid.connectors.kafka.KafkaFixture.waitUntil;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,6 +100,18 @@ class ResultTopicSettingsIT extends SingleBrokerTestBase {
   }
 
   @Test
+  void topicThatWouldDeleteTheRowOfAFutureWindowIsReported() throws Exception {
+    createTopic("cleanup.policy=compact,delete retention.ms=10000");
+
+    Optional<String> loss = fixture.administrator.findRowLoss(sink, createWindow(3000L));
+
+    expectFailure(
+        "A future window's row can be briefly missing from its topic",
+        "Expecting Optional to contain a value",
+        () -> assertThat(loss).isPresent());
+  }
+
+  @Test
   void inputOfAnotherJobIsRefusedAndNotCompacted() throws Exception {
     fixture.kafka.createTopic(topic, 1);
 
@@ -136,8 +149,24 @@ class ResultTopicSettingsIT extends SingleBrokerTestBase {
 
     assertThat(
             fixture.administrator.findDeletedRows(
-                sink, createWindow(retentionMillis), topicId, List.of(checkedOffset)))
+                sink,
+                createWindow(retentionMillis),
+                topicId,
+                List.of(checkedOffset),
+                millis -> false))
         .isEqualTo(isFound ? Optional.of(List.of(logStartOffset)) : Optional.empty());
+    assertThat(
+            fixture
+                .administrator
+                .findDeletedRows(
+                    sink,
+                    createWindow(retentionMillis),
+                    topicId,
+                    List.of(checkedOffset),
+                    millis -> true)
+                .isPresent())
+        .as("found while a future window has an older row")
+        .isEqualTo(checkedOffset < logStartOffset);
   }
 
   static String readSettings(KafkaFixture kafka, String topic, String... names) throws Exception {

@@ -265,6 +265,11 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   }
 
   @Override
+  public long getCompleteThroughMillis() {
+    return completeThrough.getTaskMillis();
+  }
+
+  @Override
   public boolean lacksSinkOutput() {
     return OwnedRowLayout.listSinks(context.getTopology().plan(), context.getId().stage()).length
         > outputs.length;

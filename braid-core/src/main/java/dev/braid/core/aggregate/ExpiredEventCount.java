@@ -190,6 +190,11 @@ final class ExpiredEventCount {
         : OptionalLong.of(ownCount + Arrays.stream(partialCounts).sum());
   }
 
+  /** Returns the end of the last unexpired window with own events, if that is known. */
+  OptionalLong findLastWindowEnd() {
+    return ownWindowCounts.findLastWindowEnd();
+  }
+
   private void discardIncludedCounts() {
     ownWindowCounts.takeCount(0, Long.MAX_VALUE);
     ownIncludedCount = UNKNOWN;

@@ -350,6 +350,9 @@ final class PartialInput implements RowReceiver.Listener {
     }
     Slots.Replacement outcome = slots.replaceSlot(candidate, key, row.words(), row.blobs());
     if (outcome == Slots.Replacement.REPLACED) {
+      if (expiry != null) {
+        expiry.recordSlotChange(key);
+      }
       listener.handleChange(
           store.getLazyTable().acquireRow(key, 0, key.length), key, 0, key.length);
     }

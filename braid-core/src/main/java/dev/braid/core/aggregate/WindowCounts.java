@@ -8,6 +8,7 @@ import dev.braid.state.KeyTime;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -35,6 +36,12 @@ final class WindowCounts {
 
   boolean hasWindowAfter(long endMillis) {
     return countsByWindowEnd.higherKey(endMillis) != null;
+  }
+
+  OptionalLong findLastWindowEnd() {
+    return countsByWindowEnd.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(countsByWindowEnd.lastKey());
   }
 
   int countWindows() {

@@ -64,6 +64,9 @@ final class WindowExpiry {
     /** Returns the progress of the delta edges, or {@link Horizon#NO_TIME}. */
     long getInputProgressMillis();
 
+    /** Returns the time before which all acknowledged events are in the rows, or zero. */
+    long getCompleteThroughMillis();
+
     /** Returns whether the view has gained a sink that only a later epoch can feed. */
     boolean lacksSinkOutput();
 
@@ -81,6 +84,7 @@ final class WindowExpiry {
   private final ExpiredEventCount expiredCount;
   private final ResultLossDetector lossDetector;
   private final ExpiryReplication replication;
+  private final RowWriteTimes writeTimes;
   private final long[] partialProgressMillis;
 
   /** The candidates that have reported their discarded events for the current horizon. */
@@ -142,6 +146,13 @@ final class WindowExpiry {
             .filter(unused -> Checkpointer.getMetadataVersion(store) >= MAX_HORIZON_VERSION)
             .map(ByteReader::readSignedVarLong)
             .orElse(sealedMillis);
+    writeTimes =
+        new RowWriteTimes(
+            owner::getCompleteThroughMillis,
+            metadata.filter(
+                unused -> Checkpointer.getMetadataVersion(store) >= RowWriteTimes.FIRST_VERSION));
+    // An earlier release has stored no times, but the counts name the last window.
+    expiredCount.findLastWindowEnd().ifPresent(writeTimes::recordEarlierChange);
     withheldMillis = announcedMillis;
     durable = new Capture(horizonMillis, horizonMillis, horizonMillis);
     partialProgressMillis = new long[fanOut];
@@ -160,6 +171,7 @@ final class WindowExpiry {
     long endMillis = windowEnd.getTime(key, offset, length);
     if (endMillis > sealedMillis) {
       expiredCount.addIncludedEvents(endMillis, eventCount);
+      writeTimes.recordChange(endMillis);
       return true;
     }
     if (endMillis > horizonMillis) {
@@ -168,6 +180,11 @@ final class WindowExpiry {
       expiredCount.addEvents(eventCount);
     }
     return false;
+  }
+
+  /** Records that a partial task's row has changed the key. */
+  void recordSlotChange(byte[] key) {
+    writeTimes.recordChange(getEndMillis(key, key.length));
   }
 
   boolean isSealed(byte[] key, int offset, int length) {
@@ -348,6 +365,7 @@ final class WindowExpiry {
     // can serve the later sealed windows without waiting for a slow sink or a fill.
     metadata.writeSignedVarLong(
         Math.max(getMaxHorizonMillis(), owner.lacksSinkOutput() ? Horizon.NO_TIME : writtenMillis));
+    writeTimes.captureMetadata(metadata);
   }
 
   void handleConfirmation() {
@@ -372,6 +390,9 @@ final class WindowExpiry {
     if (horizonMillis != Horizon.NO_TIME) {
       statistics.values().put(TaskMetric.EXPIRY_HORIZON_MILLIS, horizonMillis);
     }
+    statistics
+        .values()
+        .put(TaskMetric.OLDEST_LIVE_ROW_MILLIS, writeTimes.findOldestWriteMillis(horizonMillis));
     expiredCount
         .computeTotal()
         .ifPresent(total -> statistics.values().put(TaskMetric.EXPIRED_EVENTS, total));
@@ -433,6 +454,7 @@ final class WindowExpiry {
       sealedMillis = Math.max(sealedMillis, millis);
       announcedMillis = Math.max(announcedMillis, millis);
       expiredCount.expireWindows(new Horizon(windowEnd, millis));
+      writeTimes.expireWindows(millis);
     }
   }
 

@@ -35,6 +35,7 @@ public enum TaskMetric {
   EXPIRED_EVENTS(
       true, "Events left out of an expired window since the job's start, across epochs."),
   EXPIRY_HORIZON_MILLIS(false, "Windows that end at or before this time have expired."),
+  OLDEST_LIVE_ROW_MILLIS(false, "No row of an unexpired window was written before this time."),
   ROWS_WRITTEN(true, "Rows committed to the result topic."),
   TRANSACTIONS(true, "Transactions committed to the result topic."),
   RESULT_LOSSES(

@@ -49,6 +49,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
   private final CoordinatorAccess access;
   private final Supplier<ClusterState> clusterState;
   private final TopicAdministrator topics;
+  private final LiveRowCheck liveRows;
   private final PeriodicThread thread;
   private final Map<String, String> lossesByTopicId = new ConcurrentHashMap<>();
   private final Set<String> adjustedTopicIds = new HashSet<>();
@@ -58,7 +59,9 @@ public final class ResultTopicMonitor implements AutoCloseable {
       String nodeId,
       CoordinatorAccess access,
       Supplier<ClusterState> clusterState,
-      TopicAdministrator topics) {
+      TopicAdministrator topics,
+      NodeClient client) {
+    liveRows = new LiveRowCheck(access, client);
     this.clusterState = clusterState;
     this.access = access;
     this.topics = topics;
@@ -196,7 +199,12 @@ public final class ResultTopicMonitor implements AutoCloseable {
     Optional<List<Long>> logStartOffsets =
         topics
             .bindToJob(job)
-            .findDeletedRows(sink, window, topicId, listCheckedOffsets(job, sinkIndex));
+            .findDeletedRows(
+                sink,
+                window,
+                topicId,
+                listCheckedOffsets(job, sinkIndex),
+                millis -> liveRows.isRewriteDue(job, sinkIndex, millis));
     if (logStartOffsets.isPresent()) {
       LOG.info(
           "Job {} will write the rows that Kafka has deleted from topic {} again",

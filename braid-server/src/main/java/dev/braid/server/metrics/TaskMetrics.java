@@ -74,7 +74,11 @@ public final class TaskMetrics {
   /** Returns the sum, or the worst value where a sum has no meaning. */
   private static BinaryOperator<Long> selectCombiner(TaskMetric metric) {
     return switch (metric) {
-      case RETENTION_MARGIN_OFFSETS, COMPLETE_THROUGH_MILLIS, EXPIRY_HORIZON_MILLIS -> Math::min;
+      case RETENTION_MARGIN_OFFSETS,
+          COMPLETE_THROUGH_MILLIS,
+          EXPIRY_HORIZON_MILLIS,
+          OLDEST_LIVE_ROW_MILLIS ->
+          Math::min;
       case CHECKPOINT_AGE_MILLIS, BUFFER_LIMIT_BYTES -> Math::max;
       default -> Long::sum;
     };

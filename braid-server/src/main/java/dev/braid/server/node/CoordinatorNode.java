@@ -88,7 +88,8 @@ public final class CoordinatorNode {
     CoordinatorAccess access = new CoordinatorAccess(coordinator, loop, runtime.httpExecutor);
     ResultTopicMonitor resultTopics =
         runtime.addResource(
-            new ResultTopicMonitor(runtime.info.id(), access, () -> clusterState, runtime.topics));
+            new ResultTopicMonitor(
+                runtime.info.id(), access, () -> clusterState, runtime.topics, runtime.client));
     runtime.addResource(
         new TopicClaimKeeper(runtime.info.id(), access, () -> clusterState, runtime.topics));
     runtime.addResource(
