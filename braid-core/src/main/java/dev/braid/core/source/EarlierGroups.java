@@ -2,6 +2,7 @@ package dev.braid.core.source;
 
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.PartitionRules;
@@ -40,7 +41,8 @@ final class EarlierGroups {
     }
 
     Outcome evaluateRecord(RecordBatch records, int index) {
-      long offset = records.offsets()[index];
+      // A group that was added after a repair counts the generations of its offsets from zero.
+      long offset = gaps.findJobOffset(JobOffsets.toKafkaOffset(records.offsets()[index]));
       if (offset < startOffset || gaps.skipOmitted(offset) > offset) {
         return Outcome.UNCOUNTED;
       }
