@@ -1,13 +1,21 @@
 package dev.braid.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.job.HotKeyPolicy;
+import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.RowFormatter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,6 +72,44 @@ class StoredViewTest {
                 JobCompiler.compileJob(
                     source + formatWideView(6) + views, Map.of(), null, storedViews))
         .hasMessageContaining("the limit is 1500000");
+  }
+
+  @Test
+  void outputOfAJobWithTheFirstInputRulesKeepsItsValue() throws Exception {
+    String text =
+        """
+        CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = 't');
+        CREATE MATERIALIZED VIEW v AS SELECT CAST(k AS TIMESTAMP) AS t FROM s GROUP BY k
+        """;
+    ViewPlan unversionedView =
+        JobCompiler.compileJob(text, Map.of()).views().get(0).withLanguageVersion(0);
+    JobPlan plan = JobCompiler.compileJob(text, Map.of(), null, List.of(unversionedView));
+    ObjectNode json =
+        MAPPER.valueToTree(
+            new JobTopology(
+                1,
+                "job",
+                "job-1",
+                plan,
+                Parallelism.ofAggregateCount(1),
+                HotKeyPolicy.DEFAULT,
+                new InputTopic("id", List.of(0L)),
+                List.of()));
+    json.remove("ruleSwitches");
+
+    JobPlan upgraded = MAPPER.treeToValue(json, JobTopology.class).plan();
+
+    assertThat(formatRow(plan)).startsWith("\"t\":1799238000000");
+    assertThat(formatRow(upgraded)).startsWith("\"t\":null");
+    assertThat(JobCompiler.compileJob(text, Map.of(), null, upgraded.views())).isEqualTo(upgraded);
+  }
+
+  private static String formatRow(JobPlan plan) {
+    byte[] key = "2027-01-06 12:20:00 UTC".getBytes(UTF_8);
+    ByteWriter json = new ByteWriter();
+    new RowFormatter(plan.views().get(0))
+        .writeFields(key, 0, key.length, new long[] {1}, new byte[0][], json);
+    return new String(json.toByteArray(), UTF_8);
   }
 
   private static String formatWideView(int index) {

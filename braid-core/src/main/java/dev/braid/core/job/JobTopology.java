@@ -45,6 +45,17 @@ public record JobTopology(
    */
   public JobTopology {
     repairs = Objects.requireNonNullElse(repairs, Repairs.NONE);
+    if (ruleSwitches == null) {
+      List<ViewPlan> views =
+          plan.views().stream()
+              .map(
+                  view ->
+                      view.languageVersion() == 0
+                          ? view.withLanguageVersion(ViewPlan.V1_RULES_LANGUAGE_VERSION)
+                          : view)
+              .toList();
+      plan = new JobPlan(plan.source(), views, plan.sinks());
+    }
     ruleSwitches =
         Objects.requireNonNullElseGet(
             ruleSwitches,

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param aggregates define the words of {@code layout} that follow the version
  * @param window null if the view has no windows
  * @param languageVersion the version of the SQL dialect that compiled the view, and that compiles
- *     its text again in an update or a resumption. It is zero before release 0.4.0.
+ *     its text again in an update or a resumption. It is at most zero before release 0.4.0.
  */
 public record ViewPlan(
     String name,
@@ -27,10 +27,25 @@ public record ViewPlan(
     List<OutputColumn> outputColumns,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WindowPlan window,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int languageVersion) {
+  /** The language version of a view that was created under {@link InputRules#V1}. */
+  public static final int V1_RULES_LANGUAGE_VERSION = -1;
+
   public ViewPlan {
     keyColumns = List.copyOf(keyColumns);
     aggregates = List.copyOf(aggregates);
     outputColumns = List.copyOf(outputColumns);
+  }
+
+  public ViewPlan withLanguageVersion(int newVersion) {
+    return new ViewPlan(
+        name, layout, filter, keyColumns, aggregates, outputColumns, window, newVersion);
+  }
+
+  /**
+   * Returns the rules of conversions in outputs. A switch would change rows without a new version.
+   */
+  public InputRules selectOutputRules() {
+    return languageVersion == V1_RULES_LANGUAGE_VERSION ? InputRules.V1 : InputRules.V2;
   }
 
   /** Returns the windows if they have a retention. */

@@ -4,7 +4,6 @@ import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
-import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.KeyColumn;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.RowLayout;
@@ -20,7 +19,7 @@ final class OutputProgram {
 
   private final ViewPlan view;
   private final KeyCodec keyCodec;
-  private final ExpressionProgram program = new ExpressionProgram(this::findInput, InputRules.V2);
+  private final ExpressionProgram program;
   private final List<RowInput> rowInputs = new ArrayList<>();
 
   private final Value[] keyValues;
@@ -29,6 +28,7 @@ final class OutputProgram {
 
   OutputProgram(ViewPlan view, KeyCodec keyCodec) {
     this.view = view;
+    program = new ExpressionProgram(this::findInput, view.selectOutputRules());
     this.keyCodec = keyCodec;
     keyValues = new Value[view.keyColumns().size()];
     Arrays.setAll(keyValues, index -> new Value());
