@@ -49,6 +49,27 @@ class AcceptedLossTest {
         () -> assertThat(getLastResultVersion()).isEqualTo(0L));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 9})
+  void lostRecordsThatASecondUncleanElectionRestoresAreNotCountedAgain(int replacementCount) {
+    job.produceColdEvents(0, 3);
+    job.getInputLog().electLeader();
+    job.produceKeyEvents(5);
+    job.simulation.runFor(5 * SECOND);
+    Runnable electFirstLeader = job.getInputLog().detachReplica();
+    Damage.truncatePartition(job.simulation, 0, 3);
+    repairUntilConverged();
+    job.produceColdEvents(0, replacementCount);
+    job.simulation.runFor(5 * SECOND);
+
+    electFirstLeader.run();
+    job.simulation.runFor(10 * SECOND);
+    job.produceKeyEvents(1);
+
+    job.assertConverges();
+    assertThat(readVersion()).isEqualTo(6);
+  }
+
   @Test
   void gapOmitsNoRecordThatKafkaHas() {
     job.faults.restartTask(SOURCE, 3 * SECOND);

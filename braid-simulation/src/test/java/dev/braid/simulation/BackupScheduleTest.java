@@ -5,6 +5,7 @@ import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.TaskId;
@@ -22,6 +23,7 @@ import dev.braid.state.format.ObjectName;
 import dev.braid.state.store.StoreSettings;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,11 +79,37 @@ class BackupScheduleTest {
     assertThat(listGapEnds(job.owner)).contains(resetOffset);
   }
 
-  @Test
-  void partialTaskRefusesItsBackupFromBeforeItsReset() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupFromBeforeASourcesGapNeedsAnAcceptedLoss(boolean wasOwnerRebuilt) {
+    splitKeyAndCheckpoint();
+    startRepairing(true);
+    if (wasOwnerRebuilt) {
+      rebuildTask(job.owner);
+    }
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    splitKeyAndCheckpoint();
+    long gapEndOffset = job.getInputLog().getEndOffset();
+    job.getInputLog().deleteRecordsBefore(gapEndOffset);
+    rebuildTask(SOURCE);
+
+    restoreBackup(job.owner, backup);
+
+    job.assertConverges();
+    assertThat(listGapEnds(job.owner)).containsExactly(gapEndOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partialTaskRefusesItsBackupFromBeforeItsReset(boolean isFromEarlierRelease) {
     TaskId partial = job.partials.get(0);
     splitKeyAndCheckpoint();
     Map<String, byte[]> backup = job.copyObjects(partial);
+    if (isFromEarlierRelease) {
+      backup.replaceAll(
+          (name, content) ->
+              parseName(name).isCheckpoint() ? removeStateName(name, content) : content);
+    }
     startRepairing(true);
     resetPartialTask();
 
@@ -301,6 +329,21 @@ class BackupScheduleTest {
         .putObject(
             job.simulation.getTopology().getStoragePrefix(task) + ObjectName.ofCheckpoint(id),
             new CheckpointObject(id).encodeObject(copy));
+  }
+
+  /** Converts a checkpoint object to format version 1. */
+  private static byte[] removeStateName(String name, byte[] content) {
+    int nameBytes =
+        1 + CheckpointObject.decodeManifest(parseName(name), content).stateName().length();
+    int trailerOffset = content.length - 9;
+    ByteWriter converted = new ByteWriter();
+    converted.writeBytes(content, 0, trailerOffset - nameBytes);
+    converted.writeBytes(content, trailerOffset, Integer.BYTES);
+    converted.writeByte(1);
+    CRC32C checksum = new CRC32C();
+    checksum.update(converted.toByteArray());
+    converted.writeInt((int) checksum.getValue());
+    return converted.toByteArray();
   }
 
   private String findNewestCheckpoint(TaskId task) {

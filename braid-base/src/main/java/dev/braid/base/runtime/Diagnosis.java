@@ -12,9 +12,16 @@ import dev.braid.base.bytes.FormatException;
  * @param toOffset where reading can resume
  * @param sentOffset no epoch of the source has sent this offset or a later one
  * @param leaderEpoch the leader epoch in which a source has read the record before the loss, or -1
+ * @param lastRead the end of what a source has read, as far as it knows the leader epochs
  */
 public record Diagnosis(
-    Kind kind, int partition, long fromOffset, long toOffset, long sentOffset, int leaderEpoch) {
+    Kind kind,
+    int partition,
+    long fromOffset,
+    long toOffset,
+    long sentOffset,
+    int leaderEpoch,
+    LogPosition lastRead) {
   public static final Diagnosis EXTERNAL = ofKind(Kind.EXTERNAL);
 
   /** The order is part of the wire format, and the names are part of the stored format. */
@@ -47,11 +54,13 @@ public record Diagnosis(
     /** A result partition has lost rows of expired windows. This one stops no task. */
     EXPIRED_ROWS_LOST,
     /** An owner's state predates the reset of a partial task, whose events no replay restores. */
-    SPLIT_EVENTS_LOST
+    SPLIT_EVENTS_LOST,
+    /** Like {@link #STATE_OUTDATED}, but the replay would cross a range that a source omits. */
+    STATE_PRECEDES_GAP
   }
 
   public Diagnosis(Kind kind, int partition, long fromOffset, long toOffset, long sentOffset) {
-    this(kind, partition, fromOffset, toOffset, sentOffset, -1);
+    this(kind, partition, fromOffset, toOffset, sentOffset, -1, LogPosition.NONE);
   }
 
   public static Diagnosis ofKind(Kind kind) {
@@ -73,7 +82,8 @@ public record Diagnosis(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        (int) reader.readSignedVarLong());
+        (int) reader.readSignedVarLong(),
+        new LogPosition(reader.readVarLong(), (int) reader.readSignedVarLong()));
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -84,5 +94,7 @@ public record Diagnosis(
     writer.writeVarLong(toOffset);
     writer.writeVarLong(sentOffset);
     writer.writeSignedVarLong(leaderEpoch);
+    writer.writeVarLong(lastRead.offset());
+    writer.writeSignedVarLong(lastRead.leaderEpoch());
   }
 }

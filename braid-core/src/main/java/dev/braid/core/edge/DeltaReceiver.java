@@ -17,10 +17,8 @@ import dev.braid.core.channel.ReplayRefusal;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.channel.Subscription;
 import dev.braid.core.connector.RecordBatch;
-import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.ViewPlan;
@@ -37,7 +35,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +59,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private final EntryApplier deltaApplier;
   private final Subscriptions subscriptions;
   private final Cursors cursors;
+  private final BackupCheck backupCheck;
   private final String viewName;
 
   /** Null unless the view has a retention. */
@@ -96,7 +94,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
    */
   private boolean isRestoreVerified;
 
-  private boolean mayBeOutdated;
   private long deltaCount;
   private long capturedDeltaCount;
   private boolean isStopping;
@@ -115,7 +112,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     this.frameMemory = context.openMemoryAccount(MemoryArea.DEFERRED_FRAMES);
     this.deferredFrames = new DeferredFrames(this::applyFrame, store::isFull, frameMemory);
     this.group = context.getTopology().findGroup(context.getId().stage());
-    this.mayBeOutdated = isTrimCheckInsufficient(context, store, group);
     this.deltaApplier = deltaApplier;
     this.edgeProgress = new EdgeProgress(context);
     ViewPlan view = context.getTopology().plan().views().get(context.getId().stage());
@@ -127,15 +123,14 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
                 context.getSettings().statusIntervalNanos() / 2,
                 context.getSettings().getIdleTimeoutNanos());
     this.cursors = new Cursors(metadata, Checkpointer.getMetadataVersion(store));
+    this.backupCheck = new BackupCheck(context, store, cursors, group);
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
     handlePlacement();
   }
 
   /** Takes the barrier. Heads count only on the subscriptions that are opened from here on. */
   public void start() {
-    if (mayBeOutdated || store.getRestoredCheckpoint().isEmpty()) {
-      checkSplitEventsAreReplayable();
-    }
+    backupCheck.checkAtStart();
     laggingPartitions.set(0, cursors.size(), !context.isFirstEpoch());
     barrier = new Barrier(cursors.size());
     subscriptions.subscribeAll(cursors.size());
@@ -148,7 +143,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   /** Returns whether the task may have restored a backup that its sources will not refuse. */
   public boolean mayBeOutdated() {
-    return mayBeOutdated;
+    return backupCheck.mayBeOutdated();
   }
 
   public boolean hasPassedBarrier() {
@@ -191,12 +186,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     if (!acceptFrame(partition, frame.subscription(), progress.replayNumber())) {
       return;
     }
-    if (!mayBeOutdated
-        && mayLackTrimOffset(progress)
-        && isRecovering(partition)
-        && store.getRestoredCheckpoint().isPresent()) {
-      mayBeOutdated = true;
-      checkSplitEventsAreReplayable();
+    if (progress.replayNumber() > 0 && isRecovering(partition)) {
+      backupCheck.handleReplay(progress);
     }
     boolean isNotice = !frame.deltas().hasRemaining();
     if (!deferredFrames.offerFrame(partition, frame, progress, !hasCaughtUp() && !isNotice)) {
@@ -339,25 +330,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         isRecovering(partition));
   }
 
-  /**
-   * A source refuses a cursor below its trim offset, unless a repair permits it. That misses a
-   * backup if the source's own state was replaced too.
-   */
-  private static boolean isTrimCheckInsufficient(TaskContext context, TaskStore store, int group) {
-    Repairs repairs = context.getTopology().repairs();
-    boolean hasRebuiltSource =
-        IntStream.range(0, context.getTopology().countSources())
-            .anyMatch(partition -> repairs.countRebuilds(TaskId.ofSource(group, partition)) > 0);
-    return repairs.permitsRewind(context.getId())
-        || (store.getRestoredCheckpoint().isPresent()
-            && (hasRebuiltSource || !store.isRestoredFromPredecessor()));
-  }
-
-  /** A replay task without its source's checkpoint has neither a trim offset nor a time. */
-  private static boolean mayLackTrimOffset(SourceProgress progress) {
-    return progress.replayNumber() > 0 && progress.completeThroughMillis() == 0;
-  }
-
   private boolean isRecovering(int partition) {
     return barrier == null || barrier.isPending(partition);
   }
@@ -453,48 +425,14 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         Math.max(2, Math.min(context.getSettings().creditBytes(), shareBytes) / cursors.size());
   }
 
-  /** Stops an owner whose replay would route events to a partial task that was reset after them. */
-  private void checkSplitEventsAreReplayable() {
-    TaskId owner = context.getId();
-    if (owner.kind() != TaskKind.AGGREGATE) {
-      return;
-    }
-    Repairs repairs = context.getTopology().repairs();
-    List<TaskId> candidates = context.getRouter().listCandidates(owner);
-    for (int partition = 0; partition < cursors.size(); partition++) {
-      long resetOffset = repairs.findResetOffset(candidates, partition);
-      long savedCursor = cursors.getCaptured(partition);
-      if (savedCursor < resetOffset
-          && !repairs.permitsSplitEventLoss(owner, partition, resetOffset)) {
-        throw new PermanentFailureException(
-            "the task's saved state ends at offset %d of partition %d, but one of its partial tasks was rebuilt without the events before offset %d"
-                .formatted(
-                    JobOffsets.toKafkaOffset(savedCursor),
-                    partition,
-                    JobOffsets.toKafkaOffset(resetOffset)),
-            Diagnosis.ofKind(
-                store.getRestoredCheckpoint().isPresent()
-                    ? Diagnosis.Kind.SPLIT_EVENTS_LOST
-                    : Diagnosis.Kind.STATE_LOST));
-      }
-    }
-  }
-
   private void skipAcceptedGap(ReplayRefusal refusal) {
     Repairs repairs = context.getTopology().repairs();
     Diagnosis loss = refusal.diagnosis();
     int partition = loss.partition();
     if (loss.kind() == Diagnosis.Kind.STATE_LOST) {
-      if (repairs.permitsRewind(context.getId())) {
-        // The next status repeats the subscription, and the source may know of the repair by then.
-        return;
-      }
-      checkSplitEventsAreReplayable();
-      throw new PermanentFailureException(
-          refusal.cause(),
-          store.getRestoredCheckpoint().isPresent()
-              ? Diagnosis.ofKind(Diagnosis.Kind.STATE_OUTDATED)
-              : loss);
+      backupCheck.checkRewindIsPermitted(refusal);
+      // The next status repeats the subscription, and the source may know of the repair by then.
+      return;
     }
     if (loss.toOffset() <= loss.fromOffset()
         || !repairs.permitsSkip(context.getId(), partition, loss.fromOffset(), loss.toOffset())) {

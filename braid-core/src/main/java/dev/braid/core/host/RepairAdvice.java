@@ -25,8 +25,8 @@ final class RepairAdvice {
           case STATE_LOST -> "To rebuild the task from Kafka, run " + repair;
           case EXPIRY_LOST, EXPIRED_ROWS_LOST ->
               "To see what would be lost, run %s. To continue, run %s".formatted(repair, accept);
-          case SPLIT_EVENTS_LOST ->
-              "Restore a backup from after that rebuild, or run %s to see what would be lost"
+          case SPLIT_EVENTS_LOST, STATE_PRECEDES_GAP ->
+              "A replay from this checkpoint would lack events. Restore a newer backup, or run %s to see what would be lost"
                   .formatted(repair);
           case DELETED, TRUNCATED, DIVERGED -> "To continue without those records, run " + accept;
           case UNREADABLE ->

@@ -2,6 +2,7 @@ package dev.braid.core.job;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.LogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param endLeaderEpoch the partition's leader epoch at the repair, or null. It reveals a later
  *     truncation inside the gap, which would otherwise omit the new records at those offsets.
  * @param resultLoss with the cause {@code EXPIRED_ROWS_LOST}, what is lost in place of a range
+ * @param lastRead after a truncation, the end of the lost records that the job had read, or null.
+ *     The election of their replica can restore them.
  */
 public record AcceptedGap(
     TaskId source,
@@ -29,7 +32,30 @@ public record AcceptedGap(
     long acceptedWallMillis,
     @Nullable Integer leaderEpoch,
     @Nullable Integer endLeaderEpoch,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ResultLoss resultLoss) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ResultLoss resultLoss,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LogPosition lastRead) {
+  /** Returns a gap that only {@code receivers} have, and that has no leader epochs to check. */
+  public static AcceptedGap ofReceivers(
+      TaskId source,
+      List<TaskId> receivers,
+      long fromOffset,
+      long toOffset,
+      Diagnosis.Kind cause,
+      long acceptedWallMillis) {
+    return new AcceptedGap(
+        source,
+        List.copyOf(receivers),
+        fromOffset,
+        toOffset,
+        toOffset,
+        cause,
+        acceptedWallMillis,
+        null,
+        null,
+        null,
+        null);
+  }
+
   /**
    * Returns whether one of {@code receivers}, which read the sources of {@code group}, may skip it.
    */

@@ -1,6 +1,9 @@
 package dev.braid.core.job;
 
+import dev.braid.base.runtime.Diagnosis;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
@@ -34,6 +37,19 @@ public final class PartitionGaps {
 
   public Optional<AcceptedGap> findLastGap() {
     return gaps.length == 0 ? Optional.empty() : Optional.of(gaps[gaps.length - 1]);
+  }
+
+  /** Returns the gaps of the current topic that have an {@link AcceptedGap#lastRead}. */
+  public List<AcceptedGap> listTruncations() {
+    List<AcceptedGap> truncations = new ArrayList<>();
+    for (AcceptedGap gap : gaps) {
+      if (gap.cause() == Diagnosis.Kind.TOPIC_CHANGED) {
+        truncations.clear();
+      } else if (gap.lastRead() != null) {
+        truncations.add(gap);
+      }
+    }
+    return truncations;
   }
 
   /** Returns the generation of the records that Kafka appends. */

@@ -25,6 +25,32 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
     return rebuildCounts.containsKey(receiver.pack());
   }
 
+  /**
+   * Returns the ranges that {@code source} omits, and that no gap names for {@code receiver}. The
+   * operator accepted them while that task's checkpoints may have covered them.
+   */
+  public List<AcceptedGap> listUnacceptedGaps(TaskId receiver, TaskId source) {
+    long acceptedOffset =
+        streamGaps(receiver, source.index())
+            .filter(gap -> gap.cause() != Diagnosis.Kind.SPLIT_EVENTS_LOST)
+            .mapToLong(AcceptedGap::toOffset)
+            .reduce(0, Math::max);
+    return gaps.stream()
+        .filter(
+            gap ->
+                gap.source().equals(source)
+                    && gap.tasks().isEmpty()
+                    && gap.toOffset() > acceptedOffset)
+        .toList();
+  }
+
+  /**
+   * Returns whether a replay from {@code cursor} would cross one of {@link #listUnacceptedGaps}.
+   */
+  public boolean hasUnacceptedGapAfter(TaskId receiver, TaskId source, long cursor) {
+    return listUnacceptedGaps(receiver, source).stream().anyMatch(gap -> gap.toOffset() > cursor);
+  }
+
   /** Returns whether the operator has accepted that a rebuild of {@code task} loses its expiry. */
   public boolean permitsExpiryLoss(TaskId task) {
     return streamGaps(task, 0).anyMatch(gap -> gap.cause() == Diagnosis.Kind.EXPIRY_LOST);

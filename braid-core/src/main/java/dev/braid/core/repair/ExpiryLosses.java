@@ -33,17 +33,13 @@ final class ExpiryLosses {
         .map(TaskReport::task)
         .map(
             task ->
-                new AcceptedGap(
+                AcceptedGap.ofReceivers(
                     TaskId.ofSource(job.findGroup(task.stage()), 0),
                     List.of(task),
                     0,
                     0,
-                    0,
                     Kind.EXPIRY_LOST,
-                    wallMillis,
-                    null,
-                    null,
-                    null))
+                    wallMillis))
         .toList();
   }
 

@@ -2,6 +2,7 @@ package dev.braid.core.repair;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.Diagnosis.Kind;
+import dev.braid.base.runtime.LogPosition;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.AcceptedGap;
@@ -13,12 +14,12 @@ import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
-import dev.braid.core.routing.KeyRouter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -28,9 +29,6 @@ import java.util.stream.IntStream;
 public final class RepairPlanner {
   /** Receivers with the same sources and the same kind of loss share their gaps. */
   private record ReceiverGroup(TaskKind taskKind, int view, Kind cause, int partition) {}
-
-  /** The offset at which a reset partial task has continued in the partition of {@code source}. */
-  private record Reset(TaskId source, long offset) {}
 
   private static final int ALL_PARTITIONS = -1;
 
@@ -97,7 +95,8 @@ public final class RepairPlanner {
             wallMillis,
             null,
             null,
-            loss));
+            loss,
+            null));
   }
 
   private JobTopology repairJob(List<TaskReport> failures) {
@@ -109,6 +108,7 @@ public final class RepairPlanner {
       if (diagnosis.kind() == Kind.STATE_LOST) {
         rebuildCounts.merge(task.pack(), 1, Integer::sum);
       } else if (diagnosis.kind() == Kind.STATE_OUTDATED
+          || diagnosis.kind() == Kind.STATE_PRECEDES_GAP
           || diagnosis.kind() == Kind.SPLIT_EVENTS_LOST) {
         rebuildCounts.putIfAbsent(task.pack(), 0);
       }
@@ -125,7 +125,7 @@ public final class RepairPlanner {
       }
     }
     receivers.forEach(this::repairReceivers);
-    acceptSplitEventLosses(failures);
+    gaps.addAll(ReplayLosses.listLosses(job, failures, gaps, wallMillis));
     gaps.addAll(ExpiryLosses.listLosses(job, failures, gaps, wallMillis));
     List<ResultTopic> results = replaceResultTopics();
     return job.withRepairs(
@@ -188,8 +188,7 @@ public final class RepairPlanner {
         beginGeneration(source, diagnosis, getGaps(source).findJobOffset(kafkaOffset), kafkaOffset);
       }
       case DIVERGED ->
-          beginGeneration(
-              source, Diagnosis.ofKind(Kind.DIVERGED), 0, JobOffsets.toKafkaOffset(sentOffset));
+          beginGeneration(source, diagnosis, 0, findFirstUnreadOffset(source, sentOffset));
       case EXTERNAL,
           TOPIC_CHANGED,
           TOPIC_IN_USE,
@@ -197,8 +196,18 @@ public final class RepairPlanner {
           STATE_OUTDATED,
           EXPIRY_LOST,
           SPLIT_EVENTS_LOST,
+          STATE_PRECEDES_GAP,
           EXPIRED_ROWS_LOST -> {}
     }
+  }
+
+  /** Returns a Kafka offset after all that any generation has read, since its log may be back. */
+  private long findFirstUnreadOffset(TaskId source, long sentOffset) {
+    long readOffset =
+        getGaps(source).listTruncations().stream()
+            .mapToLong(gap -> Objects.requireNonNull(gap.lastRead()).offset())
+            .reduce(JobOffsets.toKafkaOffset(sentOffset), Math::max);
+    return Math.min(readOffset, topics.endOffsets().get(source.index()));
   }
 
   /** Records after the range are uncounted too, if they may have been sent with a lost hot set. */
@@ -219,7 +228,15 @@ public final class RepairPlanner {
       TaskId source, Diagnosis cause, long fromOffset, long readOffset, long toOffset) {
 
     int endLeaderEpoch = topics.leaderEpochs().get(source.index());
-    Integer leaderEpoch = cause.leaderEpoch() < 0 ? null : cause.leaderEpoch();
+    // Records of the current leader epoch are not among the lost ones.
+    LogPosition lastRead =
+        cause.kind() == Kind.TRUNCATED || cause.kind() == Kind.DIVERGED
+            ? new LogPosition(
+                cause.lastRead().offset(),
+                Math.min(cause.lastRead().leaderEpoch(), endLeaderEpoch - 1))
+            : null;
+    Integer leaderEpoch =
+        cause.leaderEpoch() < 0 || cause.kind() == Kind.DIVERGED ? null : cause.leaderEpoch();
     // A new generation that starts at a known truncation is checked through leaderEpoch.
     boolean needsEndCheck =
         JobOffsets.getGeneration(toOffset) == getGaps(source).getGeneration()
@@ -235,7 +252,8 @@ public final class RepairPlanner {
             wallMillis,
             leaderEpoch,
             needsEndCheck && endLeaderEpoch >= 0 ? endLeaderEpoch : null,
-            null));
+            null,
+            lastRead));
   }
 
   /** A receiver reports only its first loss, so this covers all partitions that may have one. */
@@ -270,59 +288,10 @@ public final class RepairPlanner {
       }
       if (toOffset > fromOffset || isReset) {
         gaps.add(
-            new AcceptedGap(
-                source,
-                tasks,
-                fromOffset,
-                toOffset,
-                toOffset,
-                group.cause(),
-                wallMillis,
-                null,
-                null,
-                null));
+            AcceptedGap.ofReceivers(
+                source, tasks, fromOffset, toOffset, group.cause(), wallMillis));
       }
     }
-  }
-
-  /**
-   * An owner that replays offsets from before the reset of a partial task does not get the events
-   * that are routed to that task. This includes the resets of this repair.
-   */
-  private void acceptSplitEventLosses(List<TaskReport> failures) {
-    Repairs repairs = new Repairs(List.copyOf(gaps), rebuildCounts);
-    KeyRouter router = new KeyRouter(job);
-    Map<Reset, List<TaskId>> ownersByReset = new LinkedHashMap<>();
-    for (TaskReport failure : failures) {
-      TaskId owner = failure.task();
-      Kind cause = failure.diagnosis().kind();
-      if (owner.kind() != TaskKind.AGGREGATE
-          || (cause != Kind.STATE_LOST && cause != Kind.SPLIT_EVENTS_LOST)) {
-        continue;
-      }
-      List<TaskId> candidates = router.listCandidates(owner);
-      for (int partition = 0; partition < job.countSources(); partition++) {
-        TaskId source = TaskId.ofSource(job.findGroup(owner.stage()), partition);
-        Reset reset = new Reset(source, repairs.findResetOffset(candidates, partition));
-        if (reset.offset() > getJobStartOffset(source)) {
-          ownersByReset.computeIfAbsent(reset, absent -> new ArrayList<>()).add(owner);
-        }
-      }
-    }
-    ownersByReset.forEach(
-        (reset, owners) ->
-            gaps.add(
-                new AcceptedGap(
-                    reset.source(),
-                    List.copyOf(owners),
-                    getJobStartOffset(reset.source()),
-                    reset.offset(),
-                    reset.offset(),
-                    Kind.SPLIT_EVENTS_LOST,
-                    wallMillis,
-                    null,
-                    null,
-                    null)));
   }
 
   private List<ResultTopic> replaceResultTopics() {

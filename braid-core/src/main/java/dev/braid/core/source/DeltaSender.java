@@ -113,7 +113,7 @@ final class DeltaSender {
       return;
     }
     long cursor = receivers.getCursor(receiver);
-    if (receivers.isRebuilt(receiver)) {
+    if (receivers.mayRewind(receiver)) {
       trimOffset = Math.min(trimOffset, cursor);
     }
     if (cursor < trimOffset) {

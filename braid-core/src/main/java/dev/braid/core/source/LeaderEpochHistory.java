@@ -5,12 +5,17 @@ import static dev.braid.core.connector.RecordBatch.UNKNOWN_LEADER_EPOCH;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.LogPosition;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.AcceptedGap;
+import dev.braid.core.job.JobOffsets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -30,6 +35,7 @@ final class LeaderEpochHistory {
 
   private final IntArrayList leaderEpochs = new IntArrayList();
   private long endOffset;
+  private List<AcceptedGap> truncations = List.of();
 
   /** Creates a history that knows no offset. */
   LeaderEpochHistory(String topic, int partition) {
@@ -38,6 +44,11 @@ final class LeaderEpochHistory {
 
   private LeaderEpochHistory(String partitionName) {
     this.partitionName = partitionName;
+  }
+
+  /** Makes {@link #checkBatch} refuse the records that the job had read before these gaps. */
+  void setTruncations(List<AcceptedGap> truncations) {
+    this.truncations = truncations;
   }
 
   void restoreFrom(ByteReader metadata) {
@@ -118,8 +129,12 @@ final class LeaderEpochHistory {
     return copy;
   }
 
-  /** Throws if {@code batch} has other records than were read at its offsets before. */
+  /**
+   * Throws if {@code batch} has other records than were read at its offsets before, or records that
+   * were read in an earlier generation.
+   */
   void checkBatch(RecordBatch batch) {
+    truncations.forEach(gap -> checkNotRestored(batch, gap));
     checkRange(batch.fromOffset(), batch.toOffset(), batch.leaderEpoch());
   }
 
@@ -183,6 +198,21 @@ final class LeaderEpochHistory {
       possibleEpoch = Math.max(possibleEpoch, leaderEpochs.getInt(range));
     }
     return possibleEpoch;
+  }
+
+  private void checkNotRestored(RecordBatch batch, AcceptedGap truncation) {
+    LogPosition lastRead = Objects.requireNonNull(truncation.lastRead());
+    long kafkaOffset = JobOffsets.toKafkaOffset(batch.fromOffset());
+    if (batch.fromOffset() >= truncation.toOffset()
+        && batch.toOffset() > batch.fromOffset()
+        && kafkaOffset < lastRead.offset()
+        && batch.leaderEpoch() != UNKNOWN_LEADER_EPOCH
+        && batch.leaderEpoch() <= lastRead.leaderEpoch()) {
+      throw new PermanentFailureException(
+          "%s has offset %d of leader epoch %d again, which the job had read before a truncation removed it"
+              .formatted(partitionName, kafkaOffset, batch.leaderEpoch()),
+          Diagnosis.ofKind(Diagnosis.Kind.DIVERGED));
+    }
   }
 
   private void checkRange(long fromOffset, long toOffset, int leaderEpoch) {

@@ -80,7 +80,7 @@ final class Receivers {
       cursors[receiver] = status.cursor();
       cursorLeaderEpochs[receiver] = status.leaderEpoch();
       sentBytes[receiver] = 0;
-      if (isRebuilt(receiver)) {
+      if (mayRewind(receiver)) {
         retainedCursors[receiver] = Math.min(retainedCursors[receiver], status.cursor());
       }
     }
@@ -117,6 +117,15 @@ final class Receivers {
   /** Returns whether a repair has replaced the receiver's checkpoints. */
   boolean isRebuilt(int receiver) {
     return context.getTopology().repairs().permitsRewind(index.getTask(receiver));
+  }
+
+  /** Returns whether the receiver may be served from its cursor, even below the trim offset. */
+  boolean mayRewind(int receiver) {
+    return isRebuilt(receiver)
+        && !context
+            .getTopology()
+            .repairs()
+            .hasUnacceptedGapAfter(index.getTask(receiver), context.getId(), cursors[receiver]);
   }
 
   boolean isBehind(int receiver) {

@@ -6,6 +6,7 @@ import dev.braid.base.bytes.FormatException;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.LogPosition;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
@@ -115,6 +116,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     version2Fields.ifPresent(leaderEpochs::restoreFrom);
     this.clocks = new PartitionClocks(context, metadata);
     this.gaps = new PartitionGaps(topology, partition);
+    leaderEpochs.setTruncations(gaps.listTruncations());
     // The history also covers the records that were polled ahead of the position.
     long lastCheckedOffset = leaderEpochs.createCheck().offset() - 1;
     gaps.findOmittedStart(position).ifPresent(leaderEpochs::discardFrom);
@@ -273,6 +275,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         diagnosis.kind() == Diagnosis.Kind.TRUNCATED
             ? gaps.findJobOffset(JobOffsets.toKafkaOffset(diagnosis.toOffset()))
             : fromOffset;
+    TruncationCheck lastRead = leaderEpochs.createCheck();
     return new Diagnosis(
         diagnosis.kind(),
         context.getId().index(),
@@ -281,7 +284,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         head == SourceProgress.UNKNOWN_HEAD
             ? Math.max(diagnosis.sentOffset(), reader.getPosition())
             : head,
-        leaderEpochs.findEpochBefore(lossOffset));
+        leaderEpochs.findEpochBefore(lossOffset),
+        new LogPosition(JobOffsets.toKafkaOffset(lastRead.offset()), lastRead.leaderEpoch()));
   }
 
   @Override

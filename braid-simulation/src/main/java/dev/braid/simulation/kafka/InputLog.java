@@ -85,6 +85,17 @@ public final class InputLog {
     electLeader();
   }
 
+  /** Returns an action that elects a replica whose log has stayed as this one is now. */
+  public Runnable detachReplica() {
+    List<byte @Nullable []> replicaValues = new ArrayList<>(values);
+    List<Integer> replicaEpochs = List.copyOf(leaderEpochs);
+    return () -> {
+      truncateAt(0);
+      values.addAll(replicaValues);
+      leaderEpochs.addAll(replicaEpochs);
+    };
+  }
+
   int getLeaderEpoch() {
     return leaderEpoch;
   }

@@ -1,5 +1,6 @@
 package dev.braid.state.store;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -118,6 +119,24 @@ class CorruptionTest {
     worker.replaceMachine(TestWorker.SMALL_SEGMENTS);
     objects.corruptObject(objects.findNewestCheckpoint(), 3);
     worker.restoreTask().verifyAllRows();
+  }
+
+  @Test
+  void aCorruptRunThatBothCheckpointsReferenceLosesNoRow() {
+    TestTask task = worker.restoreTask();
+    loop.runFor(TestLoop.SECOND);
+    task.repeatCheckpoints(3, 0, 1);
+    loop.runFor(TestLoop.SECOND);
+    task.close();
+    objects.listNames(".run").forEach(name -> objects.objects.put(name, new byte[10]));
+    worker.replaceMachine(TestWorker.SMALL_SEGMENTS);
+
+    TestTask successor = openFailingTask();
+
+    expectFailure(
+        "A run that is corrupted shortly before its task loses its disk cache stops that task",
+        "no checkpoint under task/ is readable",
+        () -> assertThat(successor.failure).isNull());
   }
 
   @Test

@@ -1,0 +1,111 @@
+package dev.braid.core.edge;
+
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.Diagnosis.Kind;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.channel.ReplayRefusal;
+import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.Repairs;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.task.TaskContext;
+import dev.braid.state.TaskStore;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Decides whether a receiver may have restored a backup, and stops it if a replay from there would
+ * not be exact.
+ *
+ * <p>A source refuses a cursor below its trim offset, unless a repair permits it. That misses a
+ * backup if the source's own state is missing or was replaced too.
+ */
+final class BackupCheck {
+  private final TaskContext context;
+  private final Cursors cursors;
+  private final int group;
+  private final boolean hasCheckpoint;
+  private boolean mayBeOutdated;
+
+  BackupCheck(TaskContext context, TaskStore store, Cursors cursors, int group) {
+    this.context = context;
+    this.cursors = cursors;
+    this.group = group;
+    this.hasCheckpoint = store.getRestoredCheckpoint().isPresent();
+    Repairs repairs = context.getTopology().repairs();
+    boolean hasRebuiltSource =
+        IntStream.range(0, context.getTopology().countSources())
+            .anyMatch(partition -> repairs.countRebuilds(TaskId.ofSource(group, partition)) > 0);
+    this.mayBeOutdated =
+        repairs.permitsRewind(context.getId())
+            || (hasCheckpoint && (hasRebuiltSource || !store.isRestoredFromPredecessor()));
+  }
+
+  boolean mayBeOutdated() {
+    return mayBeOutdated;
+  }
+
+  void checkAtStart() {
+    if (mayBeOutdated || !hasCheckpoint) {
+      checkResets();
+    }
+  }
+
+  /** A replay task without its source's checkpoint has neither a trim offset nor a time. */
+  void handleReplay(SourceProgress progress) {
+    if (hasCheckpoint && !mayBeOutdated && progress.completeThroughMillis() == 0) {
+      mayBeOutdated = true;
+      checkResets();
+    }
+  }
+
+  /** Stops the task after a source has refused its cursor, unless a repair permits that cursor. */
+  void checkRewindIsPermitted(ReplayRefusal refusal) {
+    Repairs repairs = context.getTopology().repairs();
+    boolean crossesGap =
+        IntStream.range(0, cursors.size())
+            .anyMatch(
+                partition ->
+                    repairs.hasUnacceptedGapAfter(
+                        context.getId(),
+                        TaskId.ofSource(group, partition),
+                        cursors.getCaptured(partition)));
+    if (repairs.permitsRewind(context.getId()) && !crossesGap) {
+      return;
+    }
+    if (!hasCheckpoint) {
+      throw new PermanentFailureException(refusal.cause(), refusal.diagnosis());
+    }
+    checkResets();
+    throw new PermanentFailureException(
+        refusal.cause(),
+        Diagnosis.ofKind(crossesGap ? Kind.STATE_PRECEDES_GAP : Kind.STATE_OUTDATED));
+  }
+
+  /**
+   * Stops the task if its state precedes the reset of a partial task. An owner's replay would route
+   * events to a task that starts after them. The partial task's own rows would count twice.
+   */
+  private void checkResets() {
+    TaskId task = context.getId();
+    boolean isOwner = task.kind() == TaskKind.AGGREGATE;
+    Repairs repairs = context.getTopology().repairs();
+    List<TaskId> partials = isOwner ? context.getRouter().listCandidates(task) : List.of(task);
+    for (int partition = 0; partition < cursors.size(); partition++) {
+      long resetOffset = repairs.findResetOffset(partials, partition);
+      long savedCursor = cursors.getCaptured(partition);
+      if (savedCursor < resetOffset
+          && !repairs.permitsSplitEventLoss(task, partition, resetOffset)) {
+        throw new PermanentFailureException(
+            "the task's saved state ends at offset %d of partition %d, but %s was rebuilt without the events before offset %d"
+                .formatted(
+                    JobOffsets.toKafkaOffset(savedCursor),
+                    partition,
+                    isOwner ? "one of its partial tasks" : "the task",
+                    JobOffsets.toKafkaOffset(resetOffset)),
+            Diagnosis.ofKind(isOwner && hasCheckpoint ? Kind.SPLIT_EVENTS_LOST : Kind.STATE_LOST));
+      }
+    }
+  }
+}
