@@ -13,6 +13,7 @@ that time, the coordinators have the missing rows written again (`LiveRowCheck`)
 
 **Test.** `InputProgressScheduleTest.ownerReportsTheWriteTimeOfAFutureWindowAcrossARestart`, `RowWriteTimesTest` and
 `ResultTopicSettingsIT`.
+On real processes, `reproductions/reports/future-window-row-not-rewritten` shows the fix, and `future-window-row-deleted` what remains.
 
 **Cost.** While a view has such a row, its sinks restart and read their topic after each deletion, for each coordinator at most once in a
 hundredth of the topic's retention.
