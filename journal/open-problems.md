@@ -141,7 +141,10 @@ This page lists every known fault and unexplained failure until it is fixed.
 - The black-box scenario `workers-added-and-drained` fails P3 on saturated cores, during its initial load ([load placement](load-placement.md)). It passed twice on an idle machine with 8 cores.
 - The prediction of a task's load is linear. Batching makes a task cheaper on a busy worker, so a target can end up above its predicted utilization.
 - No task moves between the event loops of one worker, and an overloaded worker with packed sources is relieved only by the other source workers.
-- Objects that a paused worker stores after their job was deleted stay in the store, if the first coordinator has restarted in between.
+- Objects that a paused worker stores after their job was deleted stay in the store, if all coordinators have restarted in between.
+- A task that has stopped for a planned move stays stopped if the store fails before its next epoch has loaded ([why](bugs/store-outage-stops-moving-task.md)).
+- While a sink works off a spilled backlog or a fill, a busy key can get rows more often than `commit_interval_ms`.
+- A cluster's shutdown gives up, and reports that, if one checkpoint or one sink's backlog takes over 15 s while no other task advances.
 - `braid drain`, unlike SIGTERM, waits for a held or failed source or partial task before it moves the tasks that depend on that one.
 - Placement by speed is tested only with reported values, and not on machines with different cores.
 

@@ -7,9 +7,10 @@
 **Cause.** The deletion ended at the first empty listing, but a fence does not stop the PUTs that a worker has queued.
 
 **Fix.** The coordinators remember the last 256 deleted jobs, and list their prefixes again at doubling intervals, and after every
-join. That list is not stored, so a coordinator that restarts before the late PUT misses it. Deleting every prefix that the state
+join. That list is not stored, so an object
+stays if all coordinators restart before its PUT. Deleting every prefix that the state
 does not name was rejected, because an older backup of the state would then destroy live jobs.
 
 **Test.** `JobOperationsTest.objectsThatArriveAfterTheDeletionAreDeletedToo`.
 
-**Cost.** Twelve LIST requests for each deleted job, and again after a worker joins.
+**Cost.** Twelve LIST requests for each deleted job and coordinator, and again after a worker joins.

@@ -53,9 +53,15 @@ final class JobCleaner {
         .filter(JobState::isFullyStopped)
         .findFirst()
         .filter(job -> job.getId() != cleanedJobId)
-        .ifPresentOrElse(
-            job -> listObjects(job.getTopology().uniqueName(), () -> cleanedJobId = job.getId()),
-            () -> sweeps.pollDueJob().ifPresent(uniqueName -> listObjects(uniqueName, () -> {})));
+        .ifPresent(
+            job -> listObjects(job.getTopology().uniqueName(), () -> cleanedJobId = job.getId()));
+  }
+
+  /** Every coordinator does this, because one that has restarted has forgotten the deleted jobs. */
+  void maybeDeleteLateObjects() {
+    if (requestCount == 0) {
+      sweeps.pollDueJob().ifPresent(uniqueName -> listObjects(uniqueName, () -> {}));
+    }
   }
 
   /** Removes the job that has no objects left. */

@@ -150,17 +150,18 @@ final class MovePlanner {
     ClusterState state = draft.getState();
     List<JobState> jobs = state.getJobs().stream().filter(JobState::isRunning).toList();
     TaskDependencies dependencies = new TaskDependencies(state, detector, reports, isExiting);
-    moves.advanceMoves(draft, dependencies, impairedSessionIds);
+    List<WorkerSession> candidates =
+        listCandidates.apply(state).stream()
+            .filter(session -> !impairedSessionIds.contains(session.id()))
+            .toList();
+    moves.advanceMoves(draft, dependencies, impairedSessionIds, candidates);
     if (draft.isEmpty()) {
       addedSinks.planHandovers(draft, jobs, dependencies);
     }
     if (!draft.isEmpty() || clock.getNanos() < nextPlanningNanos) {
       return;
     }
-    List<WorkerSession> candidates =
-        listCandidates.apply(state).stream()
-            .filter(session -> !impairedSessionIds.contains(session.id()))
-            .toList();
+
     if (!candidates.isEmpty()) {
       List<TaskPlacement> activeMoves =
           moves.listMovingTasks(state).stream()

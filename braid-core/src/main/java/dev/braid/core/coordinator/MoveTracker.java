@@ -6,6 +6,7 @@ import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.placement.WorkerSession;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +65,10 @@ final class MoveTracker {
 
   /** Adds the next phase of each move that is ready for it to {@code draft}. */
   void advanceMoves(
-      StateDraft draft, TaskDependencies dependencies, Set<Integer> impairedSessionIds) {
+      StateDraft draft,
+      TaskDependencies dependencies,
+      Set<Integer> impairedSessionIds,
+      List<WorkerSession> candidates) {
     for (TaskPlacement task : listMovingTasks(draft.getState())) {
       Move move = Objects.requireNonNull(moves.get(task.getKey()));
       Successor successor = move.successor();
@@ -78,7 +82,8 @@ final class MoveTracker {
           draft.putTask(task.withSuccessor(successor.withPhase(Successor.Phase.FORCED_STOP)));
         }
       } else if (phaseNanos >= PRELOAD_TIMEOUT_NANOS
-          || impairedSessionIds.contains(successor.session())) {
+          || impairedSessionIds.contains(successor.session())
+          || hasExcludedTarget(task, candidates)) {
         draft.putTask(task.withSuccessor(null));
       } else if (detector.isHealthy(successor.session())
           && (isUrgent
@@ -89,5 +94,13 @@ final class MoveTracker {
         draft.putTask(task.withSuccessor(successor.withPhase(Successor.Phase.HANDOVER)));
       }
     }
+  }
+
+  /** A target that is heard but may get no tasks is cut off, and may never end its preload. */
+  private boolean hasExcludedTarget(TaskPlacement task, List<WorkerSession> candidates) {
+    int targetId = task.getSuccessorSession();
+    return targetId != task.session()
+        && detector.isHealthy(targetId)
+        && candidates.stream().noneMatch(candidate -> candidate.id() == targetId);
   }
 }

@@ -124,6 +124,7 @@ final class Planner {
     if (rank == 0) {
       cleaner.maybeDeleteObjects(state);
     }
+    cleaner.maybeDeleteLateObjects();
     if (!hasOwnEdits && !scheduler.isPlanningDue(rank)) {
       return false;
     }

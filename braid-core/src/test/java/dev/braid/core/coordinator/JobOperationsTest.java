@@ -9,6 +9,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -138,6 +139,35 @@ class JobOperationsTest {
     cluster.runFor(10_000);
 
     assertThat(cluster.store.objects).containsKey(keptName).doesNotContainKey(lateName);
+  }
+
+  @Test
+  void lateObjectIsDeletedAfterARestartOfOneCoordinator() {
+    String lateName = storeLateObjectAfterRestarts(1);
+
+    assertThat(cluster.store.objects).doesNotContainKey(lateName);
+  }
+
+  @Test
+  void lateObjectIsDeletedAfterRestartsOfAllCoordinators() {
+    String lateName = storeLateObjectAfterRestarts(cluster.coordinators.size());
+
+    ExpectedFailure.expectFailure(
+        "A deleted job keeps the objects that a paused worker stores after all coordinators have restarted",
+        "not to contain key",
+        () -> assertThat(cluster.store.objects).doesNotContainKey(lateName));
+  }
+
+  private String storeLateObjectAfterRestarts(int coordinatorCount) {
+    String lateName = "jobs/" + topology.uniqueName() + "/late.run";
+    cluster.cancelJob(true);
+    for (int index = 0; index < coordinatorCount; index++) {
+      cluster.restartCoordinator(index);
+      cluster.runFor(5000);
+    }
+    cluster.store.putObject(lateName, new byte[1]);
+    cluster.runFor(60_000);
+    return lateName;
   }
 
   @Test

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.core.coordinator.ClusterStatus.WorkerState;
+import dev.braid.core.health.ExternalService;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
@@ -217,6 +219,37 @@ class PlannedMoveTest {
     cluster.runUntil(() -> cluster.listTasks().stream().anyMatch(TaskStatus::isMoving), 30_000);
 
     assertThat(cluster.runUntil(impaired.epochs::isEmpty, 10_000)).isLessThan(3000);
+  }
+
+  @Test
+  void movesToANewWorkerWithoutKafkaArePlannedAgain() {
+    TestCluster cluster = TestCluster.startWithJob(3, 3);
+    TestWorker cutOff = cluster.startWorker(3);
+    cutOff.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
+    cutOff.completesPreloads = false;
+    cluster.awaitWorkers();
+
+    cluster.drainWorker("worker-1");
+
+    cluster.runUntil(
+        () -> cluster.workers.get(1).epochs.isEmpty() && cluster.isJobRunning(), 30_000);
+  }
+
+  @Test
+  void tasksKeepRunningIfTheStoreFailsDuringTheirHandover() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    cluster.drainWorker("worker-1");
+    cluster.runUntil(
+        () -> cluster.workers.get(1).epochs.stream().anyMatch(epoch -> epoch.isStopping), 10_000);
+
+    cluster.store.isUnreachable = process -> true;
+    cluster.runFor(15_000);
+
+    int runningTaskCount = cluster.workers.stream().mapToInt(worker -> worker.epochs.size()).sum();
+    ExpectedFailure.expectFailure(
+        "A task that has stopped for a planned move waits for the object store",
+        "running tasks",
+        () -> assertThat(runningTaskCount).as("running tasks").isEqualTo(32));
   }
 
   @Test
