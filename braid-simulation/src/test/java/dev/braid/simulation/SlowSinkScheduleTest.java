@@ -4,9 +4,14 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.CancelMode;
+import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.read.ReadResult;
+import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.simulation.workload.WindowShape;
@@ -60,6 +65,37 @@ class SlowSinkScheduleTest {
     assertThat(export.getPassCount()).isPositive();
     job.simulation.runFor(20 * SECOND);
     job.assertConverges();
+  }
+
+  @Test
+  void cancellationWaitsForTheRowsOfASinkThatWasJustAdded() {
+    ScriptedJob job = new ScriptedJob(options -> options.startsWithoutSink = true);
+    job.runWithLoad(SECOND);
+    CoordinatorProcess observer = job.simulation.getCluster().listCoordinators().get(0);
+    String name = job.simulation.getTopology().name();
+    job.simulation.runFor(10 * SECOND);
+    // The owners have saved all their input, but cannot hand over to the epochs that feed the sink.
+    var writes =
+        job.simulation.getTopology().listTasks().stream()
+            .filter(task -> task.kind() == TaskKind.AGGREGATE)
+            .map(task -> job.holdStoreRequests(task, "put", ""))
+            .toList();
+    job.simulation
+        .getTopology()
+        .listTasks()
+        .forEach(job.simulation.getCheckers().getScope()::addTask);
+    job.simulation.runUntil("the sink is added", job.addSink());
+
+    observer.callCoordinator(
+        coordinator ->
+            coordinator.cancelJob(
+                name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(observer.findJobState(name)).isEqualTo(JobStatus.State.CANCELLING);
+    writes.forEach(hold -> hold.releaseItems());
+    job.simulation.runUntil(
+        "the job is cancelled", () -> observer.findJobState(name) == JobStatus.State.CANCELLED);
   }
 
   /** Returns the time at which the sink has committed the row. */

@@ -199,7 +199,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   public FinalCheckpoint prepareFinalCheckpoint() {
     FinalCheckpoint progress = deltas.prepareFinalCheckpoint();
     boolean isDelivered =
-        progress == FinalCheckpoint.COMPLETE && (outputs.length == 0 || hasDeliveredAllRows());
+        progress == FinalCheckpoint.COMPLETE
+            && !lacksSinkOutput()
+            && (outputs.length == 0 || hasDeliveredAllRows());
     return isDelivered ? FinalCheckpoint.DELIVERED : progress;
   }
 
