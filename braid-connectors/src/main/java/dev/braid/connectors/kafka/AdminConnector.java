@@ -1,6 +1,7 @@
 package dev.braid.connectors.kafka;
 
 import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.topic.TopicReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,6 +85,12 @@ final class AdminConnector {
 
   /** The server that has answered last comes first. */
   private List<String> listServers(String bootstrapServers) {
+    try {
+      // Workers need every entry to be valid, also if another one answers.
+      TopicReference.parseBootstrapServers(bootstrapServers);
+    } catch (IllegalArgumentException malformed) {
+      throw new KafkaException(malformed);
+    }
     return Stream.concat(
             Stream.ofNullable(lastServers.get(bootstrapServers)),
             Arrays.stream(bootstrapServers.split(",", -1)))

@@ -3,6 +3,7 @@ package dev.braid.connectors.kafka;
 import static dev.braid.connectors.kafka.KafkaFixture.retryUntilResult;
 import static dev.braid.connectors.kafka.KafkaFixture.waitForResult;
 import static dev.braid.connectors.kafka.KafkaFixture.waitUntil;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +15,7 @@ import dev.braid.connectors.kafka.fetch.FetchScheduler;
 import dev.braid.connectors.kafka.fetch.KafkaInputPartition;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.core.connector.InputPartition;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
@@ -51,21 +53,53 @@ class MisleadingBrokerTest {
   void partitionThatOnlyAnotherBrokerKnowsIsCounted() throws Exception {
     try (FakeBroker stale = new FakeBroker(0);
         FakeBroker current = new FakeBroker(1)) {
-      stale.liveBrokers.add(current.node);
-      current.liveBrokers.add(stale.node);
-      ListOffsetsTopicResponse offsets =
-          new ListOffsetsTopicResponse()
-              .setName(FakeBroker.TOPIC)
-              .setPartitions(List.of(new ListOffsetsPartitionResponse().setOffset(0)));
-      stale.setResponse(
-          ApiKeys.LIST_OFFSETS, () -> new ListOffsetsResponseData().setTopics(List.of(offsets)));
-      InputPartition input = openFirstPartition(stale.createClient(thread));
-      assertThat(retryUntilResult(input::requestOffsets).partitionCount()).isEqualTo(1);
+      InputPartition input = openPartitionOfTwoBrokers(stale, current);
 
       current.partitionCount = 2;
 
       waitUntil(() -> retryUntilResult(input::requestOffsets).partitionCount() == 2);
     }
+  }
+
+  @Test
+  void partitionThatOnlyAnUnreachableBrokerKnowsIsCounted() throws Exception {
+    try (FakeBroker stale = new FakeBroker(0);
+        FakeBroker current = new FakeBroker(1)) {
+      InputPartition input = openPartitionOfTwoBrokers(stale, current);
+      current.setResponse(
+          ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
+          () -> {
+            throw new IOException("unreachable");
+          });
+      current.setResponse(
+          ApiKeys.METADATA,
+          () -> {
+            throw new IOException("unreachable");
+          });
+
+      current.partitionCount = 2;
+
+      int partitionCount = retryUntilResult(input::requestOffsets).partitionCount();
+      expectFailure(
+          "An added partition is missed while only brokers with stale metadata answer",
+          "partition count",
+          () -> assertThat(partitionCount).as("partition count").isEqualTo(2));
+    }
+  }
+
+  private InputPartition openPartitionOfTwoBrokers(FakeBroker stale, FakeBroker current)
+      throws Exception {
+    stale.liveBrokers.add(current.node);
+    current.liveBrokers.add(stale.node);
+    ListOffsetsTopicResponse offsets =
+        new ListOffsetsTopicResponse()
+            .setName(FakeBroker.TOPIC)
+            .setPartitions(List.of(new ListOffsetsPartitionResponse().setOffset(0)));
+    stale.setResponse(
+        ApiKeys.LIST_OFFSETS, () -> new ListOffsetsResponseData().setTopics(List.of(offsets)));
+    InputPartition input = openFirstPartition(stale.createClient(thread));
+    assertThat(retryUntilResult(input::requestOffsets).partitionCount()).isEqualTo(1);
+    return input;
   }
 
   private InputPartition openFirstPartition(TopicClient client) {

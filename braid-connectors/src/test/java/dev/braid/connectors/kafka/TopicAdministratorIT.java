@@ -185,6 +185,15 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
   }
 
   @Test
+  void refusesAMalformedAddressAfterAValidOne() {
+    assertRefusal(
+        new SourcePlan(
+            "events", fixture.kafka.getBootstrapServers() + ",127.0.0.1", topic, List.of(), false),
+        "expected HOST:PORT",
+        false);
+  }
+
+  @Test
   void refusesAMalformedAddress() {
     assertRefusal(
         new SourcePlan("events", "127.0.0.1", topic, List.of(), false),

@@ -18,8 +18,12 @@ public record TopicReference(
     this(bootstrapServers, name, id, null);
   }
 
-  /** Parses {@code bootstrapServers} without resolving its host names. */
   List<Node> listBootstrapNodes() {
+    return parseBootstrapServers(bootstrapServers);
+  }
+
+  /** Parses {@code bootstrapServers} without resolving its host names. */
+  public static List<Node> parseBootstrapServers(String bootstrapServers) {
     List<Node> nodes = new ArrayList<>();
     for (String entry : bootstrapServers.split(",", -1)) {
       String host = Utils.getHost(entry.strip());
