@@ -103,7 +103,7 @@ inline releaseOffsets() {
   }
 #endif
 #ifndef MARGIN_IGNORES_RESTART
-  offset = (trimBlock == live.fallbackTrimBlock -> offset : min(offset, max(0, trimBlock - 1) * BLOCK_SIZE));
+  offset = (trimBlock == live.fallbackTrimBlock -> offset : min(offset, max(0, trimBlock - (trimBlock != live.fallbackTrimBlock + 1)) * BLOCK_SIZE));
 #endif
 #ifndef MARGIN_IGNORES_FALLBACK
   offset = min(offset, live.fallbackBlock * BLOCK_SIZE);

@@ -94,6 +94,21 @@ class SourceLimitTest {
   }
 
   @Test
+  void marginStaysNonNegativeWhenASlowPartitionEntersTheNextBlock() {
+    ScriptedJob job = new ScriptedJob();
+    job.produceKeyEvents(2 * ScriptedJob.BLOCK_SIZE - 2);
+    job.runUntilInputIsDeleted();
+    var sourcePuts = job.holdStoreRequests(SOURCE, "put", ".checkpoint");
+
+    job.produceKeyEvents(4);
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.getMetric(SOURCE, TaskMetric.RETENTION_MARGIN_OFFSETS)).isNotNegative();
+    sourcePuts.releaseItems();
+    job.assertConverges();
+  }
+
+  @Test
   void restartedSourceKeepsTheMarginThatAFallbackToItsOlderCheckpointNeeds() {
     ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 5 * SECOND);
     TaskMetric margin = TaskMetric.RETENTION_MARGIN_OFFSETS;

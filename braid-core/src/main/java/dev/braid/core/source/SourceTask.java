@@ -387,8 +387,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   }
 
   /**
-   * A successor keeps the hot sets at its restored trim offset. It may discard later ones, and then
-   * derives them again from the block before.
+   * A successor keeps the hot sets of its restored trim offset's block and of the next. It may
+   * discard later ones, and then derives them again from the block before.
    */
   private long findFirstNeededOffset() {
     long neededOffset = backfill.findFirstNeededOffset();
@@ -396,9 +396,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       return neededOffset;
     }
     long startOffset = context.getTopology().input().startOffsets().get(context.getId().index());
-    long previousBlockOffset =
-        (getTrimBlock() - 1) * context.getTopology().hotKeyPolicy().blockSize();
-    return Math.min(neededOffset, Math.max(startOffset, previousBlockOffset));
+    long firstBlock =
+        getTrimBlock() - retained.trimBlock() == 1 ? getTrimBlock() : getTrimBlock() - 1;
+    long blockOffset = firstBlock * context.getTopology().hotKeyPolicy().blockSize();
+    return Math.min(neededOffset, Math.max(startOffset, blockOffset));
   }
 
   private long getTrimBlock() {
