@@ -36,6 +36,7 @@ class EarlierGroupsTest {
             0,
             null,
             null,
+            null,
             null);
     JobTopology updatedJob =
         job.withRepairs(job.input().topicId(), job.results(), new Repairs(List.of(gap), Map.of()))
