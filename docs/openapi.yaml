@@ -482,9 +482,9 @@ components:
       default: 2000
 
     Key:
-      description: One grouping column, or an array of several.
-      type: [string, number, boolean, "null", array]
-      items: { type: [string, number, boolean, "null"] }
+      description: One grouping column, or an array of several. A DECIMAL with a fraction is a string.
+      type: [string, integer, boolean, "null", array]
+      items: { type: [string, integer, boolean, "null"] }
 
     Row:
       description: The view's columns, and these two.

@@ -118,7 +118,7 @@ class UserFunctionTest {
 
     assertThat(view.addRecord("{\"k\":\"exception\"}"))
         .isEqualTo(
-            "in view v: function summarize (Summarize in a.jar) has thrown java.lang.IllegalStateException: no rate");
+            "in view v: function summarize (Summarize in a.jar) has thrown java.lang.IllegalStateException");
     assertThat(view.addRecord("{\"k\":\"type\"}")).contains("expected a java.lang.String");
     assertThat(view.addRecord("{\"n\":-1}")).contains("function padding", "NegativeArraySize");
     assertThat(view.addRecord("{\"n\":65537}")).contains("the limit is 65536");

@@ -51,6 +51,16 @@ public final class TopicAdministrator {
     this.clusterIdsByBootstrapServers = clusterIdsByBootstrapServers;
   }
 
+  /** Refuses to connect in plain text just because a job spells its brokers differently. */
+  public void checkSettingsCover(String bootstrapServers) throws TopicException {
+    if (!clientSettings.isEmpty()
+        && !clientSettings.contains(KafkaSettings.select(clientSettings, bootstrapServers))) {
+      throw TopicException.ofRefusal(
+          "no --kafka-config file lists all of bootstrap_servers '%s' in this spelling. For brokers without TLS and SASL, give the nodes a file with only bootstrap.servers"
+              .formatted(bootstrapServers));
+    }
+  }
+
   /** Returns an administrator that accepts only the job's own Kafka clusters at its addresses. */
   public TopicAdministrator bindToJob(JobTopology job) {
     TopicAdministrator bound =

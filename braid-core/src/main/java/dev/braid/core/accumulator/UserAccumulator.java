@@ -5,6 +5,7 @@ import dev.braid.api.Arguments;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.function.ContextClassLoader;
 import dev.braid.core.function.FunctionReference;
+import dev.braid.core.function.InvalidResultException;
 import dev.braid.core.function.StoredValues;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,7 @@ public record UserAccumulator(FunctionReference function) implements Accumulator
   private static <A> byte[] encodeAccumulator(AggregateFunction<A> aggregate, A accumulator) {
     byte[] blob = aggregate.encodeAccumulator(accumulator);
     if (blob.length > AggregateFunction.MAX_ACCUMULATOR_BYTES) {
-      throw new IllegalArgumentException(
+      throw new InvalidResultException(
           "the accumulator has %s bytes, and the limit is %s"
               .formatted(blob.length, AggregateFunction.MAX_ACCUMULATOR_BYTES));
     }

@@ -9,6 +9,7 @@ import dev.braid.api.UserFunction;
 import dev.braid.core.accumulator.UserAccumulator;
 import dev.braid.core.function.ContextClassLoader;
 import dev.braid.core.function.FunctionReference;
+import dev.braid.core.function.InvalidResultException;
 import dev.braid.core.function.StoredValues;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +50,24 @@ final class UserOperator implements Operator {
     try {
       callFunction(Arguments.of(values));
       return null;
+    } catch (InvalidResultException invalid) {
+      return "%s has an invalid result: %s".formatted(reference, invalid.getMessage());
     } catch (Exception rejection) {
-      return "%s has thrown %.200s".formatted(reference, rejection);
+      // The message can quote the record, and every reader of the job's status sees the reason.
+      return "%s has thrown %s".formatted(reference, rejection.getClass().getName());
     } catch (Error failure) {
       // A stack overflow or a lack of memory depends on the worker, so it must not reject (R1).
       throw reference.createFailure("a call", failure);
     } finally {
       context.restoreLoader();
+    }
+  }
+
+  private Object normalizeResult(Object returned) {
+    try {
+      return signature.resultType().normalizeValue(returned);
+    } catch (IllegalArgumentException invalid) {
+      throw new InvalidResultException(String.valueOf(invalid.getMessage()));
     }
   }
 
@@ -66,7 +78,7 @@ final class UserOperator implements Operator {
       return;
     }
     Object returned = ((ScalarFunction) function).computeResult(values);
-    Object value = returned == null ? null : signature.resultType().normalizeValue(returned);
+    Object value = returned == null ? null : normalizeResult(returned);
     if (value == null) {
       result.isNull = true;
     } else if (value instanceof String text) {

@@ -13,6 +13,7 @@ import dev.braid.core.coordinator.KafkaAddresses;
 import dev.braid.core.coordinator.OperationException;
 import dev.braid.core.coordinator.PlanChange;
 import dev.braid.core.function.FunctionLibrary;
+import dev.braid.core.health.ExternalService;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles a submitted or updated job, prepares its topics and hands it to the coordinator. */
 final class JobSubmitter {
@@ -61,22 +63,33 @@ final class JobSubmitter {
   }
 
   CompletableFuture<JobTopology> submitJob(byte[] body) {
-    return runOperation(
-        cluster ->
-            prepareSubmission(
-                SubmitRequest.parseBody(body, null, functions, cluster.jobs()), cluster));
+    return runOperation(cluster -> prepareSubmission(parseRequest(body, null, cluster), cluster));
   }
 
   CompletableFuture<JobTopology> updateJob(JobTopology job, byte[] body) {
     return runOperation(
         cluster -> {
-          JobUpdate update =
-              prepareUpdate(
-                  job,
-                  SubmitRequest.parseBody(body, job.name(), functions, cluster.jobs()),
-                  cluster);
+          JobUpdate update = prepareUpdate(job, parseRequest(body, job.name(), cluster), cluster);
           return (coordinator, callback) -> coordinator.updateJob(update, callback);
         });
+  }
+
+  /** A stored job keeps the Kafka addresses that an earlier release has accepted. */
+  private SubmitRequest parseRequest(byte[] body, @Nullable String jobName, ClusterSnapshot cluster)
+      throws TopicException {
+    SubmitRequest request = SubmitRequest.parseBody(body, jobName, functions, cluster.jobs());
+    List<ExternalService> storedServices =
+        cluster.jobs().stream()
+            .map(JobStatus::topology)
+            .filter(job -> job.name().equals(request.name()))
+            .flatMap(job -> ExternalService.listKafkaClusters(job.plan()).stream())
+            .toList();
+    for (ExternalService kafka : ExternalService.listKafkaClusters(request.plan())) {
+      if (!storedServices.contains(kafka)) {
+        topics.checkSettingsCover(kafka.address());
+      }
+    }
+    return request;
   }
 
   private CompletableFuture<JobTopology> runOperation(Preparation preparation) {

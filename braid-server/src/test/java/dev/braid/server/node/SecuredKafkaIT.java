@@ -1,6 +1,7 @@
 package dev.braid.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.connectors.kafka.KafkaSettings;
 import dev.braid.localkafka.BrokerAddress;
@@ -11,7 +12,7 @@ import dev.braid.server.security.TestSecrets;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.ServerSocket;
-import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -133,19 +133,16 @@ class SecuredKafkaIT {
   }
 
   @Test
-  void serverThatNoSettingsListGetsNoCredentials() throws IOException {
+  void serverThatNoSettingsListGetsNoConnection() throws IOException {
     CountingJob job = new CountingJob(cluster, "unlisted");
     try (ServerSocket unlisted = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
       String servers = "127.0.0.1:" + unlisted.getLocalPort();
-      CompletableFuture<TestClient.Reply> reply =
-          CompletableFuture.supplyAsync(() -> job.submitJob(client, servers, servers));
-      try (Socket connection = unlisted.accept()) {
-        // Up to the timeout, the node sends one plaintext request, which names its client.
-        assertThat(new String(connection.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-            .contains("adminclient")
-            .doesNotContain(PASSWORD);
-      }
-      assertThat(reply.join().text()).contains("--kafka-config");
+      TestClient.Reply reply = job.submitJob(client, servers, servers);
+
+      unlisted.setSoTimeout(1);
+      assertThatThrownBy(unlisted::accept).isInstanceOf(SocketTimeoutException.class);
+      assertThat(reply.status()).isEqualTo(400);
+      assertThat(reply.text()).contains("--kafka-config");
     }
   }
 
