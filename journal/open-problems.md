@@ -28,7 +28,7 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 - A task that ends its worker without a report is never failed: a native crash, `Runtime.halt`, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)). A function that hangs on a background thread is not detected.
-- A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release still takes its storage ([second cluster](second-cluster.md)).
+- A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it ([details](bugs/second-cluster-displaces-earlier-release.md)).
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
 - A crash report that arrives after the second revocation costs a third worker before the task fails.
 
@@ -118,8 +118,8 @@ This page lists every known fault and unexplained failure until it is fixed.
 - After a cut that includes a coordinator, the job's `recoveries` can report the whole length of the cut as `running_after_ms`.
 - Workers that return stay nearly empty while faults follow each other within 60 s, for up to 10 minutes.
 - A worker without Kafka loses all its tasks, also those that need no Kafka. One that misses only some brokers keeps all, as do all workers if more than half miss Kafka.
-- A coordinator that is cut off from most workers and from its peers reports their tasks as recovering to a client that asks it directly. If the first
-  coordinator misses most workers, it still plans all moves, and so relieves none of them.
+- A coordinator that is cut off from most workers and from its peers reports their tasks as recovering to a client that asks it directly.
+- A worker that goes silent together with most coordinators is fenced only once [all of those are back](bugs/replaced-coordinator-never-confirms.md), if one returns as a replacement.
 - Overload sheds no compactions or buffer refills. Starvation on real processes has been tested only by hand.
 - A recovering task still waits for a source that kept ending workers, and for one without a checkpoint if Kafka has deleted the block before
   the task's cursor ([replay tasks](replay-tasks.md)). It also reads the whole backlog of a source that restarts without an emit limit, as after a long outage.
