@@ -646,7 +646,7 @@ components:
         partition: { type: integer }
         from_offset: { type: integer, format: int64 }
         to_offset: { type: integer, format: int64, description: Where counting resumes in the present topic. }
-        cause: { enum: [state_lost, deleted, unreadable, truncated, diverged, topic_changed, expiry_lost, expired_rows_lost] }
+        cause: { enum: [state_lost, deleted, unreadable, truncated, diverged, topic_changed, expiry_lost, expired_rows_lost, split_events_lost] }
         loss: { type: string }
         tasks: { type: array, items: { type: string }, description: A source task stands for all its receivers. }
         accepted_at: { type: string, format: date-time }

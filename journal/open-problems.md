@@ -21,7 +21,7 @@ This page lists every known fault and unexplained failure until it is fixed.
 - With a retention, an owner that restarts while any of its partial tasks is down serves no export and none of its sealed windows, if its
   checkpoint has sealed windows that have not expired ([markers](split-key-markers.md)).
 - After an upgrade or an accepted gap, all keys of an owner stay marked for one partial task as long as a partition stays silent inside that block.
-- An owner of a view with a retention that a repair has ever rebuilt waits for all its partial tasks at every restart.
+- An owner of a view with a retention waits for all its partial tasks whenever its checkpoint [may be a backup](bugs/backup-that-no-source-refuses.md).
 - The resident table's code for writing large tables serves only tests, since tasks now empty that table when they start.
 
 ## Jobs and clusters
@@ -61,7 +61,12 @@ This page lists every known fault and unexplained failure until it is fixed.
 - The simulation does not check P3 and P4 for the tasks that an update adds.
 - Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's second checkpoint after the
   upgrade, the deletion of all its objects and all those of its partial tasks can therefore go unnoticed.
-- An owner that has had over 4,096 live window times, or a checkpoint of an earlier release, never regains a count that a rebuild can restore.
+- An owner that always has over 4,096 live window times, or had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
+  A sink lacks the expiring windows of an owner that is rebuilt during its fill.
+- An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md), and a key that loses all its events keeps its row in result topics.
+- A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
+- A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it.
+- A run that is [corrupted shortly before its task loses its disk cache](bugs/corrupt-run-goes-unnoticed.md) stops that task.
 
 ## Dashboard
 
@@ -124,8 +129,6 @@ This page lists every known fault and unexplained failure until it is fixed.
 - A recovering task still waits for a source that kept ending workers, and for one without a checkpoint if Kafka has deleted the block before
   the task's cursor ([replay tasks](replay-tasks.md)). It also reads the whole backlog of a source that restarts without an emit limit, as after a long outage.
 - An owner that has recovered beside a source without a checkpoint has no `complete_through`, and expires nothing, until that source returns.
-- A replay task without its source's checkpoint cannot tell that a receiver has restored a backup, which is older than what it had acknowledged.
-  If no other source refuses that receiver, it is replayed from that backup instead of failing. This was found by reading the code.
 - **Earlier black-box failures have not recurred, but their causes are unknown.** P1, P2 and P5 passed in all. The [later runs](black-box-check.md#runs-after-the-faster-failover)
   left the nodes more CPU time, so they do not show that these are fixed.
   - `run --seed 127764 --overlap 2 --features windows,added-view,added-sink` on 2a7358f failed P4: two tasks restarted that no fault had hit, at a load of 3.4 per core. It has passed six times since.
