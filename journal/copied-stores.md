@@ -39,7 +39,7 @@ objection above, that whoever starts first wins, now applies only to a copy with
    an answer, the coordinator takes the next generation's *lock* id, stores that generation, and registers its holder id.
 4. A cluster that finds a later generation's holder id stores its claim as superseded. A lock without a holder is skipped, so a crash or a
    lost reply in step 3 needs no operator. The holder registers all earlier generations every hour, so that they do not expire.
-5. A sink task checks that the next generation's lock does not exist, before and after each initialization of its producer.
+5. A sink task registers its generation's holder id if that is missing, and checks that the next generation's lock does not exist, before and after each initialization of its producer.
 
 **An earlier release** answers no challenge. Version 0.2 commits group offsets every 10 s, but its workers do so without a lease, so a rolling upgrade would
 look like a copy, and version 0.1 leaves no trace while it is idle. So a sink task on such a store starts without a producer. Once it has rows to write, a

@@ -86,9 +86,13 @@ class UpgradeIT {
                   "--workers 1 --worker-memory 512m --worker-threads 1 --storage "
                       + copiedStore.toUri())
               .openClient();
-      copy.waitUntilRunning(NAME, Polling.TIMEOUT);
+      Polling.waitUntilAsserted(
+          () -> assertThat(copy.getJob(NAME).path("state").asText()).isIn("running", "failed"));
+      // From release 0.3 on, a result topic names its store, so the sinks fail before any row.
+      boolean hasFailed = copy.getJob(NAME).path("state").asText().equals("failed");
       job.sendEvents(3, 10_000, KafkaEventWriter.Partitioning.ROUND_ROBIN);
-      MainJob.assertSinksNeedTakeover(copy, "is writing to this sink's partitions");
+      MainJob.assertSinksNeedTakeover(
+          copy, hasFailed ? "runs on a copy at" : "is writing to this sink's partitions");
     } finally {
       braid.runCommand("cluster", "down", "--dir", "copy");
     }

@@ -27,7 +27,7 @@ public record ClaimIds(String prefix) {
   }
 
   /** Returns the id that only a cluster which has stored {@code generation} registers. */
-  String formatHolderId(int generation) {
+  public String formatHolderId(int generation) {
     return prefix + "-holder-" + generation;
   }
 

@@ -71,8 +71,11 @@ public final class WriterClaim {
     TopicClaim claim = storedClaim.get();
     CompletableFuture<Boolean> contention =
         claim.isHeld()
-            ? new TransactionCoordinator(client, ids.formatLockId(claim.generation() + 1))
-                .checkExistence()
+            ? registerMissingHolder(claim.generation())
+                .thenCompose(
+                    ignored ->
+                        new TransactionCoordinator(client, ids.formatLockId(claim.generation() + 1))
+                            .checkExistence())
             : CompletableFuture.completedFuture(true);
     return contention.thenAccept(
         isContended -> {
@@ -128,12 +131,7 @@ public final class WriterClaim {
     return watchEnd
         .thenCompose(ignored -> offsetRequest.get())
         .thenAccept(later -> checkNoGrowth(earlier, later))
-        .thenCompose(
-            ignored ->
-                Retry.repeatAttempt(
-                    client.thread(),
-                    KafkaResultWriter.TIMEOUT,
-                    () -> adoption.initializeProducer(ProducerIdAndEpoch.NONE)))
+        .thenCompose(ignored -> registerId(adoption))
         .thenApply(
             ignored -> {
               mayHaveEarlierWriter = false;
@@ -142,6 +140,28 @@ public final class WriterClaim {
                       + client.getTopic()
                       + ", so this one adopts it");
             });
+  }
+
+  /**
+   * Other clusters skip an acquired generation that has no holder id, so that id must exist before
+   * the first row. The coordinators register it only in their next round.
+   */
+  private CompletableFuture<Void> registerMissingHolder(int generation) {
+    CompletableFuture<Void> done = CompletableFuture.allOf();
+    if (generation == TopicClaim.INITIAL.generation()) {
+      return done;
+    }
+    TransactionCoordinator holder =
+        new TransactionCoordinator(client, ids.formatHolderId(generation));
+    return holder.checkExistence().thenCompose(exists -> exists ? done : registerId(holder));
+  }
+
+  private CompletableFuture<Void> registerId(TransactionCoordinator id) {
+    return Retry.repeatAttempt(
+            client.thread(),
+            KafkaResultWriter.TIMEOUT,
+            () -> id.initializeProducer(ProducerIdAndEpoch.NONE))
+        .thenAccept(producer -> {});
   }
 
   /** One offset can be the marker of a dead predecessor's transaction. */
