@@ -6,6 +6,7 @@ import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import dev.braid.state.table.RowMerger;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -79,59 +80,50 @@ public final class RowBatch {
     return target.toByteArray();
   }
 
-  /**
-   * Encodes the rows as one run. They are encoded before they are sorted, so that the pass in hash
-   * order reads one short range for each row.
-   */
+  /** Encodes the rows as one run, whose segments are the only copy that this makes of them. */
   public List<EncodedSegment> encodeRun(int segmentBytes, int blockBytes) {
-    ByteWriter encoded =
-        new ByteWriter(
-            Math.toIntExact(keys.size() + rowCount * (2 * width + 2) + blobs.getMemoryBytes()));
-    EntryWriter entries = new EntryWriter(encoded, requiredBlobCount);
     long[] hashes = new long[rowCount];
-    long[] ranges = new long[rowCount];
+    long[] rows = new long[rowCount];
     for (int row = 0; row < rowCount; row++) {
-      int offset = encoded.size();
-      writeEntry(row, entries);
       hashes[row] = KeyHash.hashKey(keys.getArray(), keyOffsets[row], getKeyLength(row));
-      ranges[row] = ((long) offset << Integer.SIZE) | (encoded.size() - offset);
+      rows[row] = row;
     }
-    HashSorter.sortPairs(hashes, ranges);
-    sortCollisions(hashes, ranges, encoded.getArray());
+    HashSorter.sortPairs(hashes, rows);
+    sortCollisions(hashes, rows);
     RunBuilder run = new RunBuilder(segmentBytes, blockBytes);
-    run.reserveCapacity(encoded.size());
+    run.reserveCapacity(keys.size() + rowCount * (2L * width + 2) + blobs.getMemoryBytes());
+    ByteWriter entry = new ByteWriter();
+    EntryWriter entryWriter = new EntryWriter(entry, requiredBlobCount);
     for (int index = 0; index < rowCount; index++) {
-      run.addEntry(
-          hashes[index], encoded.getArray(), getOffset(ranges[index]), (int) ranges[index]);
+      entry.clear();
+      writeEntry((int) rows[index], entryWriter);
+      run.addEntry(hashes[index], entry.getArray(), 0, entry.size());
     }
     run.finishRun();
     return run.takeSegments();
   }
 
-  private static void sortCollisions(long[] hashes, long[] ranges, byte[] encoded) {
+  private void sortCollisions(long[] hashes, long[] rows) {
     int start = 0;
     for (int end = 1; end <= hashes.length; end++) {
       if (end == hashes.length || hashes[end] != hashes[start]) {
         if (end - start > 1) {
           LongArrays.quickSort(
-              ranges,
-              start,
-              end,
-              (left, right) -> openEntry(encoded, left).compareKeys(openEntry(encoded, right)));
+              rows, start, end, (left, right) -> compareKeys((int) left, (int) right));
         }
         start = end;
       }
     }
   }
 
-  private static EntryCursor openEntry(byte[] encoded, long range) {
-    EntryCursor entry = new EntryCursor(encoded, getOffset(range), (int) range);
-    entry.advanceEntry();
-    return entry;
-  }
-
-  private static int getOffset(long range) {
-    return (int) (range >>> Integer.SIZE);
+  private int compareKeys(int leftRow, int rightRow) {
+    return Arrays.compareUnsigned(
+        keys.getArray(),
+        keyOffsets[leftRow],
+        keyOffsets[leftRow + 1],
+        keys.getArray(),
+        keyOffsets[rightRow],
+        keyOffsets[rightRow + 1]);
   }
 
   private void writeEntry(int row, EntryWriter entries) {
