@@ -38,7 +38,8 @@ public interface LazyTable {
 
   /**
    * Keeps the row number valid until a matching {@link #unpinRow}, and starts to load the row. A
-   * row has at most 255 pins.
+   * row has at most 255 pins. Its value can still be evicted, so {@link #readRow} may return false
+   * after it has returned true.
    */
   void pinRow(int row);
 

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 final class LazyRows implements LazyTable {
   private final MemoryTable table;
   private final RowLoader loader;
+  private final BlobLoadLimit blobLimit;
   private final StoreContext context;
   private final RunSet runSet;
   private final SegmentReader segments;
@@ -24,6 +25,7 @@ final class LazyRows implements LazyTable {
       StoreContext context,
       MemoryTable table,
       RowLoader loader,
+      BlobLoadLimit blobLimit,
       RunSet runSet,
       SegmentReader segments,
       ResidentRows resident) {
@@ -31,6 +33,7 @@ final class LazyRows implements LazyTable {
     this.context = context;
     this.table = table;
     this.loader = loader;
+    this.blobLimit = blobLimit;
     this.runSet = runSet;
     this.segments = segments;
     this.width = context.specification.merger().getWidth();
@@ -128,7 +131,7 @@ final class LazyRows implements LazyTable {
 
   @Override
   public KeyScan scanKeys(Predicate<long[]> filter, long sinceNanos, long fromHash) {
-    return new RunScan(context, runSet, segments, table, filter, sinceNanos, fromHash);
+    return new RunScan(context, runSet, segments, table, blobLimit, filter, sinceNanos, fromHash);
   }
 
   @Override

@@ -244,6 +244,17 @@ final class MemoryTable {
     discardRow(row);
   }
 
+  /**
+   * Frees the value of an unchanged row, and keeps its number and pins. Needs no snapshot to be
+   * open.
+   */
+  void evictValue(int row) {
+    hasEvicted = true;
+    hasAllKeys = false;
+    clearValue(row);
+    rows.setFlags(row, rows.getFlags(row) & PINS);
+  }
+
   /** Moves the row to a lower number if that helps to free a page. Needs no snapshot to be open. */
   boolean compactRow(int row) {
     int target = rows.compactRow(row);
@@ -318,12 +329,17 @@ final class MemoryTable {
         merger.merge(lookups.get(row).value, 0, page, offset);
         merger.mergeBlobs(lookups.get(row).blobs, blobBuffer, 0);
       }
-      Arrays.fill(page, offset, offset + width, 0);
-      blobs.clearRow(row);
+      clearValue(row);
       rows.setFlags(row, flags | STORED_DELTA);
     } else {
       rows.setFlags(row, flags | WHOLE);
     }
+  }
+
+  private void clearValue(int row) {
+    int offset = rows.getValueOffset(row);
+    Arrays.fill(rows.getPage(row), offset, offset + width, 0);
+    blobs.clearRow(row);
   }
 
   /** A row that the complete preload did not reach belongs to a new key. */

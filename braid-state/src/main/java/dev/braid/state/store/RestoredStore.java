@@ -31,6 +31,7 @@ final class RestoredStore {
   private final SegmentUploader uploader;
   private final SegmentReader segments;
   private final BlockReader blocks;
+  private final BlobLoadLimit blobLimit;
   private final RowLoader loader;
   private final RowEvictor evictor;
   private final RowExpirer expirer;
@@ -65,8 +66,9 @@ final class RestoredStore {
     this.runSet = new RunSet(context.specification.epoch(), sequence, runs);
     this.table = new MemoryTable(merger, context.memory, runs.isEmpty());
     this.blocks = new BlockReader(context, cache, segments, Run.sumBytes(runs));
-    this.loader = new RowLoader(context, table, runSet, segments, blocks);
-    this.lazyRows = new LazyRows(context, table, loader, runSet, segments, resident);
+    this.blobLimit = new BlobLoadLimit(table, context.memory, this::reportMemory);
+    this.loader = new RowLoader(context, table, runSet, segments, blocks, blobLimit);
+    this.lazyRows = new LazyRows(context, table, loader, blobLimit, runSet, segments, resident);
     this.evictor = new RowEvictor(table, context.memory, this::reportMemory);
     this.downloader = new RunDownloader(context, table, segments, blocks, runs);
     this.compactor = new Compactor(context, runSet, uploader, segments, blocks);
@@ -103,6 +105,9 @@ final class RestoredStore {
       deadline = Math.min(deadline, expirer.removeRows(nowNanos));
     }
     deadline = Math.min(deadline, freeMemory(nowNanos));
+    if (!isFull()) {
+      blobLimit.resetExcess();
+    }
     return hasMoreWork ? nowNanos : deadline;
   }
 

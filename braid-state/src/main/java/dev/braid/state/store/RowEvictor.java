@@ -10,6 +10,9 @@ final class RowEvictor {
   private static final int EVICTED_ROWS_PER_REPORT = 16;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A pinned row with fewer bytes in blobs is not worth another lookup. */
+  private static final int MIN_EVICTED_BLOB_BYTES = 512;
+
   private final MemoryTable table;
   private final MemoryAccount memory;
   private final Runnable reportMemory;
@@ -46,17 +49,32 @@ final class RowEvictor {
       int row = rows.findNextRow(nextRow);
       row = row == PagedRowTable.NO_ROW ? rows.findNextRow(0) : row;
       nextRow = row + 1;
-      if (!visitRow(row, isUnderPressure)) {
+      boolean isPinned = table.hasFlag(row, RowFlags.PINS);
+      if (!(isPinned ? isUnderPressure && visitPinnedRow(row) : visitRow(row, isUnderPressure))) {
         fruitlessVisitCount++;
         continue;
       }
       fruitlessVisitCount = 0;
-      if (rows.getRowCount() % EVICTED_ROWS_PER_REPORT == 0) {
+      if (isPinned || rows.getRowCount() % EVICTED_ROWS_PER_REPORT == 0) {
         reportMemory.run();
         isUnderPressure = memory.isUnderPressure();
       }
     }
     return nowNanos;
+  }
+
+  /** Returns whether the row's value was evicted. */
+  private boolean visitPinnedRow(int row) {
+    if (table.hasFlag(row, RowFlags.LOADING | RowFlags.AWAITED | RowFlags.DIRTY)
+        || table.blobs.getRowBytes(row) < MIN_EVICTED_BLOB_BYTES) {
+      return false;
+    }
+    if (table.hasFlag(row, RowFlags.REFERENCED)) {
+      table.rows.setFlags(row, table.rows.getFlags(row) & ~RowFlags.REFERENCED);
+      return false;
+    }
+    table.evictValue(row);
+    return true;
   }
 
   /** Returns whether the row was evicted or moved. */

@@ -24,6 +24,11 @@ final class RowLoader {
    */
   private static final int SHARE_BYTES_PER_LOOKUP = 8192;
 
+  /** The fractions of the store's share for wide rows that are being loaded. */
+  private static final int READER_SHARE_DIVISOR = 4;
+
+  private static final int PINNED_SHARE_DIVISOR = 8;
+
   private static final int MIN_LOOKUP_LIMIT = 128;
   private static final int MAX_SPECULATIVE_INDEX_READS = 16;
 
@@ -35,7 +40,9 @@ final class RowLoader {
   private final RunSet runSet;
   private final SegmentReader segments;
   private final BlockReader blocks;
-  private final WideRowLoads wideRows;
+  private final WideRowLoads readerLoads;
+  private final WideRowLoads pinnedLoads;
+  private final BlobLoadLimit blobLimit;
   private final FetchQueue<Lookup> resumableLookups = new FetchQueue<>();
   private final ArrayDeque<Lookup> lookupsAfterSnapshot = new ArrayDeque<>(0);
   private final Consumer<Lookup> onResumable = this::queueResumable;
@@ -51,13 +58,16 @@ final class RowLoader {
       MemoryTable table,
       RunSet runSet,
       SegmentReader segments,
-      BlockReader blocks) {
+      BlockReader blocks,
+      BlobLoadLimit blobLimit) {
     this.context = context;
     this.table = table;
     this.runSet = runSet;
     this.segments = segments;
     this.blocks = blocks;
-    this.wideRows = new WideRowLoads(context, table);
+    this.readerLoads = new WideRowLoads(context, table, READER_SHARE_DIVISOR);
+    this.pinnedLoads = new WideRowLoads(context, table, PINNED_SHARE_DIVISOR);
+    this.blobLimit = blobLimit;
     this.entryValue = new long[context.specification.merger().getWidth()];
     this.entryBlobs = Blobs.createBlobs(context.specification.merger().getBlobCount());
   }
@@ -228,6 +238,10 @@ final class RowLoader {
         return false;
       }
       EntryCursor entry = lookup.block;
+      if (entry != null && isBlockedByMemory(lookup)) {
+        table.endLookup(lookup);
+        return false;
+      }
       if (entry != null && entry.seekKey(lookup.key)) {
         entry.readValue(context.specification.merger(), entryValue, entryBlobs);
         context.specification.merger().merge(lookup.value, 0, entryValue, 0);
@@ -239,7 +253,14 @@ final class RowLoader {
       }
     }
     table.completeRow(lookup.row, lookup.value, lookup.blobs, lookup.hasFoundDelta);
+    if (table.hasFlag(lookup.row, RowFlags.PINS)) {
+      blobLimit.recordLoad(lookup.row);
+    }
     return true;
+  }
+
+  private boolean isBlockedByMemory(Lookup lookup) {
+    return blobLimit.isReached() && table.hasFlag(lookup.row, RowFlags.PINS);
   }
 
   /**
@@ -263,9 +284,10 @@ final class RowLoader {
     }
     byte[] data = segment.getData();
     if (data == null) {
-      // Whoever pins rows limits their number by their size. A reader's next poll starts anew.
-      if (table.hasFlag(lookup.row, RowFlags.PINS)
-          || wideRows.tryAdmitBlock(lookup.row, index.getBlockLength(block))) {
+      // After a refusal, the caller's next poll starts another lookup.
+      WideRowLoads loads = lookup.priority == LookupPriority.READER ? readerLoads : pinnedLoads;
+      if (!isBlockedByMemory(lookup)
+          && loads.tryAdmitBlock(lookup.row, index.getBlockLength(block))) {
         lookup.awaitedRead = blocks.readBlock(segment, index, block, lookup);
       } else {
         table.endLookup(lookup);

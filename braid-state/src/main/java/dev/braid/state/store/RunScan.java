@@ -31,6 +31,7 @@ final class RunScan implements KeyScan {
   private final RunSet runSet;
   private final SegmentReader segments;
   private final MemoryTable table;
+  private final BlobLoadLimit blobLimit;
   private final Predicate<long[]> filter;
   private final long sinceNanos;
   private final long[] words;
@@ -49,6 +50,7 @@ final class RunScan implements KeyScan {
       RunSet runSet,
       SegmentReader segments,
       MemoryTable table,
+      BlobLoadLimit blobLimit,
       Predicate<long[]> filter,
       long sinceNanos,
       long fromHash) {
@@ -56,6 +58,7 @@ final class RunScan implements KeyScan {
     this.runSet = runSet;
     this.segments = segments;
     this.table = table;
+    this.blobLimit = blobLimit;
     this.filter = filter;
     this.sinceNanos = sinceNanos;
     this.position = fromHash;
@@ -82,9 +85,13 @@ final class RunScan implements KeyScan {
     EntryCursor entry = Objects.requireNonNull(page.getEntries());
     int row =
         table.acquireRow(position, entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
-    if (!entry.isDelta() && !table.isWhole(table.rows.getFlags(row)) && isEntryCurrent(page, row)) {
+    if (!blobLimit.isReached()
+        && !entry.isDelta()
+        && !table.isWhole(table.rows.getFlags(row))
+        && isEntryCurrent(page, row)) {
       entry.readValue(context.specification.merger(), words, blobs);
       table.completeRow(row, words, blobs, false);
+      blobLimit.recordLoad(row);
     }
     return row;
   }

@@ -4,15 +4,16 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 
 /**
- * Limits the size of the wide rows that are being loaded for readers, or are loaded and not polled
- * yet. The evictor cannot free those. A block ends with the entry that passes the block size, so
- * its length reveals a wide row before it is read.
+ * Limits the size of the wide rows that are being loaded, or are loaded and not polled yet. The
+ * evictor cannot free those. A block ends with the entry that passes the block size, so its length
+ * reveals a wide row before it is read.
  */
 final class WideRowLoads {
   /** The limit on the number of lookups suffices for narrower rows. */
   private static final int MIN_ROW_BYTES = 1 << 10;
 
-  private static final int SHARE_DIVISOR = 4;
+  /** One poll can be refused for thousands of rows, and each removal visits all loads. */
+  private static final long REMOVAL_INTERVAL_NANOS = 1_000_000;
 
   /** This fills a reply to a reader. */
   private static final int MIN_LIMIT_BYTES = 512 << 10;
@@ -20,11 +21,14 @@ final class WideRowLoads {
   private final StoreContext context;
   private final MemoryTable table;
   private final Int2IntMap bytesByRow = new Int2IntOpenHashMap(0);
+  private final int shareDivisor;
   private long totalBytes;
+  private long nextRemovalNanos = Long.MIN_VALUE;
 
-  WideRowLoads(StoreContext context, MemoryTable table) {
+  WideRowLoads(StoreContext context, MemoryTable table, int shareDivisor) {
     this.context = context;
     this.table = table;
+    this.shareDivisor = shareDivisor;
   }
 
   /**
@@ -36,9 +40,10 @@ final class WideRowLoads {
     if (rowBytes < MIN_ROW_BYTES) {
       return true;
     }
-    long limitBytes = Math.max(MIN_LIMIT_BYTES, context.memory.getShareBytes() / SHARE_DIVISOR);
-    if (totalBytes + rowBytes > limitBytes) {
+    long limitBytes = Math.max(MIN_LIMIT_BYTES, context.memory.getShareBytes() / shareDivisor);
+    if (totalBytes + rowBytes > limitBytes && context.getNanos() >= nextRemovalNanos) {
       removeFinishedLoads();
+      nextRemovalNanos = context.getNanos() + REMOVAL_INTERVAL_NANOS;
     }
     if (totalBytes + rowBytes > limitBytes
         && !bytesByRow.isEmpty()

@@ -2,8 +2,11 @@ package dev.braid.state.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.state.LazyTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,6 +212,42 @@ class MemoryBudgetTest {
     assertThat(worker.sumStoredBytes()).isGreaterThan(15 * BUDGET_BYTES);
     assertThat(worker.resources.getUsedMemoryBytes()).isLessThan(2 * BUDGET_BYTES);
     task.awaitKeys(keys);
+  }
+
+  /** Each delta adds 500 bytes, and a block's length reveals only the wider rows. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 100})
+  void pinnedWideRowsLoadWithinTheBudgetWhileOtherPinsAreNeverReleased(int deltaCount) {
+    int keyCount = 20_000 / deltaCount;
+    worker.merger = TestTask.CONCATENATION;
+    TestTask task = worker.restoreTask();
+    for (int round = 0; round < deltaCount; round++) {
+      task.mergeKeys(0, keyCount);
+    }
+    task.completeCheckpoint();
+    loop.runFor(10 * TestLoop.SECOND);
+    LazyTable table = task.store.getLazyTable();
+    Map<Integer, Integer> unsentRowsByKey = new TreeMap<>();
+    for (int key = 0; key < keyCount; key++) {
+      byte[] keyBytes = TestTask.encodeKey(key);
+      int row = table.mergeRow(keyBytes, 0, keyBytes.length, new long[TestTask.WIDTH]);
+      table.pinRow(row);
+      unsentRowsByKey.put(key, row);
+    }
+
+    task.beginCheckpoint();
+    for (int poll = 0; poll < 20_000 && !unsentRowsByKey.isEmpty(); poll++) {
+      unsentRowsByKey.entrySet().removeIf(entry -> task.pollRow(entry.getKey(), entry.getValue()));
+      if (task.isStored && task.store.isCheckpointNeeded()) {
+        task.store.confirmCheckpoint();
+        task.beginCheckpoint();
+      }
+      loop.runFor(5 * TestLoop.MILLISECOND);
+      peakMemoryBytes = Math.max(peakMemoryBytes, worker.resources.getUsedMemoryBytes());
+    }
+
+    assertThat(unsentRowsByKey).isEmpty();
+    assertThat(peakMemoryBytes).as("memory for 10 MB of changed rows").isLessThan(5 << 20);
   }
 
   /** Feeds input as a task does: it pauses while the store is full, and checkpoints when asked. */
