@@ -5,7 +5,6 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.plan.InputRules;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -14,7 +13,11 @@ import java.util.Arrays;
  * by a hash of the offset, so the result depends on the partition's records alone.
  */
 public final class HotKeyDetector {
-  private static final int COUNT_BUCKETS = 512;
+  /** From this version on, checkpoint metadata has the timestamps of the sample. */
+  private static final int SAMPLED_TIMESTAMPS_VERSION = 3;
+
+  /** From this version on, a sample that has reached its limit is stored as counts. */
+  private static final int SAMPLE_COUNTS_VERSION = 4;
 
   private final HotKeyThreshold threshold;
   private final HotKeyPolicy policy;
@@ -22,7 +25,7 @@ public final class HotKeyDetector {
   private final HotSetHistory history;
 
   /** For each view, the hashes of the sampled keys of the incomplete block. */
-  private final LongArrayList[] samples;
+  private final KeySample[] samples;
 
   /** Kafka's timestamps of the sampled records of the incomplete block. */
   private final LongArrayList timestamps = new LongArrayList();
@@ -44,8 +47,8 @@ public final class HotKeyDetector {
     this.policy = threshold.policy();
     this.startOffset = startOffset;
     this.history = history;
-    this.samples = new LongArrayList[viewCount];
-    Arrays.setAll(samples, view -> new LongArrayList());
+    this.samples = new KeySample[viewCount];
+    Arrays.setAll(samples, view -> new KeySample());
   }
 
   public HotSetHistory getHistory() {
@@ -57,9 +60,25 @@ public final class HotKeyDetector {
     return ((int) (HashCommon.murmurHash3(offset + 1) >>> 33) % policy.samplingPeriod() - 1) >>> 31;
   }
 
+  /**
+   * Declares that each record of {@code block} adds {@code windowCount} distinct keys to the sample
+   * of {@code view}, or none. The sample then omits the keys that cannot become hot under the
+   * block's {@code rules}, which does not change the hot set.
+   */
+  public void limitSample(int view, int windowCount, long block, InputRules rules) {
+    if (!samples[view].hasLimit()) {
+      int sampledOffsetCount = 0;
+      for (int index = 0; index < policy.blockSize(); index++) {
+        sampledOffsetCount += computeSampleBit(block * policy.blockSize() + index);
+      }
+      samples[view].setLimit(
+          threshold.computeCandidateCount(sampledOffsetCount, windowCount, rules));
+    }
+  }
+
   /** Records the key of an event whose offset is sampled. */
   public void addSample(int view, long keyHash) {
-    samples[view].add(keyHash);
+    samples[view].addHash(keyHash);
   }
 
   /** Records the timestamps of {@code count} records whose offsets are sampled. */
@@ -101,55 +120,34 @@ public final class HotKeyDetector {
 
   public void writeTo(ByteWriter writer) {
     history.writeTo(writer);
-    for (LongArrayList sample : samples) {
-      writer.writeSizedWords(sample.toLongArray());
+    for (KeySample sample : samples) {
+      sample.writeTo(writer);
     }
     writer.writeSizedWords(timestamps.toLongArray());
   }
 
-  /** {@code hasTimestamps} is false for checkpoint metadata before version 3. */
   public static HotKeyDetector readFrom(
       ByteReader reader,
-      boolean hasTimestamps,
+      int metadataVersion,
       HotKeyThreshold threshold,
       int viewCount,
       long startOffset) {
     HotKeyDetector detector =
         new HotKeyDetector(
             threshold, viewCount, startOffset, HotSetHistory.readFrom(reader, viewCount));
-    for (LongArrayList sample : detector.samples) {
-      sample.addElements(0, reader.readSizedWords());
+    for (KeySample sample : detector.samples) {
+      sample.restoreFrom(reader, metadataVersion >= SAMPLE_COUNTS_VERSION);
     }
-    if (hasTimestamps) {
+    if (metadataVersion >= SAMPLED_TIMESTAMPS_VERSION) {
       detector.timestamps.addElements(0, reader.readSizedWords());
     }
     return detector;
   }
 
-  private long[] selectHotHashes(LongArrayList sample, InputRules rules) {
-    int countByShare = threshold.computeCountByShare(sample.size(), rules);
-    long[] hashes = selectFrequentHashes(sample, countByShare);
+  private long[] selectHotHashes(KeySample sample, InputRules rules) {
+    int countByShare = threshold.computeCountByShare(sample.getSampleCount(), rules);
+    long[] hashes = sample.selectFrequentHashes(countByShare);
     long countByRate = hashes.length == 0 ? 0 : threshold.computeCountByRate(timestamps, rules);
-    return countByRate > countByShare ? selectFrequentHashes(sample, countByRate) : hashes;
-  }
-
-  private static long[] selectFrequentHashes(LongArrayList sample, long requiredCount) {
-    long[] hashes = sample.elements();
-    // A key's count is at most that of all keys with its lowest hash bits, which rules out most.
-    int[] bucketCounts = new int[COUNT_BUCKETS];
-    for (int index = 0; index < sample.size(); index++) {
-      bucketCounts[(int) hashes[index] & (COUNT_BUCKETS - 1)]++;
-    }
-    Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
-    LongArrayList hotHashes = new LongArrayList();
-    for (int index = 0; index < sample.size(); index++) {
-      if (bucketCounts[(int) hashes[index] & (COUNT_BUCKETS - 1)] >= requiredCount
-          && counts.addTo(hashes[index], 1) + 1 == requiredCount) {
-        hotHashes.add(hashes[index]);
-      }
-    }
-    long[] sorted = hotHashes.toLongArray();
-    Arrays.sort(sorted);
-    return sorted;
+    return countByRate > countByShare ? sample.selectFrequentHashes(countByRate) : hashes;
   }
 }

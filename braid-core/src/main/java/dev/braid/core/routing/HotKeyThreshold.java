@@ -22,15 +22,27 @@ public record HotKeyThreshold(HotKeyPolicy policy, int aggregateCount) {
 
   /** Returns the count that gives a key a sufficient share of {@code sampleSize} deltas. */
   int computeCountByShare(int sampleSize, InputRules rules) {
-    int percent =
-        switch (rules) {
-          case V1 -> policy.thresholdPercent();
-          case V2 ->
-              Math.max(
-                  policy.thresholdPercent(),
-                  Math.min(SUFFICIENT_SHARE_PERCENT, 100 * OWNER_LOAD_FACTOR / aggregateCount));
-        };
-    return Math.max(policy.minimumSampleCount(), sampleSize * percent / 100 + 1);
+    return Math.max(policy.minimumSampleCount(), sampleSize * computePercent(rules) / 100 + 1);
+  }
+
+  /**
+   * Returns how many of a sample's first deltas include every key with a sufficient share. Each of
+   * at most {@code maxRecordCount} records adds {@code windowCount} distinct keys, so a key that
+   * first occurs later is in too few records.
+   */
+  int computeCandidateCount(int maxRecordCount, int windowCount, InputRules rules) {
+    int leadingPercent = Math.max(0, 100 - windowCount * computePercent(rules));
+    return windowCount * ((maxRecordCount * leadingPercent + 99) / 100);
+  }
+
+  private int computePercent(InputRules rules) {
+    return switch (rules) {
+      case V1 -> policy.thresholdPercent();
+      case V2 ->
+          Math.max(
+              policy.thresholdPercent(),
+              Math.min(SUFFICIENT_SHARE_PERCENT, 100 * OWNER_LOAD_FACTOR / aggregateCount));
+    };
   }
 
   /**

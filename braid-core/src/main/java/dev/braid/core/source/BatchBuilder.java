@@ -11,6 +11,7 @@ import dev.braid.core.job.PartitionRules;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.DeltaConsumer;
 import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.routing.HotSet;
@@ -185,6 +186,7 @@ final class BatchBuilder implements DeltaConsumer {
     }
     isInGap = gaps.skipUncounted(position) > position;
     stopOffset = isInGap ? Math.min(stopOffset, gaps.skipUncounted(position)) : stopOffset;
+    limitHoppingSamples(block, blockRules);
     int endIndex = records.findIndex(stopOffset);
     int stopIndex = evaluateRecords(records, records.findIndex(position), endIndex, isOverdue);
     evaluator.releaseRecords();
@@ -195,6 +197,15 @@ final class BatchBuilder implements DeltaConsumer {
     position = stopIndex < endIndex ? records.offsets()[stopIndex] : stopOffset;
     if (position == blockEnd) {
       observer.observeBlockEnd(block, blockRules);
+    }
+  }
+
+  private void limitHoppingSamples(long block, InputRules blockRules) {
+    for (int view = 0; view < combiners.length; view++) {
+      WindowPlan window = plan.views().get(view).window();
+      if (window != null && window.countWindowsPerEvent() > 1 && !usesPanes(view)) {
+        observer.limitSample(view, window.countWindowsPerEvent(), block, blockRules);
+      }
     }
   }
 

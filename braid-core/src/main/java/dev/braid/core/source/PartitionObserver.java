@@ -18,9 +18,6 @@ import java.util.Optional;
  * functions of the partition's prefix, so saving them with the position keeps them exact.
  */
 final class PartitionObserver {
-  /** From this version on, checkpoint metadata has the timestamps of the hot-key sample. */
-  private static final int SAMPLED_TIMESTAMPS_VERSION = 3;
-
   private final HotKeyDetector detector;
   private RejectionHistory rejections;
 
@@ -49,12 +46,7 @@ final class PartitionObserver {
     }
     ByteReader reader = metadata.get();
     this.detector =
-        HotKeyDetector.readFrom(
-            reader,
-            metadataVersion >= SAMPLED_TIMESTAMPS_VERSION,
-            threshold,
-            viewCount,
-            startOffset);
+        HotKeyDetector.readFrom(reader, metadataVersion, threshold, viewCount, startOffset);
     this.rejections = RejectionHistory.readFrom(reader, metadataVersion, partition, viewCount);
   }
 
@@ -99,6 +91,11 @@ final class PartitionObserver {
 
   void observeTimestamps(long[] sampledTimestamps, int count) {
     detector.addTimestamps(sampledTimestamps, count);
+  }
+
+  /** See {@link HotKeyDetector#limitSample}. */
+  void limitSample(int view, int windowCount, long block, InputRules rules) {
+    detector.limitSample(view, windowCount, block, rules);
   }
 
   void observeSample(int view, DeltaGroup group, HotSet hotSet) {

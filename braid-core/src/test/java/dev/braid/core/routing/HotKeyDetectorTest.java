@@ -10,6 +10,8 @@ import dev.braid.core.plan.InputRules;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HotKeyDetectorTest {
   private static final long BLOCK_SIZE = HotKeyPolicy.DEFAULT.blockSize();
@@ -55,7 +57,7 @@ class HotKeyDetectorTest {
 
     HotKeyDetector restored =
         HotKeyDetector.readFrom(
-            new ByteReader(checkpoint.toByteArray()), /* hasTimestamps= */ true, THRESHOLD, 1, 0);
+            new ByteReader(checkpoint.toByteArray()), /* metadataVersion= */ 4, THRESHOLD, 1, 0);
     readOffsets(restored, BLOCK_SIZE / 2, BLOCK_SIZE, offset -> offset);
 
     assertThat(listHotBlocks(restored, 0, 1)).containsExactly(1);
@@ -70,6 +72,53 @@ class HotKeyDetectorTest {
 
     assertThat(listHotBlocks(detector, 3, 5)).containsExactly(3, 4, 5);
     assertThatThrownBy(() -> detector.getHistory().getHotSet(0)).hasMessageContaining("block 0");
+  }
+
+  /** The hot key starts as late as it can, so every one of its records is needed. */
+  @ParameterizedTest
+  @CsvSource({"V1, 2", "V1, 24", "V1, 48", "V1, 49", "V2, 2", "V2, 6", "V2, 7"})
+  void limitOfAHoppingSampleChangesNoHotSet(InputRules rules, int windowCount) {
+    for (long firstHotOffset = 0; firstHotOffset < BLOCK_SIZE; firstHotOffset += 3) {
+      HotKeyDetector expected = new HotKeyDetector(THRESHOLD, 1, 0);
+      readWindows(expected, 0, BLOCK_SIZE, windowCount, firstHotOffset);
+      expected.completeBlock(0, rules);
+      HotKeyDetector limited = new HotKeyDetector(THRESHOLD, 1, 0);
+      for (long fromOffset : new long[] {0, BLOCK_SIZE / 2}) {
+        limited.limitSample(0, windowCount, 0, rules);
+        readWindows(limited, fromOffset, fromOffset + BLOCK_SIZE / 2, windowCount, firstHotOffset);
+        ByteWriter checkpoint = new ByteWriter();
+        limited.writeTo(checkpoint);
+        limited =
+            HotKeyDetector.readFrom(
+                new ByteReader(checkpoint.toByteArray()),
+                /* metadataVersion= */ 4,
+                THRESHOLD,
+                1,
+                0);
+      }
+      limited.completeBlock(0, rules);
+
+      HotSet expectedSet = expected.getHistory().getHotSet(1);
+      assertThat(limited.getHistory().getHotSet(1).hasSameKeys(expectedSet))
+          .as("equal hot sets for a key from offset %d on", firstHotOffset)
+          .isTrue();
+      if (expectedSet.countKeys() == 0) {
+        break;
+      }
+    }
+  }
+
+  private static void readWindows(
+      HotKeyDetector detector,
+      long fromOffset,
+      long toOffset,
+      int windowCount,
+      long firstHotOffset) {
+    for (long offset = fromOffset; offset < toOffset; offset++) {
+      for (int window = 0; window < windowCount * detector.computeSampleBit(offset); window++) {
+        detector.addSample(0, Math.min(offset, firstHotOffset) * windowCount + window);
+      }
+    }
   }
 
   /** One key has a quarter of the offsets, and every other offset has a key of its own. */

@@ -136,7 +136,7 @@ class HotKeyThresholdTest {
       detector.writeTo(checkpoint);
       detector =
           HotKeyDetector.readFrom(
-              new ByteReader(checkpoint.toByteArray()), /* hasTimestamps= */ true, threshold, 1, 0);
+              new ByteReader(checkpoint.toByteArray()), /* metadataVersion= */ 4, threshold, 1, 0);
       detector.completeBlock(block, rules);
       hotKeyCounts.add(detector.getHistory().getHotSet(block + 1).countKeys());
     }
