@@ -3,10 +3,12 @@ package dev.braid.simulation;
 import static dev.braid.simulation.ScriptedJob.BLOCK_SIZE;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
@@ -134,6 +136,43 @@ class BackupScheduleTest {
     startRepairing(false);
 
     job.assertConverges();
+  }
+
+  @Test
+  void backupNeedsNoEarlierRecordAfterManyChangesOfTheHotSet() {
+    job = new ScriptedJob(options -> options.maxHotSetCount = 6);
+    alternateHotSets(5);
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    long backupOffset = job.getInputLog().getEndOffset();
+    alternateHotSets(10);
+    job.getInputLog().deleteRecordsBefore(backupOffset);
+    job.restartTasks(SOURCE);
+
+    restoreBackup(job.owner, backup);
+    startRepairing(true);
+
+    job.assertConverges();
+    expectFailure(
+        "A backup needs earlier records if its source has discarded their hot sets",
+        "Expecting empty",
+        () -> assertThat(listGapEnds(job.owner)).isEmpty());
+  }
+
+  @Test
+  void taskRefusesAnotherTasksBackupOfAnEarlierRelease() {
+    // Neither partial task has rows, so the foreign backup trips no checker.
+    job.produceColdEvents(0, 20);
+    job.simulation.runFor(5 * SECOND);
+    Map<String, byte[]> backup = job.copyObjects(job.partials.get(1));
+    backup.replaceAll(BackupScheduleTest::removeStateName);
+
+    restoreBackup(job.partials.get(0), backup);
+    job.simulation.runFor(5 * SECOND);
+
+    expectFailure(
+        "A task restores another task's backup if an earlier release wrote it",
+        "but was: RUNNING",
+        () -> assertThat(job.getState(job.partials.get(0))).isEqualTo(TaskState.FAILED));
   }
 
   @Test
@@ -280,6 +319,14 @@ class BackupScheduleTest {
 
   private void splitKeyAndCheckpoint() {
     job.produceKeyEvents(5 * BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+  }
+
+  private void alternateHotSets(int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      job.produceKeyEvents(BLOCK_SIZE);
+      job.produceColdEvents(0, BLOCK_SIZE);
+    }
     job.simulation.runFor(5 * SECOND);
   }
 
