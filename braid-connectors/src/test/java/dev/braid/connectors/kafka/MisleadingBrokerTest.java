@@ -65,7 +65,6 @@ class MisleadingBrokerTest {
   void partitionThatOnlyAnUnreachableBrokerKnowsIsCounted() throws Exception {
     try (FakeBroker stale = new FakeBroker(0);
         FakeBroker current = new FakeBroker(1)) {
-      InputPartition input = openPartitionOfTwoBrokers(stale, current);
       current.setResponse(
           ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
           () -> {
@@ -76,6 +75,7 @@ class MisleadingBrokerTest {
           () -> {
             throw new IOException("unreachable");
           });
+      InputPartition input = openPartitionOfTwoBrokers(stale, current);
 
       current.partitionCount = 2;
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
@@ -104,26 +105,29 @@ class ResultWriterLimitsIT extends SingleBrokerTestBase {
     for (int index = 0; index < 55; index++) {
       endOffsets = commitValues(writer, 0, List.of("x".repeat(10_000)));
     }
-    CompletableFuture<Long> recordCount = new CompletableFuture<>();
+    AtomicLong recordCount = new AtomicLong();
+    CompletableFuture<Long> scan = CompletableFuture.completedFuture(0L);
     setByteRate(fixture, "consumer_byte_rate", 100_000.0);
     try {
-      for (int round = 0; round < 120 && !recordCount.isDone(); round++) {
+      for (int round = 0; round < 120 && recordCount.get() < 55; round++) {
         try (CheckedReader reader = new CheckedReader(input, 0)) {
           reader.readThrough(1);
         }
-        if (round == 10) {
+        // Like a sink, it resumes a scan that has timed out. Each record is followed by a marker.
+        if (round >= 10 && scan.isDone()) {
+          scan = new CompletableFuture<>();
           writer.scanRecords(
-              new long[1],
+              new long[] {2 * recordCount.get()},
               endOffsets,
-              (key, value) -> {},
-              Callback.of(recordCount::complete, recordCount::completeExceptionally));
+              (key, value) -> recordCount.incrementAndGet(),
+              Callback.of(scan::complete, scan::completeExceptionally));
         }
         Thread.sleep(500);
       }
+      assertThat(recordCount).hasValue(55);
     } finally {
       setByteRate(fixture, "consumer_byte_rate", null);
     }
-    assertThat(recordCount).isCompletedWithValue(55L);
   }
 
   @Test
