@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,5 +34,22 @@ class EmptyStoreTest {
     cluster.runFor(5000);
 
     assertThat(cluster.store.stateWriteCount).isEqualTo(writeCount);
+  }
+
+  @Test
+  void deletedStateDoesNotReturnOnAServerThatIgnoresTheCondition() {
+    TestCluster cluster = TestCluster.startWithJob(3, 2);
+    int writeCount = cluster.store.stateWriteCount;
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runUntil(() -> cluster.store.stateWriteCount > writeCount, 5000);
+
+    cluster.store.ignoresConditions = true;
+    cluster.store.objects.clear();
+    cluster.runFor(2 * TestStore.LATENCY_MILLIS);
+
+    ExpectedFailure.expectFailure(
+        "A deleted cluster state can return on MinIO",
+        StoredState.OBJECT_NAME,
+        () -> assertThat(cluster.store.objects.keySet()).isEmpty());
   }
 }
