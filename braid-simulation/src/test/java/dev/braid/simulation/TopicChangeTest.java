@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.host.TaskState;
@@ -12,7 +13,9 @@ import dev.braid.simulation.checker.TaskFailureChecker;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,12 +111,54 @@ class TopicChangeTest {
     assertFails(job, SOURCE, "the job read offset 4 in leader epochs 0 and 1");
   }
 
+  @Test
+  void ownerPublishesNothingWhileOnlyTheCheckpointsOfItsPartialTasksCoverTheLostRecords() {
+    ScriptedJob job = truncateWithoutCheckpointsOf(scripted -> List.of(SOURCE, scripted.owner));
+
+    assertThat(job.readKey(job.getLoop(job.owner)).result().status())
+        .isEqualTo(ReadResult.Status.UNAVAILABLE);
+    assertFails(job, SOURCE, "the job read offset 4 in leader epochs 0 and 1");
+  }
+
+  /**
+   * Loses 3 of 5 published events while all tasks are down. Only the selected tasks return early.
+   */
+  private static ScriptedJob truncateWithoutCheckpointsOf(
+      Function<ScriptedJob, List<TaskId>> selector) {
+    ScriptedJob job = new ScriptedJob();
+    List<TaskId> tasks = selector.apply(job);
+    var puts = tasks.stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
+    job.produceKeyEvents(5);
+    job.readUntilKeyIsCurrent();
+    job.simulation.runFor(3 * SECOND);
+    holdTasks(job, job.simulation.getTopology().listTasks(), 20 * SECOND);
+    puts.forEach(held -> held.dropItems());
+    job.getInputLog().truncateAt(2);
+    job.produceKeyEvents(4);
+    tasks.forEach(job::restartTasks);
+    job.simulation.runFor(5 * SECOND);
+    return job;
+  }
+
+  @Test
+  void ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords() {
+    // The checkers assert each read of the simulation's clients.
+    expectFailure(
+        "Rows can cover less after Kafka loses input while the tasks fail too",
+        "lacks 3 events",
+        () -> truncateWithoutCheckpointsOf(TopicChangeTest::listTasksOfKey));
+  }
+
+  private static List<TaskId> listTasksOfKey(ScriptedJob job) {
+    return Stream.concat(Stream.of(SOURCE, job.owner), job.partials.stream()).toList();
+  }
+
   /** The owner that returns first has no evidence of the loss, and none of the lost events. */
   @Test
   void sourceStopsOnceAReceiverRestoresTheOnlyCheckpointThatCoversTheLostRecords() {
     ScriptedJob job = new ScriptedJob();
-    var sourcePuts = job.holdStoreRequests(SOURCE, "put", "");
-    var ownerPuts = job.holdStoreRequests(job.owner, "put", "");
+    var puts =
+        listTasksOfKey(job).stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
     KeyRouter router = new KeyRouter(job.simulation.getTopology());
     KeyHistory lostKey =
         IntStream.iterate(0, index -> index + 1)
@@ -126,12 +171,11 @@ class TopicChangeTest {
     }
     job.simulation.runFor(3 * SECOND);
     holdTasks(job, job.simulation.getTopology().listTasks(), 20 * SECOND);
-    sourcePuts.dropItems();
-    ownerPuts.dropItems();
+    puts.forEach(held -> held.dropItems());
     job.getInputLog().truncateAt(2);
     job.produceKeyEvents(4);
 
-    job.restartTasks(SOURCE, job.owner);
+    listTasksOfKey(job).forEach(job::restartTasks);
     job.readUntilKeyIsCurrent();
 
     assertFails(job, SOURCE, "the job read offset 4 in leader epochs 0 and 1");

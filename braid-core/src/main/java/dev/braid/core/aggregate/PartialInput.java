@@ -232,7 +232,7 @@ final class PartialInput implements RowReceiver.Listener {
    */
   void updateBarrier() {
     if (deltas.hasPassedBarrier()) {
-      snapshots.passHeads(markers);
+      snapshots.passHeads(markers, deltas.mayInputBeTruncated());
     }
     if (!hasCaughtUp && deltas.hasCaughtUp()) {
       hasCaughtUp =
@@ -281,6 +281,7 @@ final class PartialInput implements RowReceiver.Listener {
   private boolean isEdgeNeeded(int edge) {
     int candidate = candidatesByEdge[edge];
     return markers.hasMarkers(candidate)
+        || snapshots.isWaitingFor(candidate)
         || (expiry != null
             && (expiry.needsReport(candidate) || reportedEpochs[edge] != getSenderEpoch(edge)));
   }

@@ -23,15 +23,22 @@ final class SnapshotBarrier {
     candidatesWithoutSnapshot.set(0, candidateCount, !isFirstEpoch);
   }
 
-  /** Declares that the cursors have reached the heads. Only the first call has an effect. */
-  void passHeads(OutstandingMarkers markers) {
+  /**
+   * Declares that the cursors have reached the heads. Only the first call has an effect. If {@code
+   * mayBeTruncated}, all keys wait for every partial task, whose checkpoint may reveal that.
+   */
+  void passHeads(OutstandingMarkers markers, boolean mayBeTruncated) {
     if (!hasPassedHeads) {
       hasPassedHeads = true;
       candidatesWithoutSnapshot.stream()
-          .filter(markers::hasMarkers)
+          .filter(candidate -> mayBeTruncated || markers.hasMarkers(candidate))
           .forEach(
               candidate ->
-                  withheldHashesByCandidate.put(candidate, markers.copyKeyHashes(candidate)));
+                  withheldHashesByCandidate.put(
+                      candidate,
+                      mayBeTruncated
+                          ? LongSet.of(MarkerSet.ALL_KEYS)
+                          : markers.copyKeyHashes(candidate)));
     }
   }
 
@@ -43,6 +50,10 @@ final class SnapshotBarrier {
   /** Returns whether the owner may publish each key for which {@link #isWithheld} is false. */
   boolean isPassedForUnmarkedKeys() {
     return hasPassedHeads && !containsHash(MarkerSet.ALL_KEYS);
+  }
+
+  boolean isWaitingFor(int candidate) {
+    return withheldHashesByCandidate.containsKey(candidate);
   }
 
   boolean hasWithheldKeys() {

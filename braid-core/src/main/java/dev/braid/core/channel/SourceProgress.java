@@ -17,6 +17,8 @@ import java.util.Map;
  *     knows fewer can rely on neither of the other two claims
  * @param isCurrent whether the source has worked off the input that accumulated during its restart
  * @param hasBacklog whether the source lags by more than the backlog threshold
+ * @param mayBeTruncated whether the partition's leader has changed since the source's checkpoint,
+ *     and a receiver that is down may have the only checkpoint that reveals a truncation
  * @param replayNumber zero from the source task, and otherwise the number of the replay task within
  *     the source's epoch
  * @param eventTimes by name of each view with a retention, as of {@code completeThroughOffset}
@@ -28,6 +30,7 @@ public record SourceProgress(
     int sourceCount,
     boolean isCurrent,
     boolean hasBacklog,
+    boolean mayBeTruncated,
     int replayNumber,
     Map<String, EventTime> eventTimes) {
   public static final long UNKNOWN_HEAD = -1;
@@ -39,6 +42,7 @@ public record SourceProgress(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readVarInt(),
@@ -53,6 +57,7 @@ public record SourceProgress(
     writer.writeVarLong(sourceCount);
     writer.writeBoolean(isCurrent);
     writer.writeBoolean(hasBacklog);
+    writer.writeBoolean(mayBeTruncated);
     writer.writeVarLong(replayNumber);
     eventTimes.forEach(
         (view, time) -> {

@@ -76,6 +76,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private final BitSet laggingPartitions = new BitSet();
 
   private final BitSet backlogPartitions = new BitSet();
+  private final BitSet uncheckedPartitions = new BitSet(0);
   private final BitSet partitionsAwaitingCredit = new BitSet();
 
   /** The {@link SourceProgress#replayNumber} of each partition's last frame. The default is 0. */
@@ -144,6 +145,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   /** Returns whether the task may have restored a backup that its sources will not refuse. */
   public boolean mayBeOutdated() {
     return backupCheck.mayBeOutdated();
+  }
+
+  /** Returns whether a source reports {@link SourceProgress#mayBeTruncated}. */
+  public boolean mayInputBeTruncated() {
+    return !uncheckedPartitions.isEmpty();
   }
 
   public boolean hasPassedBarrier() {
@@ -402,6 +408,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       barrier.recordProgress(partition, progress.head(), cursor);
     }
     backlogPartitions.set(partition, progress.hasBacklog());
+    uncheckedPartitions.set(partition, progress.mayBeTruncated());
     if (progress.isCurrent() && cursor >= progress.head()) {
       laggingPartitions.clear(partition);
     }

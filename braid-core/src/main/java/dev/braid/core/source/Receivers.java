@@ -48,6 +48,14 @@ final class Receivers {
   private int subscribedAggregateCount;
   private long sentOffset;
 
+  /** The receivers that have sent a status, and those that have passed their barrier. */
+  private final BitSet knownReceivers = new BitSet();
+
+  private final BitSet recoveredReceivers = new BitSet();
+
+  /** Whether an owner has outlived the source's previous epoch, and so knows what that had sent. */
+  private boolean hasSurvivingOwner;
+
   Receivers(TaskContext context, LeaderEpochHistory leaderEpochs) {
     this.context = context;
     this.index = ReceiverIndex.of(context.getTopology(), context.getFirstView());
@@ -88,8 +96,18 @@ final class Receivers {
       creditBytes[receiver] = status.creditBytes();
     }
     retainedCursors[receiver] = Math.max(retainedCursors[receiver], status.retainedCursor());
+    if (!status.isRecovering()) {
+      hasSurvivingOwner |= index.isAggregate(receiver) && !knownReceivers.get(receiver);
+      recoveredReceivers.set(receiver);
+    }
+    knownReceivers.set(receiver);
     heardMillis[receiver] = toWrappingMillis(context.getNanos());
     return match == Subscribers.Match.NEW ? receiver : -1;
+  }
+
+  /** Returns whether a receiver's checkpoint may cover records that no known cursor covers. */
+  boolean mayHaveUncheckedCursors() {
+    return !hasSurvivingOwner && recoveredReceivers.nextClearBit(0) < size();
   }
 
   void unsubscribe(int receiver) {

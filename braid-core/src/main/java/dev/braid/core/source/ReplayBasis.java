@@ -22,7 +22,7 @@ public record ReplayBasis(
   /** Returns the basis of an epoch that has not restored its checkpoint. */
   public static ReplayBasis createEmpty(TaskContext context) {
     return new ReplayBasis(
-        new SourceProgress(SourceProgress.UNKNOWN_HEAD, 0, 0, 0, false, false, 0, Map.of()),
+        new SourceProgress(SourceProgress.UNKNOWN_HEAD, 0, 0, 0, false, false, false, 0, Map.of()),
         UNKNOWN_TRIM_OFFSET,
         HotSetHistory.createEmpty(),
         new LeaderEpochHistory(

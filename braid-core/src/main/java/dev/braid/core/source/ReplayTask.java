@@ -231,6 +231,7 @@ public final class ReplayTask implements Backfill.Listener {
         context.getTopology().countSources(),
         /* isCurrent= */ true,
         /* hasBacklog= */ false,
+        last.mayBeTruncated(),
         replayNumber,
         last.eventTimes());
   }

@@ -63,6 +63,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private final PartitionMonitor monitor;
   private final InputHealth health;
   private final long inheritedLimit;
+  private final int restoredLeaderEpoch;
 
   /** At least every offset that an earlier epoch has sent. */
   private long initialHead = SourceProgress.UNKNOWN_HEAD;
@@ -70,6 +71,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   /** How far a {@link ReplayTask} of this epoch has sent before this task's start. */
   private long replayedOffset;
 
+  private boolean hasLeaderChanged;
   private boolean isCurrent;
   private boolean isStopping;
 
@@ -122,6 +124,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     gaps.findOmittedStart(position).ifPresent(leaderEpochs::discardFrom);
     gaps.findOmittedStart(lastCheckedOffset).ifPresent(leaderEpochs::discardFrom);
 
+    this.restoredLeaderEpoch = Math.max(0, leaderEpochs.createCheck().leaderEpoch());
     this.emitLimit = new EmitLimit(context.getSettings(), position, context.getNanos());
     this.ruleSwitch = new RuleSwitch(context, onSwitchProposal);
     this.checkpointer = new Checkpointer(context, store, this);
@@ -430,6 +433,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       initialHead = Math.min(offsets.stableOffset(), inheritedLimit);
       initialHead = Math.max(initialHead, replayedOffset);
       initialHead = gaps.skipOmitted(initialHead);
+      hasLeaderChanged = offsets.leaderEpoch() > restoredLeaderEpoch;
       sender.requestNotices();
     }
     ruleSwitch.maybeProposeSwitch(offsets.endOffset(), reader.getPosition());
@@ -457,6 +461,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         context.getTopology().countSources(),
         isCurrent,
         getStableOffset() - reader.getPosition() > context.getSettings().backlogThresholdOffsets(),
+        hasLeaderChanged && receivers.mayHaveUncheckedCursors(),
         /* replayNumber= */ 0,
         clocks.describeTimes(mark));
   }

@@ -25,7 +25,7 @@ class PacketFormatTest {
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
         .isEqualTo(
-            "0403613a310201078006072805120401000200060800090a0a06016b020081d8040500080f0506");
+            "0403613a31020107800608280512040100010200060800090a0a06016b020081d8040500080f0506");
   }
 
   @Test
@@ -37,7 +37,7 @@ class PacketFormatTest {
     assertThat(messages).extracting(Message::target).containsExactly(FIRST_TARGET, SECOND_TARGET);
     assertThat(messages).extracting(Message::origin).containsOnly(ORIGIN);
     assertThat(SourceProgress.decode(messages.get(1).header().fields()))
-        .isEqualTo(new SourceProgress(20, 5, 18, 4, true, false, 2, Map.of()));
+        .isEqualTo(new SourceProgress(20, 5, 18, 4, true, false, true, 2, Map.of()));
     assertThat(DeltaFrame.readFrom(messages.get(1).payload()).toOffset()).isEqualTo(20);
   }
 
@@ -99,7 +99,7 @@ class PacketFormatTest {
             MessageType.DELTA_FRAME,
             7,
             TaskId.ofSource(3),
-            new SourceProgress(20, 5, 18, 4, true, false, 2, Map.of()).encode());
+            new SourceProgress(20, 5, 18, 4, true, false, true, 2, Map.of()).encode());
     Outbox outbox = new Outbox(ORIGIN);
     outbox.addMessage(
         DESTINATION,
