@@ -1,5 +1,6 @@
 package dev.braid.core.accumulator;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -60,8 +61,27 @@ class DistinctSketchTest {
     assertThat(countValues(100_000)).isEqualTo(100_365);
   }
 
+  @Test
+  void estimateDoesNotFallWhenAValueIsAdded() {
+    List<byte[]> blobs = createBlobs(10 * 1024);
+    List<Long> increases =
+        IntStream.range(0, 10)
+            .mapToObj(index -> blobs.subList(index * 1024, (index + 1) * 1024))
+            .map(values -> countBlobs(values) - countBlobs(values.subList(0, 1023)))
+            .toList();
+
+    expectFailure(
+        "APPROX_COUNT_DISTINCT can fall slightly",
+        "Expecting all elements",
+        () -> assertThat(increases).allMatch(increase -> increase >= 0));
+  }
+
   private long countValues(int valueCount) {
-    return new ByteReader(sketch.computeResult(mergeTree(createBlobs(valueCount)))).readLong();
+    return countBlobs(createBlobs(valueCount));
+  }
+
+  private long countBlobs(List<byte[]> blobs) {
+    return new ByteReader(sketch.computeResult(mergeTree(blobs))).readLong();
   }
 
   private byte[] mergeTree(List<byte[]> blobs) {

@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka.topic;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -71,6 +72,19 @@ class LeaderConfirmationTest {
 
     assertThat(confirmation.isDeposed()).isTrue();
     assertThat(confirmation.isConfirmed()).isFalse();
+  }
+
+  /**
+   * Replica 1 has joined the in-sync set and been elected, which the isolated leader cannot know.
+   */
+  @Test
+  void aLeaderWithAnOutdatedInSyncSetIsNotConfirmed() {
+    LeaderConfirmation confirmation = collectReports(1, List.of(0), 0);
+
+    expectFailure(
+        "A deposed Kafka leader's end offset can be accepted",
+        "to be false",
+        () -> assertThat(confirmation.isConfirmed()).isFalse());
   }
 
   private static LeaderConfirmation collectReports(
