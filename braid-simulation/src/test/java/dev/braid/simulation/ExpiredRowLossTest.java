@@ -3,8 +3,13 @@ package dev.braid.simulation;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Repairs;
 import dev.braid.core.job.ResultLoss;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.repair.RepairPlan;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.fault.ResultPartitionFaults;
@@ -14,6 +19,7 @@ import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.simulation.workload.WindowShape;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A result partition loses the last row of a window that has expired, which must be reported. */
@@ -146,6 +152,42 @@ class ExpiredRowLossTest {
     scans.dropItems();
 
     acceptLossAndConverge();
+  }
+
+  @Test
+  void rewriteAfterAPrematureDeletionReportsTheExpiredWindows() {
+    writeWindow(0);
+    expireWindow(0);
+
+    rebuildSink(job.simulation.getTopology().results().get(0).withPrematureDeletion(0, 1));
+
+    waitForLoss(0);
+    acceptLossAndConverge();
+    expireWindow(10);
+    rebuildSink(job.simulation.getTopology().results().get(0));
+    assertThat(listLosses()).as("losses after a later, ordinary rewrite").isEmpty();
+  }
+
+  private void rebuildSink(ResultTopic topic) {
+    JobTopology topology = job.simulation.getTopology();
+    Repairs repairs =
+        new Repairs(
+            topology.repairs().gaps(),
+            Map.of(job.sink.pack(), topology.repairs().countRebuilds(job.sink) + 1));
+    RepairPlan plan =
+        new RepairPlan(
+            topology,
+            topology.withRepairs(topology.input().topicId(), List.of(topic), repairs),
+            List.of());
+    job.simulation.getCheckers().getScope().addTask(job.sink);
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(
+            coordinator -> coordinator.repairJob(plan, Callback.of(repaired -> {}, failure -> {})));
+    job.runUntilEpoch(job.sink, job.getEpoch(job.sink) + 1);
+    job.simulation.runFor(5 * SECOND);
   }
 
   private static long getEndMillis(int minute) {

@@ -5,9 +5,11 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Kafka loses acknowledged input and reuses its offsets, at times when a reader cannot tell. */
@@ -191,6 +193,28 @@ class TruncationScheduleTest {
     job.produceKeyEvents(3);
 
     job.assertConverges();
+  }
+
+  @Test
+  void sinkWritesALowerVersionOnlyAfterTheLossIsAccepted() {
+    List<TaskId> tasks = job.simulation.getTopology().listTasks();
+    var puts = tasks.stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
+    job.produceKeyEvents(5);
+    job.simulation.runFor(2 * SECOND);
+    tasks.forEach(task -> job.faults.restartTask(task, 2 * SECOND));
+    job.simulation.runFor(SECOND);
+    puts.forEach(held -> held.dropItems());
+    var logs = job.simulation.getKafka().getResultLogs(job.simulation.getTopology(), job.sink);
+    long endOffset = logs.getEndOffset(0);
+
+    Damage.truncatePartition(job.simulation, 0, 2);
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+    assertThat(logs.getEndOffset(0)).isEqualTo(endOffset);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of SINK after DIVERGED")).isOne();
   }
 
   private void repairUnreadableRecords(int fromOffset, int toOffset) {

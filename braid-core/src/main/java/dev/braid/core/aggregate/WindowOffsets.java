@@ -2,6 +2,7 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobOffsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,11 +56,13 @@ final class WindowOffsets {
    * Removes the entries that a log lacks whose last retained record has {@code leaderEpoch} and
    * lies before {@code offset}. Returns the earliest window end of those, or {@link
    * Long#MAX_VALUE}. Entries of a topic that a repair has replaced do not count, since the operator
-   * knows of that.
+   * knows of that. With {@link ResultPosition#DELETED_EPOCH}, every entry counts.
    */
   long truncateAt(long offset, int leaderEpoch) {
-    entries.removeIf(
-        entry -> JobOffsets.getGeneration(entry.offset()) != JobOffsets.getGeneration(offset));
+    if (leaderEpoch != ResultPosition.DELETED_EPOCH) {
+      entries.removeIf(
+          entry -> JobOffsets.getGeneration(entry.offset()) != JobOffsets.getGeneration(offset));
+    }
     Predicate<Entry> isLost = entry -> entry.offset() > offset || entry.leaderEpoch() > leaderEpoch;
     long firstEndMillis =
         entries.stream()

@@ -15,6 +15,9 @@ import java.util.Arrays;
 public record ResultPosition(long[] offsets, int[] leaderEpochs) {
   public static final int UNKNOWN_EPOCH = -1;
 
+  /** In a retained position, states that the rows of all earlier generations count as lost. */
+  public static final int DELETED_EPOCH = -2;
+
   /** The position of an edge on which no row counts as written. */
   public static final ResultPosition NONE = new ResultPosition(new long[0], new int[0]);
 

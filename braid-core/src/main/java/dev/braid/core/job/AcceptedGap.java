@@ -77,6 +77,9 @@ public record AcceptedGap(
               ? " (expired windows return if no partial task has the horizon, and a sink that is being added may lack expiring ones)"
               : "");
     }
+    if (tasks.stream().anyMatch(task -> task.kind() == TaskKind.SINK)) {
+      return "the published events that Kafka lost, in any partition";
+    }
     long to = JobOffsets.toKafkaOffset(toOffset);
     long from = Math.max(0, to - (toOffset - fromOffset));
     String records =

@@ -56,6 +56,11 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
     return streamGaps(task, 0).anyMatch(gap -> gap.cause() == Diagnosis.Kind.EXPIRY_LOST);
   }
 
+  /** Returns whether the operator has accepted that rows may cover less than published ones. */
+  public boolean permitsLowerVersions() {
+    return gaps.stream().anyMatch(gap -> gap.resultLoss() == null);
+  }
+
   /** Returns those of {@code losses} that no gap accepts, merged into one for each partition. */
   public List<ResultLoss> listUnacceptedLosses(Stream<ResultLoss> losses) {
     return ResultLoss.mergeLosses(

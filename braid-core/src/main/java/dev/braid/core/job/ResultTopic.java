@@ -3,6 +3,8 @@ package dev.braid.core.job;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  *     until this release has run it.
  * @param transactionalIdSuffix distinguishes an added sink's producers from those of a sink that a
  *     copy of the store has added under the same name. Earlier releases stored none.
+ * @param prematureDeletionOffsets for each partition, the {@link JobOffsets job offset} at which
+ *     the first generation starts after Kafka last deleted rows of unexpired windows ahead of the
+ *     topic's retention, or 0. It is empty before the first such deletion.
  */
 public record ResultTopic(
     String topicId,
@@ -30,10 +35,12 @@ public record ResultTopic(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Long> rewrittenOffsets,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterId,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String transactionalIdSuffix) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String transactionalIdSuffix,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Long> prematureDeletionOffsets) {
   /** Creates a topic without an owner. */
   public ResultTopic(String topicId, List<Long> startOffsets, int taskCount) {
-    this(topicId, startOffsets, taskCount, null, List.of(), null, null);
+    this(topicId, startOffsets, taskCount, null, List.of(), null, null, List.of());
   }
 
   public ResultTopic withOwnerStorage(String storage) {
@@ -44,7 +51,8 @@ public record ResultTopic(
         storage,
         rewrittenOffsets,
         clusterId,
-        transactionalIdSuffix);
+        transactionalIdSuffix,
+        prematureDeletionOffsets);
   }
 
   public ResultTopic withRewrittenOffsets(List<Long> logStartOffsets) {
@@ -55,7 +63,8 @@ public record ResultTopic(
         ownerStorage,
         logStartOffsets,
         clusterId,
-        transactionalIdSuffix);
+        transactionalIdSuffix,
+        prematureDeletionOffsets);
   }
 
   public ResultTopic withClusterId(@Nullable String id) {
@@ -66,12 +75,47 @@ public record ResultTopic(
         ownerStorage,
         rewrittenOffsets,
         id,
-        transactionalIdSuffix);
+        transactionalIdSuffix,
+        prematureDeletionOffsets);
   }
 
   public ResultTopic withTransactionalIdSuffix(@Nullable String suffix) {
     return new ResultTopic(
-        topicId, startOffsets, taskCount, ownerStorage, rewrittenOffsets, clusterId, suffix);
+        topicId,
+        startOffsets,
+        taskCount,
+        ownerStorage,
+        rewrittenOffsets,
+        clusterId,
+        suffix,
+        prematureDeletionOffsets);
+  }
+
+  /**
+   * Records that {@code generation} of the sink follows a premature deletion in {@code partition}.
+   */
+  public ResultTopic withPrematureDeletion(int partition, int generation) {
+    List<Long> offsets =
+        new ArrayList<>(
+            prematureDeletionOffsets.isEmpty()
+                ? Collections.nCopies(startOffsets.size(), 0L)
+                : prematureDeletionOffsets);
+    offsets.set(partition, JobOffsets.fromKafkaOffset(generation, 0));
+    return new ResultTopic(
+        topicId,
+        startOffsets,
+        taskCount,
+        ownerStorage,
+        rewrittenOffsets,
+        clusterId,
+        transactionalIdSuffix,
+        List.copyOf(offsets));
+  }
+
+  /** Returns whether a premature deletion may have removed the rows before {@code jobOffset}. */
+  public boolean hasPrematureDeletionAfter(int partition, long jobOffset) {
+    return !prematureDeletionOffsets.isEmpty()
+        && jobOffset < prematureDeletionOffsets.get(partition);
   }
 
   /** Returns whether the store at {@code storage} is a copy of the one that owns this topic. */

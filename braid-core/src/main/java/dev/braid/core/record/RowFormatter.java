@@ -58,6 +58,22 @@ public final class RowFormatter {
     JsonText.writeInteger(row[RowLayout.VERSION], json);
   }
 
+  /** Returns the version of a JSON object with the fields of {@link #writeFields}, or else 0. */
+  public static long parseVersion(byte[] json) {
+    int start = json.length - 1;
+    long version = 0;
+    for (long factor = 1;
+        start > 0 && json[start - 1] >= '0' && json[start - 1] <= '9';
+        factor *= 10) {
+      version += factor * (json[--start] - '0');
+    }
+    int prefixStart = start - VERSION_PREFIX.length;
+    return prefixStart >= 0
+            && Arrays.equals(json, prefixStart, start, VERSION_PREFIX, 0, VERSION_PREFIX.length)
+        ? version
+        : 0;
+  }
+
   private void writeSum(OutputColumn.Sum sum, long[] row, ByteWriter json) {
     if (row[sum.countWord()] == 0) {
       Long emptyValue = sum.emptyValue();

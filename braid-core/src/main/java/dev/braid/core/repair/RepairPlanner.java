@@ -122,6 +122,11 @@ public final class RepairPlanner {
                 new ReceiverGroup(task.kind(), task.stage(), diagnosis.kind(), partition),
                 group -> new ArrayList<>())
             .add(failure);
+      } else if (diagnosis.kind() == Kind.DIVERGED) {
+        int group = job.findGroup(job.plan().sinks().get(task.stage()).view());
+        gaps.add(
+            AcceptedGap.ofReceivers(
+                TaskId.ofSource(group, 0), List.of(task), 0, 0, Kind.DIVERGED, wallMillis));
       }
     }
     receivers.forEach(this::repairReceivers);

@@ -17,8 +17,12 @@ import java.util.List;
  * Turns frames into the records of one transaction. It runs off the event loop, one call at a time.
  */
 final class ResultEncoder {
-  /** The records of the first frames, and their encoded {@link VersionEntry entries} by frame. */
-  record Transaction(ResultBatch batch, List<byte[]> frameEntries) {
+  /**
+   * The records of the first frames, and their encoded {@link VersionEntry entries} by frame.
+   *
+   * @param lowersVersion whether a record has a lower version than its key has in the topic
+   */
+  record Transaction(ResultBatch batch, List<byte[]> frameEntries, boolean lowersVersion) {
     int frameCount() {
       return frameEntries.size();
     }
@@ -34,6 +38,7 @@ final class ResultEncoder {
   private final RowFormatter formatter;
   private final VersionHasher hasher;
   private final ByteWriter json = new ByteWriter();
+  private boolean lowersVersion;
 
   ResultEncoder(JobTopology topology, TaskId task, VersionHasher hasher) {
     this.hasher = hasher;
@@ -54,6 +59,7 @@ final class ResultEncoder {
     ResultBatch batch = new ResultBatch();
     List<byte[]> frameEntries = new ArrayList<>();
     ByteWriter entries = new ByteWriter();
+    lowersVersion = false;
     while (frameEntries.size() < frames.size() && batch.getSizeBytes() < maxBytes) {
       SinkFrame sinkFrame = frames.get(frameEntries.size());
       entries.clear();
@@ -67,19 +73,20 @@ final class ResultEncoder {
             formatter.writeFields(key, offset, length, row, blobs, json);
             json.writeByte('}');
             long valueHash = KeyHash.hashKey(json.getArray(), 0, json.size());
-            // Comparing versions would drop a new row after Kafka has lost acknowledged input,
-            // which the job cannot always notice. Otherwise another value has a higher version.
+            long version = row[RowLayout.VERSION];
+            lowersVersion |= written != null && version < written.version();
+            // After an accepted loss, a new row may have a version that the topic already has.
             if (written == null || written.valueHash() != valueHash) {
               int partition =
                   partitions.length == 1
                       ? partitions[0]
                       : router.getResultPartition(sink, key, offset, length);
               batch.addRecord(partition, key, offset, length, json);
-              hasher.createEntry(key, offset, length, valueHash).writeTo(entries);
+              hasher.createEntry(key, offset, length, valueHash, version).writeTo(entries);
             }
           });
       frameEntries.add(entries.toByteArray());
     }
-    return new Transaction(batch, frameEntries);
+    return new Transaction(batch, frameEntries, lowersVersion);
   }
 }

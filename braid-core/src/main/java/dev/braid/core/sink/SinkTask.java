@@ -15,6 +15,7 @@ import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.SinkPlan;
@@ -278,7 +279,24 @@ public final class SinkTask implements Task, RowReceiver.Listener {
         lostPosition.offsets(),
         context.getTopology().getTaskName(owners.getSender(edge)));
     lossCount++;
-    owners.subscribeToAllRows(edge, retained);
+    owners.subscribeToAllRows(edge, markDeletedPartitions(lostPosition, retained));
+  }
+
+  /**
+   * The owner learns of a premature deletion from this task, since its own topology may be older.
+   */
+  private ResultPosition markDeletedPartitions(
+      ResultPosition lostPosition, ResultPosition retained) {
+    ResultTopic topic = context.getTopology().results().get(context.getId().stage());
+    int[] partitions = topic.listPartitions(context.getId().index());
+    int[] epochs = new int[partitions.length];
+    Arrays.setAll(
+        epochs,
+        index ->
+            topic.hasPrematureDeletionAfter(partitions[index], lostPosition.offsets()[index])
+                ? ResultPosition.DELETED_EPOCH
+                : retained.leaderEpochs()[index]);
+    return new ResultPosition(retained.offsets(), epochs);
   }
 
   /** Each commit checks the leaders too, so this matters only while no rows arrive. */
@@ -332,6 +350,12 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   private void commitBatch(ResultEncoder.Transaction transaction) {
+    if (transaction.lowersVersion() && !context.getTopology().repairs().permitsLowerVersions()) {
+      throw new PermanentFailureException(
+          "Result topic '%s' has a higher version of a key than the job has now, so Kafka has lost input records that were already published"
+              .formatted(context.getTopology().plan().sinks().get(context.getId().stage()).topic()),
+          Diagnosis.ofKind(Diagnosis.Kind.DIVERGED));
+    }
     ResultBatch batch = transaction.batch();
     if (batch.getRecordCount() == 0) {
       openFrames.forEach(this::confirmFrame);

@@ -7,10 +7,13 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.connector.OffsetRanges;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.store.DiskCache;
@@ -201,10 +204,11 @@ final class TopicScan {
     long[] fromOffsets = unreadRanges.getFirstStartOffsets();
     long[] toOffsets = unreadRanges.getFirstEndOffsets();
     Arrays.setAll(toOffsets, index -> limitEndOffset(fromOffsets[index], toOffsets[index]));
+    boolean isOwnRange = followsJobStart(fromOffsets, toOffsets);
     writer.scanRecords(
         fromOffsets,
         toOffsets,
-        this::visitRecord,
+        (key, value) -> visitRecord(key, value, isOwnRange),
         createCallback(
             recordCount -> {
               unreadRanges = unreadRanges.subtractRanges(OffsetRanges.ofPrefix(toOffsets));
@@ -215,6 +219,20 @@ final class TopicScan {
                       : getRequestRecordCount();
               readNextRange();
             }));
+  }
+
+  /** Returns whether the range excludes the records that the topic had before this job. */
+  private boolean followsJobStart(long[] fromOffsets, long[] toOffsets) {
+    ResultTopic topic = context.getTopology().results().get(context.getId().stage());
+    int[] partitions = topic.listPartitions(context.getId().index());
+    long[] startOffsets = new long[partitions.length];
+    Arrays.setAll(
+        startOffsets,
+        index ->
+            JobOffsets.fromKafkaOffset(
+                JobOffsets.getGeneration(toOffsets[index]),
+                topic.startOffsets().get(partitions[index])));
+    return ResultPosition.isAtMost(startOffsets, fromOffsets);
   }
 
   private int getRequestRecordCount() {
@@ -258,17 +276,22 @@ final class TopicScan {
           EntryCodec.readEntries(
               new ByteReader(rows.getArray(), rows.getPosition(), rows.getRemaining()),
               layout,
-              (key, offset, length, row, blobs) -> versions.addRecord(key, offset, length, 0));
+              (key, offset, length, row, blobs) -> versions.addRecord(key, offset, length, 0, 0));
     }
     return keyCount;
   }
 
   /** Runs on the connector's thread. */
-  private void visitRecord(byte[] key, byte[] value) {
+  private void visitRecord(byte[] key, byte[] value, boolean isOwnRange) {
     files.checkOpen();
     if (ownerIndexes.get(router.getOwnerIndex(key, 0, key.length))
         && (selectedFrames.isEmpty() || versions.findEntry(key, 0, key.length) != null)) {
-      versions.addRecord(key, 0, key.length, KeyHash.hashKey(value, 0, value.length));
+      versions.addRecord(
+          key,
+          0,
+          key.length,
+          KeyHash.hashKey(value, 0, value.length),
+          isOwnRange ? RowFormatter.parseVersion(value) : 0);
     }
   }
 

@@ -17,6 +17,7 @@ final class VersionBuffer {
   private long[] seededKeyHashes = new long[2];
 
   private long[] valueHashes = new long[2];
+  private long[] versions = new long[2];
   private int entryCount;
 
   int getEntryCount() {
@@ -58,7 +59,8 @@ final class VersionBuffer {
   }
 
   private VersionEntry getEntry(int slot) {
-    return new VersionEntry(keyHashes[slot], seededKeyHashes[slot], valueHashes[slot]);
+    return new VersionEntry(
+        keyHashes[slot], seededKeyHashes[slot], valueHashes[slot], versions[slot]);
   }
 
   private void storeEntry(VersionEntry entry) {
@@ -66,6 +68,7 @@ final class VersionBuffer {
     keyHashes[slot] = entry.keyHash();
     seededKeyHashes[slot] = entry.seededKeyHash();
     valueHashes[slot] = entry.valueHash();
+    versions[slot] = entry.version();
   }
 
   private int findSlot(VersionEntry key) {
@@ -79,13 +82,15 @@ final class VersionBuffer {
   }
 
   private void doubleCapacity() {
-    long[][] columns = {keyHashes, seededKeyHashes, valueHashes};
+    long[][] columns = {keyHashes, seededKeyHashes, valueHashes, versions};
     int capacity = 2 * keyHashes.length;
     keyHashes = new long[capacity];
     seededKeyHashes = new long[capacity];
     valueHashes = new long[capacity];
+    versions = new long[capacity];
     for (int slot = 0; slot < capacity / 2; slot++) {
-      VersionEntry entry = new VersionEntry(columns[0][slot], columns[1][slot], columns[2][slot]);
+      VersionEntry entry =
+          new VersionEntry(columns[0][slot], columns[1][slot], columns[2][slot], columns[3][slot]);
       if (entry.seededKeyHash() != 0) {
         storeEntry(entry);
       }

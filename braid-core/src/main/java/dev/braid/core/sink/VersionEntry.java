@@ -10,19 +10,22 @@ import dev.braid.base.bytes.ByteWriter;
  * @param keyHash the key's {@link dev.braid.state.table.KeyHash}
  * @param seededKeyHash a hash of the key with a random seed
  * @param valueHash the hash of the value of its last record
+ * @param version the version of that record, or 0 if another job may have written it
  */
-record VersionEntry(long keyHash, long seededKeyHash, long valueHash) {
-  static final int BYTES = 3 * Long.BYTES;
+record VersionEntry(long keyHash, long seededKeyHash, long valueHash, long version) {
+  static final int BYTES = 4 * Long.BYTES;
 
   static VersionEntry readFrom(byte[] bytes, int offset) {
     ByteReader reader = new ByteReader(bytes, offset, BYTES);
-    return new VersionEntry(reader.readLong(), reader.readLong(), reader.readLong());
+    return new VersionEntry(
+        reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeLong(keyHash);
     writer.writeLong(seededKeyHash);
     writer.writeLong(valueHash);
+    writer.writeLong(version);
   }
 
   int compareKeyTo(VersionEntry other) {

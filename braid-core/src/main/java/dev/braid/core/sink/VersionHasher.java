@@ -13,8 +13,8 @@ final class VersionHasher {
     this.seededHasher = Hashing.polymurHash2_0(0, seed);
   }
 
-  VersionEntry createEntry(byte[] key, int offset, int length, long valueHash) {
+  VersionEntry createEntry(byte[] key, int offset, int length, long valueHash, long version) {
     long nonZeroHash = seededHasher.hashBytesToLong(key, offset, length) | 1;
-    return new VersionEntry(KeyHash.hashKey(key, offset, length), nonZeroHash, valueHash);
+    return new VersionEntry(KeyHash.hashKey(key, offset, length), nonZeroHash, valueHash, version);
   }
 }

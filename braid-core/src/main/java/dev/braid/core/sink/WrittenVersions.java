@@ -36,8 +36,8 @@ final class WrittenVersions {
   }
 
   /** Adds a record that follows all records of its key that were added before. */
-  void addRecord(byte[] key, int offset, int length, long valueHash) {
-    addEntry(hasher.createEntry(key, offset, length, valueHash));
+  void addRecord(byte[] key, int offset, int length, long valueHash, long version) {
+    addEntry(hasher.createEntry(key, offset, length, valueHash, version));
   }
 
   /** Like {@link #addRecord}, for an entry from the same hasher. */
@@ -74,7 +74,7 @@ final class WrittenVersions {
   }
 
   @Nullable VersionEntry findEntry(byte[] key, int offset, int length) {
-    VersionEntry hashedKey = hasher.createEntry(key, offset, length, 0);
+    VersionEntry hashedKey = hasher.createEntry(key, offset, length, 0, 0);
     return runs.isEmpty() ? buffer.findEntry(hashedKey) : runs.get(0).findEntry(hashedKey);
   }
 

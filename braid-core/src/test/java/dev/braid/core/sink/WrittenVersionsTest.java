@@ -105,7 +105,7 @@ class WrittenVersionsTest {
 
   private static void addRecord(WrittenVersions versions, int key, long valueHash) {
     byte[] bytes = ("s-" + key).getBytes(UTF_8);
-    versions.addRecord(bytes, 0, bytes.length, valueHash);
+    versions.addRecord(bytes, 0, bytes.length, valueHash, key);
   }
 
   private static VersionEntry findEntry(WrittenVersions versions, int key) {
