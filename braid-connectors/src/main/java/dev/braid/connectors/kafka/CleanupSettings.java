@@ -97,6 +97,12 @@ record CleanupSettings(@Nullable WindowPlan window, Config config) {
         .map(plan -> plan.sizeMillis() + plan.retentionMillis());
   }
 
+  /** Returns the age at which Kafka deletes a record, or nothing if it never does. */
+  Optional<Long> findRetentionMillis() {
+    return Optional.of(Long.parseLong(getValue(RETENTION_MS_CONFIG)))
+        .filter(millis -> isDeleting() && millis >= 0);
+  }
+
   private boolean isDeleting() {
     return getValue(CLEANUP_POLICY_CONFIG).contains(CLEANUP_POLICY_DELETE);
   }

@@ -253,6 +253,20 @@ public final class TopicAdministrator {
     }
   }
 
+  /**
+   * Returns where the sink's topic has the rows written from {@code liveFromMillis} on, or nothing
+   * if it was deleted or recreated.
+   */
+  public Optional<LiveRowOffsets> findLiveRowOffsets(
+      SinkPlan sink, String topicId, long liveFromMillis) throws TopicException {
+    try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {
+      TopicDescription topic = session.findTopic().orElse(null);
+      return topic == null || !topic.topicId().toString().equals(topicId)
+          ? Optional.empty()
+          : Optional.of(LiveRowOffsets.requestOffsets(session, topic, liveFromMillis));
+    }
+  }
+
   /** Returns the last stable offsets of the job's input topic, or none if it was deleted. */
   public List<Long> listStableInputOffsets(JobTopology job) throws TopicException {
     SourcePlan source = job.plan().source();

@@ -131,21 +131,8 @@ class ResultTopicSettingsIT extends SingleBrokerTestBase {
   void deletedRecordsAreFoundUnlessTheyHadExpiredOrWereChecked(
       Long retentionMillis, long checkedOffset, long logStartOffset, boolean isFound)
       throws Exception {
-    createTopic("retention.ms=-1");
-    try (KafkaProducer<String, String> producer = fixture.createProducer(Map.of())) {
-      for (int ageHours : List.of(3, 2, 0)) {
-        long timestampMillis = System.currentTimeMillis() - TimeUnit.HOURS.toMillis(ageHours);
-        producer.send(new ProducerRecord<>(topic, 0, timestampMillis, "key", "row")).get();
-      }
-    }
-    fixture
-        .admin
-        .deleteRecords(
-            Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(logStartOffset)))
-        .all()
-        .get();
-    String topicId =
-        fixture.administrator.findTopicId(sink.bootstrapServers(), topic).orElseThrow();
+    String topicId = createTopicWithRows("retention.ms=-1");
+    deleteRecordsBefore(logStartOffset);
 
     assertThat(
             fixture.administrator.findDeletedRows(
@@ -169,10 +156,60 @@ class ResultTopicSettingsIT extends SingleBrokerTestBase {
         .isEqualTo(checkedOffset < logStartOffset);
   }
 
+  /** The topic has rows that are 3, 2 and 0 hours old, and the last one is live. */
+  @ParameterizedTest
+  @CsvSource({"-1, 2, false", "-1, 3, true", "86400000, 2, false", "86400000, 3, true"})
+  void deletionIsPrematureIfItRemovesALiveRowWithinTheRetention(
+      long topicRetentionMillis, long logStartOffset, boolean isPremature) throws Exception {
+    String topicId = createTopicWithRows("retention.ms=" + topicRetentionMillis);
+    long liveFromMillis = System.currentTimeMillis() - TimeUnit.HOURS.toMillis(1);
+    LiveRowOffsets earlier =
+        fixture.administrator.findLiveRowOffsets(sink, topicId, liveFromMillis).orElseThrow();
+
+    deleteRecordsBefore(logStartOffset);
+
+    LiveRowOffsets later =
+        fixture
+            .administrator
+            .findLiveRowOffsets(sink, topicId, System.currentTimeMillis())
+            .orElseThrow();
+    assertThat(later.listPrematureDeletions(earlier, List.of(0L)))
+        .isEqualTo(isPremature ? List.of(0) : List.of());
+    assertThat(later.listPrematureDeletions(earlier, List.of(logStartOffset)))
+        .as("once the job has stored the deletion")
+        .isEmpty();
+    assertThat(
+            later
+                .listPrematureDeletions(LiveRowOffsets.ofUnknownAge(List.of(0L)), List.of(0L))
+                .isEmpty())
+        .as("whether the retention explains the deletion of rows of unknown age")
+        .isEqualTo(topicRetentionMillis >= 0);
+  }
+
   static String readSettings(KafkaFixture kafka, String topic, String... names) throws Exception {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     Config config = kafka.admin.describeConfigs(List.of(resource)).all().get().get(resource);
     return Arrays.stream(names).map(name -> config.get(name).value()).collect(joining(" "));
+  }
+
+  private String createTopicWithRows(String settings) throws Exception {
+    createTopic(settings);
+    try (KafkaProducer<String, String> producer = fixture.createProducer(Map.of())) {
+      for (int ageHours : List.of(3, 2, 0)) {
+        long timestampMillis = System.currentTimeMillis() - TimeUnit.HOURS.toMillis(ageHours);
+        producer.send(new ProducerRecord<>(topic, 0, timestampMillis, "key", "row")).get();
+      }
+    }
+    return fixture.administrator.findTopicId(sink.bootstrapServers(), topic).orElseThrow();
+  }
+
+  private void deleteRecordsBefore(long logStartOffset) throws Exception {
+    fixture
+        .admin
+        .deleteRecords(
+            Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(logStartOffset)))
+        .all()
+        .get();
   }
 
   private void assertRefusal(WindowPlan window, boolean isJobInput) throws Exception {

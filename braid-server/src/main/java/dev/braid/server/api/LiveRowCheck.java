@@ -3,6 +3,7 @@ package dev.braid.server.api;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.core.plan.WindowPlan;
 import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -41,6 +42,13 @@ final class LiveRowCheck {
           topicId, nowMillis + (nowMillis - deletedThroughMillis) / REWRITE_INTERVAL_DIVISOR);
     }
     return isDue;
+  }
+
+  /** Returns a time before which no row of an unexpired window of {@code window} was written. */
+  long estimateLiveFromMillis(JobTopology job, int sinkIndex, WindowPlan window) {
+    return Math.min(
+        System.currentTimeMillis() - window.sizeMillis() - window.retentionMillis(),
+        findOldestLiveRowMillis(job, sinkIndex).orElse(Long.MAX_VALUE));
   }
 
   /** Is empty if an owner gives no value. A later check then finds the same deletion. */

@@ -1,5 +1,6 @@
 package dev.braid.server.api;
 
+import dev.braid.connectors.kafka.LiveRowOffsets;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.coordinator.Coordinator;
@@ -20,6 +21,7 @@ import dev.braid.server.runtime.PeriodicThread;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +55,11 @@ public final class ResultTopicMonitor implements AutoCloseable {
   private final PeriodicThread thread;
   private final Map<String, String> lossesByTopicId = new ConcurrentHashMap<>();
   private final Set<String> adjustedTopicIds = new HashSet<>();
+  private final Map<String, LiveRowOffsets> samplesByTopicId = new HashMap<>();
   private long roundCount;
+
+  /** Kafka has deleted rows, in {@code prematurePartitions} ahead of the topic's retention. */
+  private record Deletion(List<Long> logStartOffsets, List<Integer> prematurePartitions) {}
 
   public ResultTopicMonitor(
       String nodeId,
@@ -90,16 +96,17 @@ public final class ResultTopicMonitor implements AutoCloseable {
     boolean isCheckDue = ++roundCount % ROUNDS_PER_CHECK == 0;
     try {
       List<JobStatus> jobs = access.submitQuery(Coordinator::listJobs).join();
-      lossesByTopicId
-          .keySet()
-          .retainAll(
-              jobs.stream()
-                  .flatMap(job -> job.topology().results().stream())
-                  .map(ResultTopic::topicId)
-                  .collect(Collectors.toSet()));
+      Set<String> topicIds =
+          jobs.stream()
+              .flatMap(job -> job.topology().results().stream())
+              .map(ResultTopic::topicId)
+              .collect(Collectors.toSet());
+      lossesByTopicId.keySet().retainAll(topicIds);
+      samplesByTopicId.keySet().retainAll(topicIds);
       for (JobStatus job : jobs) {
-        if (job.runningTaskCount() == job.taskCount()) {
-          checkJob(job.topology(), jobs, isCheckDue);
+        switch (job.state()) {
+          case STARTING, RUNNING, RECOVERING, FAILED -> checkJob(job, jobs, isCheckDue);
+          case CANCELLING, CANCELLED, DELETING -> {}
         }
       }
     } catch (CompletionException failure) {
@@ -107,24 +114,32 @@ public final class ResultTopicMonitor implements AutoCloseable {
     }
   }
 
-  private void checkJob(JobTopology job, List<JobStatus> jobs, boolean isCheckDue) {
+  private void checkJob(JobStatus status, List<JobStatus> jobs, boolean isCheckDue) {
+    JobTopology job = status.topology();
+    boolean isRunning = status.runningTaskCount() == status.taskCount();
     List<ResultTopic> results = new ArrayList<>(job.results());
     Map<Integer, Integer> rebuildCounts = new TreeMap<>(job.repairs().rebuildCounts());
     for (int sink = 0; sink < results.size(); sink++) {
       ResultTopic topic = results.get(sink);
-      boolean isUnowned = topic.ownerStorage() == null;
+      boolean isUnowned = isRunning && topic.ownerStorage() == null;
       boolean isAdoptionDue =
           isUnowned && (isClaimHeld(job, sink) || !adjustedTopicIds.contains(topic.topicId()));
-      if (!isAdoptionDue && !isCheckDue && !lossesByTopicId.containsKey(topic.topicId())) {
+      boolean isFirstSampleDue =
+          isRunning
+              && findExpiringWindow(job, sink).isPresent()
+              && !samplesByTopicId.containsKey(topic.topicId());
+      boolean isDue =
+          isAdoptionDue
+              || isCheckDue
+              || isFirstSampleDue
+              || lossesByTopicId.containsKey(topic.topicId());
+      if (!isDue || hasSinkFailed(job, sink)) {
         continue;
       }
       try {
-        Optional<List<Long>> logStartOffsets = checkTopic(job, sink);
-        if (logStartOffsets.isPresent()) {
-          results.set(sink, topic.withRewrittenOffsets(logStartOffsets.get()));
-          for (int index = 0; index < topic.taskCount(); index++) {
-            rebuildCounts.merge(new TaskId(TaskKind.SINK, sink, index).pack(), 1, Integer::sum);
-          }
+        Optional<Deletion> deletion = checkTopic(job, sink);
+        if (deletion.isPresent()) {
+          results.set(sink, planRewrite(topic, sink, deletion.get(), rebuildCounts));
         }
         if (isUnowned && !adjustedTopicIds.contains(topic.topicId())) {
           adjustSettings(job, sink, isJobInput(topic, jobs));
@@ -150,6 +165,38 @@ public final class ResultTopicMonitor implements AutoCloseable {
               (coordinator, callback) -> coordinator.repairJob(plan, callback))
           .join();
     }
+  }
+
+  /**
+   * Raises the sink's {@code rebuildCounts}, and returns its topic with {@code deletion} recorded.
+   */
+  private static ResultTopic planRewrite(
+      ResultTopic topic, int sinkIndex, Deletion deletion, Map<Integer, Integer> rebuildCounts) {
+    ResultTopic rewritten = topic.withRewrittenOffsets(deletion.logStartOffsets());
+    for (int index = 0; index < topic.taskCount(); index++) {
+      int generation =
+          rebuildCounts.merge(new TaskId(TaskKind.SINK, sinkIndex, index).pack(), 1, Integer::sum);
+      for (int partition : topic.listPartitions(index)) {
+        if (deletion.prematurePartitions().contains(partition)) {
+          rewritten = rewritten.withPrematureDeletion(partition, generation);
+        }
+      }
+    }
+    return rewritten;
+  }
+
+  /** Returns whether all tasks of the sink have failed, as they do if its topic is gone. */
+  private boolean hasSinkFailed(JobTopology job, int sinkIndex) {
+    return access.submitQuery(coordinator -> coordinator.listFailures(job.name())).join().stream()
+            .filter(
+                report ->
+                    report.task().kind() == TaskKind.SINK && report.task().stage() == sinkIndex)
+            .count()
+        == job.results().get(sinkIndex).taskCount();
+  }
+
+  private static Optional<WindowPlan> findExpiringWindow(JobTopology job, int sinkIndex) {
+    return job.plan().views().get(job.plan().sinks().get(sinkIndex).view()).findExpiringWindow();
   }
 
   /** Adds the Kafka cluster ids that a job of an earlier release lacks. */
@@ -184,10 +231,10 @@ public final class ResultTopicMonitor implements AutoCloseable {
 
   /**
    * Records whether the topic's settings lose rows. If they do not, but Kafka has deleted rows that
-   * were not written again yet, it returns the log start offsets. The sink tasks must then be
-   * rebuilt, which makes them compare every row with the topic.
+   * were not written again yet, it returns that deletion. The sink tasks must then be rebuilt,
+   * which makes them compare every row with the topic.
    */
-  private Optional<List<Long>> checkTopic(JobTopology job, int sinkIndex) throws TopicException {
+  private Optional<Deletion> checkTopic(JobTopology job, int sinkIndex) throws TopicException {
     SinkPlan sink = job.plan().sinks().get(sinkIndex);
     WindowPlan window = job.plan().views().get(sink.view()).window();
     String topicId = job.results().get(sinkIndex).topicId();
@@ -205,7 +252,10 @@ public final class ResultTopicMonitor implements AutoCloseable {
                 topicId,
                 listCheckedOffsets(job, sinkIndex),
                 millis -> liveRows.isRewriteDue(job, sinkIndex, millis));
-    if (logStartOffsets.isPresent()) {
+    Optional<Deletion> deletion =
+        findPrematureDeletion(job, sinkIndex, logStartOffsets.isPresent())
+            .or(() -> logStartOffsets.map(offsets -> new Deletion(offsets, List.of())));
+    if (deletion.isPresent()) {
       LOG.info(
           "Job {} will write the rows that Kafka has deleted from topic {} again",
           job.name(),
@@ -213,7 +263,39 @@ public final class ResultTopicMonitor implements AutoCloseable {
     } else {
       lossesByTopicId.remove(topicId);
     }
-    return logStartOffsets;
+    return deletion;
+  }
+
+  /**
+   * Finds deleted rows whose windows were live at the last check. They may have expired since, and
+   * the owners then report their loss.
+   */
+  private Optional<Deletion> findPrematureDeletion(
+      JobTopology job, int sinkIndex, boolean isRewriteDue) throws TopicException {
+    WindowPlan window = findExpiringWindow(job, sinkIndex).orElse(null);
+    if (window == null) {
+      return Optional.empty();
+    }
+    String topicId = job.results().get(sinkIndex).topicId();
+    long liveFromMillis = liveRows.estimateLiveFromMillis(job, sinkIndex, window);
+    LiveRowOffsets sample =
+        topics
+            .bindToJob(job)
+            .findLiveRowOffsets(job.plan().sinks().get(sinkIndex), topicId, liveFromMillis)
+            .orElse(null);
+    if (sample == null) {
+      return Optional.empty();
+    }
+    List<Long> checkedOffsets = listCheckedOffsets(job, sinkIndex);
+    LiveRowOffsets earlier =
+        samplesByTopicId.getOrDefault(
+            topicId, isRewriteDue ? LiveRowOffsets.ofUnknownAge(checkedOffsets) : sample);
+    List<Integer> partitions = sample.listPrematureDeletions(earlier, checkedOffsets);
+    // The earlier sample stays until the job has stored the deletion.
+    samplesByTopicId.put(topicId, partitions.isEmpty() ? sample : earlier);
+    return partitions.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Deletion(sample.logStartOffsets(), partitions));
   }
 
   /** Returns the offsets before which the sink's topic has no row that the job still needs. */

@@ -188,17 +188,42 @@ class RepairIT extends CountingJobFixture {
   @Test
   void deletedResultRowsAreWrittenAgainWithoutARepair() throws Exception {
     PaymentJob payments = PaymentJob.startJob(CLUSTER, "trimmed");
-    topics.setTopicSetting("trimmed-out", "retention.ms", "-1");
-    topics.setTopicSetting("trimmed-out", "cleanup.policy", "compact,delete");
 
-    Map<Integer, Long> endOffsets = Map.of(0, topics.readEndOffset("trimmed-out"));
-    assertThat(topics.readRecords("trimmed-out")).anyMatch(record -> record.partition() == 0);
-    Polling.waitUntilAsserted(
-        () ->
-            assertThatNoException()
-                .isThrownBy(() -> topics.deleteRecords("trimmed-out", endOffsets)));
+    deleteResultRecords("trimmed-out");
 
     payments.assertExactTotals();
+  }
+
+  @Test
+  void deletedResultRowsAreWrittenAgainWhileAnotherSinkHasFailed() throws Exception {
+    PaymentJob payments = new PaymentJob(CLUSTER, "impaired");
+    payments
+        .submitJob(
+            PaymentJob.SQL
+                + "CREATE SINK old FROM shops WITH (bootstrap_servers = '${kafka}', topic = 'old');")
+        .expectSuccess();
+    payments.sendPayments();
+    payments.assertExactTotals();
+    topics.deleteTopic("old");
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.listTasks("impaired"))
+                .anyMatch(task -> task.state().equals("failed")));
+
+    deleteResultRecords("impaired-out");
+
+    payments.assertExactTotals();
+    braid.runCommand("cancel", "impaired", "--force").expectSuccess();
+  }
+
+  private void deleteResultRecords(String topic) throws Exception {
+    topics.setTopicSetting(topic, "retention.ms", "-1");
+    topics.setTopicSetting(topic, "cleanup.policy", "compact,delete");
+
+    Map<Integer, Long> endOffsets = Map.of(0, topics.readEndOffset(topic));
+    assertThat(topics.readRecords(topic)).anyMatch(record -> record.partition() == 0);
+    Polling.waitUntilAsserted(
+        () -> assertThatNoException().isThrownBy(() -> topics.deleteRecords(topic, endOffsets)));
   }
 
   /** Overwrites the task's objects while it is held, once it has a checkpoint. */
