@@ -1,0 +1,29 @@
+# An input truncation without evidence lowered versions silently
+
+**This bug is partly fixed.**
+
+**Found by.** The developers (models). `reproductions/known/input-truncation` shows it.
+
+**How it showed.** The broker and all workers lost power, and Kafka lost half of the published events. All keys fell from version 100 to about
+52, over HTTP and in the result topic, and the job was `running`.
+
+**Cause.** Only running tasks and checkpoints [were evidence](../input-truncation.md). The restarted sink read the higher versions back, but
+compared only the values.
+
+**Fix.** A sink that is about to write a lower version than it has read back fails instead. `braid repair --accept-loss` stores a gap with
+the cause `diverged`, and lets it continue. Records from before the job's start offsets are not compared.
+
+**Test.** `TruncationScheduleTest.sinkWritesALowerVersionOnlyAfterTheLossIsAccepted`.
+
+**Cost.** A scanned key takes 32 bytes instead of 24.
+
+## What remains
+
+- HTTP reads return the lower rows, because they do not wait for a sink.
+- The sink notices nothing if no replayed key is below its version in the topic, as when new events have replaced the lost ones.
+- The check is off in a job that has accepted any gap in its input, because such a gap lowers versions too.
+- A key that has only lost events keeps its higher row in the topic until its next event.
+
+A complete fix needs a durable write before each publication, or a stop after every leader change during an outage, since a client cannot tell
+a clean election from an unclean one. `TopicChangeTest.ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` is the
+expected failure for the reads.
