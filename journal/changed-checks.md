@@ -24,7 +24,7 @@ key's owner have none. Those two return first, after the partition has regrown t
 | With [markers](split-key-markers.md) | Is published without the 3 lost events, so `ForwardOnlyChecker` fails | The source stops. |
 
 The earlier protection was a side effect of the wait that markers remove: an owner never waited for other owners, whose checkpoints are
-evidence too. The docs had promised that any checkpoint suffices, and now say that it counts only once its task runs.
+evidence too. That wait [is back after a leader change](bugs/owner-ignores-partial-task-checkpoints.md).
 `sourceStopsOnceAReceiverRestoresTheOnlyCheckpointThatCoversTheLostRecords` tests the late stop, with lost events of the other owner.
 
 ## The other tests

@@ -34,6 +34,8 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Sinks
 
+- Input that is silent for longer than a result topic's retention makes its sink [repeat versions](bugs/silent-input-repeats-window-rows.md).
+- Rows that are deleted while no coordinator runs can [expire without a report](bugs/deleted-window-rows-expire-unreported.md#what-remains).
 - Result records that Kafka lost before an upgrade to checkpoint version 3 are not found ([result truncation](result-truncation.md)).
 - Input is not slowed for a sink. With far more keys than fit in memory, an owner applies deltas faster than their rows can be
   loaded and written, so a result topic falls behind HTTP reads while the cores are saturated ([catching up](sink-catch-up.md)).
@@ -78,7 +80,8 @@ This page lists every known fault and unexplained failure until it is fixed.
 ## Kafka input
 
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
-  records until one of those tasks returns. Before markers, an owner's wait for its partial tasks [hid some of these cases](changed-checks.md#a-violation-of-p2-in-topicchangetest).
+  records until one of those tasks returns. An owner [waits only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
+  [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-remains).
 - `complete_through` can pass the events of an added partition while the worker of partition 0 reaches only brokers that have lost Kafka's
   controller ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
 - `braid cluster up` starts Kafka 4.4.0, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44). The broker shares
