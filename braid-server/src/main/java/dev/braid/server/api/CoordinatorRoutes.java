@@ -17,6 +17,7 @@ import dev.braid.server.http.Response;
 import dev.braid.server.http.Router;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +82,7 @@ public final class CoordinatorRoutes {
     router.addRoute(Routes.REPAIR_JOB, this::repairJob);
     router.addRoute(Routes.GET_CLUSTER, request -> describeCluster().thenApply(Response::ofJson));
     router.addRoute(Routes.DRAIN_WORKER, this::drainWorker);
+    router.addRoute(Routes.GET_WRITE_READINESS, request -> getWriteReadiness());
     router.addRoute(Routes.GET_KNOWN_REJECTIONS, this::getKnownRejections);
   }
 
@@ -183,6 +185,16 @@ public final class CoordinatorRoutes {
     return access
         .submitQuery(Coordinator::getClusterStatus)
         .thenApply(ClusterReport::describeCluster);
+  }
+
+  private CompletableFuture<Response> getWriteReadiness() {
+    return access
+        .submitQuery(Coordinator::getClusterStatus)
+        .thenApply(
+            status ->
+                status.isStoreReachable()
+                    ? Response.ofJson(Map.of())
+                    : HttpException.ofUnavailable("the object store is unreachable").getResponse());
   }
 
   private CompletableFuture<Response> drainWorker(Request request) {

@@ -3,17 +3,16 @@ package dev.braid.server.api;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
-import dev.braid.server.http.RequestTarget;
 import dev.braid.server.http.Response;
 import dev.braid.server.http.Route;
 import dev.braid.server.http.Router;
 import dev.braid.server.runtime.Futures;
-import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -60,17 +59,32 @@ final class Forwarder implements Router.Handler {
 
   @Override
   public CompletableFuture<Response> handleRequest(Request request) {
-    return forwardRequest(request.route().method(), request.target(), request.body());
+    return (request.route().changesState()
+            ? findWritingNode()
+            : findReadyNode(client, role, candidates.get()))
+        .thenCompose(
+            node ->
+                client.sendRequest(
+                    node, request.route().method(), request.target(), request.body(), timeout));
   }
 
-  CompletableFuture<Response> forwardRequest(HttpMethod method, RequestTarget target, byte[] body) {
-    return findReadyNode(client, role, candidates.get())
-        .thenCompose(node -> client.sendRequest(node, method, target, body, timeout));
+  /** A coordinator without the object store is ready, but can only refuse a command. */
+  private CompletableFuture<NodeInfo> findWritingNode() {
+    return findFirstNode(
+            role, candidates.get(), node -> client.probeRoute(node, Routes.GET_WRITE_READINESS))
+        .exceptionallyCompose(failure -> findReadyNode(client, role, candidates.get()));
+  }
+
+  static CompletableFuture<NodeInfo> findReadyNode(
+      NodeClient client, String role, List<NodeInfo> candidates) {
+    return findFirstNode(role, candidates, client::probeNode);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  static CompletableFuture<NodeInfo> findReadyNode(
-      NodeClient client, String role, List<NodeInfo> candidates) {
+  private static CompletableFuture<NodeInfo> findFirstNode(
+      String role,
+      List<NodeInfo> candidates,
+      Function<NodeInfo, CompletableFuture<Boolean>> probe) {
     List<NodeInfo> nodes = new ArrayList<>(candidates);
     Collections.shuffle(nodes);
     CompletableFuture<NodeInfo> firstReady = new CompletableFuture<>();
@@ -79,9 +93,7 @@ final class Forwarder implements Router.Handler {
             .limit(MAX_PROBE_COUNT)
             .map(
                 node ->
-                    client
-                        .probeNode(node)
-                        .thenApply(isReady -> isReady && firstReady.complete(node)))
+                    probe.apply(node).thenApply(isReady -> isReady && firstReady.complete(node)))
             .toList();
     Futures.joinAll(probes)
         .thenRun(

@@ -5,6 +5,7 @@ import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.RequestTarget;
 import dev.braid.server.http.Response;
+import dev.braid.server.http.Route;
 import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.Futures;
 import dev.braid.server.security.NodeTls;
@@ -143,14 +144,19 @@ public final class NodeClient {
 
   /** Returns whether {@code node} is ready. Overlapping calls share one request and connection. */
   CompletableFuture<Boolean> probeNode(NodeInfo node) {
-    RequestTarget target = Routes.GET_READINESS.createTarget();
+    return probeRoute(node, Routes.GET_READINESS);
+  }
+
+  CompletableFuture<Boolean> probeRoute(NodeInfo node, Route route) {
+    RequestTarget target = route.createTarget();
+    String probeUrl = node.url() + target.encode();
     CompletableFuture<Boolean> probe =
         probesByUrl.computeIfAbsent(
-            node.url(),
+            probeUrl,
             url ->
                 sendRequest(node, HttpMethod.GET, target, NO_BODY, PROBE_TIMEOUT)
                     .thenApply(response -> response.hasStatus(HttpResponseStatus.OK)));
-    return probe.whenComplete((isReady, failure) -> probesByUrl.remove(node.url(), probe));
+    return probe.whenComplete((isReady, failure) -> probesByUrl.remove(probeUrl, probe));
   }
 
   /** Gets {@code target} from all {@code nodes} at once, and returns the successful replies. */

@@ -65,6 +65,9 @@ final class Routes {
       Route.ofCommand(POST, "/internal/v1/jobs/{job}/tasks/{task}/restart")
           .withParameters("hold_ms");
 
+  /** Succeeds on a coordinator that is ready and reaches the object store. */
+  static final Route GET_WRITE_READINESS = Route.ofQuery(GET, "/internal/v1/write-readiness");
+
   static final Route GET_KNOWN_REJECTIONS =
       Route.ofQuery(GET, "/internal/v1/jobs/{job}/rejections");
 

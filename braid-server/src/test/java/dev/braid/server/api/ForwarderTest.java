@@ -35,6 +35,8 @@ import org.junit.jupiter.api.Timeout;
 class ForwarderTest {
   private enum Condition {
     READY,
+    /** It succeeds only in the probe for commands, so no race decides a test. */
+    WRITING,
     STARTING,
     PAUSED
   }
@@ -106,6 +108,13 @@ class ForwarderTest {
   }
 
   @Test
+  void commandPrefersTheNodeThatReachesTheStore() throws IOException {
+    forwardSubmission(List.of(startNode(Condition.READY), startNode(Condition.WRITING)));
+
+    assertThat(receivers).containsExactly(Condition.WRITING);
+  }
+
+  @Test
   void commandIsRefusedWhileNoNodeIsReady() throws IOException {
     List<NodeInfo> nodes = List.of(startNode(Condition.PAUSED), startNode(Condition.STARTING));
     assertThatThrownBy(() -> forwardSubmission(nodes)).hasMessageContaining("no coordinator");
@@ -163,6 +172,11 @@ class ForwarderTest {
           receivedReads.release();
           return new CompletableFuture<>();
         });
+    if (condition == Condition.WRITING) {
+      router.addRoute(
+          Routes.GET_WRITE_READINESS,
+          request -> CompletableFuture.completedFuture(Response.ofText("ok")));
+    }
     if (condition != Condition.PAUSED) {
       HttpServer.start(acceptor, address, List.of(loop), router);
     }
