@@ -107,6 +107,22 @@ class InputProgressScheduleTest {
         .isGreaterThan(writeMillis + 10_000);
   }
 
+  @Test
+  void roundsWithoutAReportOfASourceDoNotMakeItsPartitionIdle() {
+    produceEvents(1, OLD_MILLIS);
+    job.simulation.runFor(3 * SECOND);
+    var offsetRequests = job.holdKafkaRequests(TaskId.ofSource(1), "listOffsets");
+    for (int round = 0; round < 15; round++) {
+      produceEvents(0, OLD_MILLIS + HOUR_MILLIS);
+      job.simulation.runFor(SECOND);
+    }
+    offsetRequests.releaseItems();
+    job.simulation.runFor(30 * SECOND);
+
+    assertThat(getHorizonMillis()).isEqualTo(OLD_MILLIS - MINUTE_MILLIS);
+    job.assertConverges();
+  }
+
   private void produceEvents(int partition, long timeMillis) {
     for (int index = 0; index < 3; index++) {
       producer.produceEvent(
