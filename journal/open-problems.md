@@ -21,7 +21,8 @@ This page lists every known fault and unexplained failure until it is fixed.
 - With a retention, an owner that restarts while any of its partial tasks is down serves no export and none of its sealed windows, if its
   checkpoint has sealed windows that have not expired ([markers](split-key-markers.md)).
 - After an upgrade or an accepted gap, all keys of an owner stay marked for one partial task as long as a partition stays silent inside that block.
-- An owner of a view with a retention waits for all its partial tasks whenever its checkpoint [may be a backup](bugs/backup-that-no-source-refuses.md).
+- An owner of a view with a retention that a repair has ever rebuilt waits for all its partial tasks at every restart.
+- A recent backup that replaces a running owner's objects [can return expired windows](bugs/backup-republishes-expired-window.md) while all its partial tasks are silent.
 - The resident table's code for writing large tables serves only tests, since tasks now empty that table when they start.
 
 ## Jobs and clusters

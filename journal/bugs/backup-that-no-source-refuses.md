@@ -14,6 +14,6 @@ for [resets of its partial tasks](repair-ignores-reset-partial-task.md).
 
 **Test:** `BackupScheduleTest.backupThatNoSourceCanRefuseReturnsNoExpiredWindow`.
 
-**Cost:** In those cases an owner of a view with a retention publishes only once all its partial tasks run.
+**Cost:** In those cases an owner of a view with a retention publishes only once one of its partial tasks has reported.
 
 **Other attempts:** The first version compared only the epochs. It missed a backup that is put in place while the cluster is down.

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores of a checkpoint other than the last one that the task has written. */
@@ -35,6 +36,13 @@ class BackupScheduleTest {
   private static final long MINUTE_MILLIS = 60_000;
   private static final long WINDOW_MILLIS =
       SimulationContext.START_WALL_MILLIS - 24 * 60 * MINUTE_MILLIS;
+
+  /** Why no source has a trim offset above a backup's cursor. */
+  private enum MissingTrimOffset {
+    SOURCES_FAILED,
+    SOURCES_REBUILT,
+    OTHER_RECEIVER_HELD
+  }
 
   private ScriptedJob job = new ScriptedJob();
 
@@ -276,10 +284,21 @@ class BackupScheduleTest {
     assertThat(job.getEpoch(job.owner)).isEqualTo(6);
   }
 
-  /** Neither a replay task without a checkpoint nor a rebuilt source knows the trim offset. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupThatNoSourceCanRefuseReturnsNoExpiredWindow(boolean rebuildsSources) {
+  @EnumSource
+  void backupThatNoSourceCanRefuseReturnsNoExpiredWindow(MissingTrimOffset cause) {
+    restoreBackupOfExpiredWindow(cause, cause == MissingTrimOffset.OTHER_RECEIVER_HELD ? 1 : 2);
+  }
+
+  @Test
+  void recentBackupReturnsNoExpiredWindowWhileAllPartialTasksAreSilent() {
+    expectFailure(
+        "A recent backup that replaces a running task's objects can return expired windows",
+        "follows the window's expiry",
+        () -> restoreBackupOfExpiredWindow(MissingTrimOffset.OTHER_RECEIVER_HELD, 2));
+  }
+
+  private void restoreBackupOfExpiredWindow(MissingTrimOffset cause, int silentPartialCount) {
     job =
         new ScriptedJob(
             options -> {
@@ -292,26 +311,38 @@ class BackupScheduleTest {
     producer.produceEvent(1, List.of(job.key), false, WINDOW_MILLIS);
     job.simulation.runFor(5 * SECOND);
     Map<String, byte[]> backup = job.copyObjects(job.owner);
+    TaskId otherOwner = new TaskId(job.owner.kind(), 0, 1 - job.owner.index());
+    if (cause == MissingTrimOffset.OTHER_RECEIVER_HELD) {
+      job.faults.restartTask(otherOwner, 45 * SECOND);
+    }
     for (int second = 0; second < 30; second++) {
       job.produceColdEvents(0, 3);
       job.produceColdEvents(1, 3);
       job.simulation.runFor(SECOND);
     }
     assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isTrue();
-    Damage.loseState(job.simulation, SOURCE, false);
-    Damage.loseState(job.simulation, TaskId.ofSource(1), false);
-    if (rebuildsSources) {
+    if (cause != MissingTrimOffset.OTHER_RECEIVER_HELD) {
+      Damage.loseState(job.simulation, SOURCE, false);
+      Damage.loseState(job.simulation, TaskId.ofSource(1), false);
+    }
+    if (cause == MissingTrimOffset.SOURCES_REBUILT) {
       job.faults.restartTask(job.owner, 10 * SECOND);
       startRepairing(false);
     }
     job.simulation.runFor(3 * SECOND);
-    var reports = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    var reports =
+        job.partials.stream()
+            .limit(silentPartialCount)
+            .map(partial -> job.holdPackets(MessageType.ROW_FRAME, List.of(partial)))
+            .toList();
 
     restoreBackup(job.owner, backup);
-    job.simulation.runFor(3 * SECOND);
 
-    assertThat(job.readKey(job.getLoop(job.owner), windowKey).row().version()).isZero();
-    reports.releaseItems();
+    for (var partialReports : reports) {
+      job.simulation.runFor(3 * SECOND);
+      assertThat(job.readKey(job.getLoop(job.owner), windowKey).row().version()).isZero();
+      partialReports.releaseItems();
+    }
     startRepairing(false);
     job.assertConverges();
     assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isTrue();

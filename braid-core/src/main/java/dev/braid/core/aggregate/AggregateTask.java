@@ -104,6 +104,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public void start() {
     deltas.start();
+    if (expiry != null) {
+      expiry.getReplication().start();
+    }
     partials.startWithClosedEdges();
   }
 

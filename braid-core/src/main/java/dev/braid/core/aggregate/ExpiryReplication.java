@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExpiryReplication {
   private static final int BACKUP_METADATA_VERSION = 3;
+
+  /** An owner without any sign of a backup waits this long for a first report (P3). */
+  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final TaskContext context;
   private final ExpiredEventCount expiredCount;
@@ -39,6 +43,13 @@ final class ExpiryReplication {
 
   private boolean isRestoring;
 
+  /** What the reports so far say of the restored checkpoint. No source refuses a recent backup. */
+  private boolean isSealConfirmed;
+
+  private boolean isSealOutdated;
+  private final boolean hasCheckpoint;
+  private long reportDeadlineNanos = Long.MIN_VALUE;
+
   ExpiryReplication(
       TaskContext context,
       TaskStore store,
@@ -49,6 +60,7 @@ final class ExpiryReplication {
     this.expiredCount = expiredCount;
     this.lossDetector = lossDetector;
     rebuildCount = context.getTopology().repairs().countRebuilds(context.getId());
+    hasCheckpoint = metadata.isPresent();
     fanOut = context.getTopology().parallelism().fanOut();
     sinkCount =
         OwnedRowLayout.listSinks(context.getTopology().plan(), context.getId().stage()).length;
@@ -69,6 +81,12 @@ final class ExpiryReplication {
         unused -> Checkpointer.getMetadataVersion(store) >= BACKUP_METADATA_VERSION);
   }
 
+  void start() {
+    if (hasCheckpoint) {
+      reportDeadlineNanos = context.getNanos() + REPORT_TIMEOUT_NANOS;
+    }
+  }
+
   void captureMetadata(ByteWriter metadata) {
     metadata.writeBoolean(isRestoring);
   }
@@ -76,10 +94,10 @@ final class ExpiryReplication {
   /**
    * Returns whether the owner must not publish yet. Until all partial tasks have stored the backup
    * that a rebuilt owner has chosen, its successor might choose another one. An owner that may have
-   * restored an outdated checkpoint needs all reports to learn whether it has a horizon to restore.
+   * restored an outdated checkpoint needs one report that rules that out, or else all reports.
    */
   boolean isRestoring(boolean mayBeOutdated) {
-    return isRestoring || (mayBeOutdated && backup == null);
+    return isRestoring || (backup == null && needsMoreReports(mayBeOutdated));
   }
 
   /** Returns whether the last report of {@code candidate} says that it has stored the backup. */
@@ -112,6 +130,14 @@ final class ExpiryReplication {
    */
   long handleReport(int candidate, ExpiryReport report, long sealedMillis, long horizonMillis) {
     reportsByCandidate.put(candidate, report);
+    long reportedMillis =
+        Math.max(
+            report.horizonMillis(),
+            Objects.requireNonNullElse(report.backup(), ExpiryBackup.INITIAL)
+                .version()
+                .horizonMillis());
+    isSealOutdated |= reportedMillis > sealedMillis;
+    isSealConfirmed |= reportedMillis <= sealedMillis && report.backup() != null;
     if (reportsByCandidate.size() < fanOut) {
       return horizonMillis;
     }
@@ -148,6 +174,12 @@ final class ExpiryReplication {
             version ->
                 version.rebuildCount() == rebuildCount ? version.horizonMillis() : Horizon.NO_TIME)
         .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private boolean needsMoreReports(boolean mayBeOutdated) {
+    return isSealOutdated
+        || context.getTopology().repairs().permitsRewind(context.getId())
+        || (!isSealConfirmed && (mayBeOutdated || context.getNanos() < reportDeadlineNanos));
   }
 
   /** Returns the highest horizon that may have taken effect and that the owner has to adopt. */

@@ -28,7 +28,10 @@ final class RepairAdvice {
           case SPLIT_EVENTS_LOST, STATE_PRECEDES_GAP ->
               "A replay from this checkpoint would lack events. Restore a newer backup, or run %s to see what would be lost"
                   .formatted(repair);
-          case DELETED, TRUNCATED, DIVERGED -> "To continue without those records, run " + accept;
+          case TRUNCATED ->
+              "If a replica with those records leads again, run `braid restart %s %s`. To continue without those records, run %s"
+                  .formatted(job.name(), job.getTaskName(task), accept);
+          case DELETED, DIVERGED -> "To continue without those records, run " + accept;
           case UNREADABLE ->
               "To try again, run `braid restart %s %s`. To continue without those records, run %s"
                   .formatted(job.name(), job.getTaskName(task), accept);
