@@ -98,6 +98,12 @@ public final class TaskMonitor implements TaskObserver {
         : statistics.values().getOrDefault(metric, -1L);
   }
 
+  /** Returns the sink backlogs of known age in the task's latest statistics. */
+  public List<TaskStatistics.SinkBacklog> listSinkBacklogs(TaskId task) {
+    TaskStatistics statistics = latestStatistics.get(task);
+    return statistics == null ? List.of() : statistics.sinkBacklogs();
+  }
+
   /** Returns the problems in the task's latest statistics. */
   public List<DeliveryProblem> listProblems(TaskId task) {
     TaskStatistics statistics = latestStatistics.get(task);

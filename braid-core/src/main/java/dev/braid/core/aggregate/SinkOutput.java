@@ -221,7 +221,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
       readyEdges.set(edge, isReady);
     }
     maybeWriteMarksLocally(nowNanos);
-    progress.observeEdges(nowNanos, fill != null && !fill.isFinished());
+    // Before the barrier, an empty queue does not mean that the topic has every change.
+    if (isPublishing || isCurrent) {
+      progress.observeEdges(nowNanos, fill != null && !fill.isFinished());
+    }
     return switch (scanProgress) {
       case IDLE -> deadline;
       case WAITING -> Math.min(deadline, nowNanos + context.getSettings().retryIntervalNanos());
