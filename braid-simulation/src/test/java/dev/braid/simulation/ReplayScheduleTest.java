@@ -4,6 +4,7 @@ import static dev.braid.simulation.ScriptedJob.BLOCK_SIZE;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
@@ -375,6 +376,19 @@ class ReplayScheduleTest {
     assertThat(outcomes).isEmpty();
     job.simulation.runFor(2 * SECOND);
     assertThat(outcomes).containsExactly(false);
+  }
+
+  @Test
+  void ownerRecoversBesideAStuckSourceAfterKafkaHasDeletedThePreviousBlock() {
+    startJobAndDeleteCoveredInput();
+    startOutage(Outage.STUCK_RESTORE);
+    restartReceivers();
+    job.simulation.runFor(10 * SECOND);
+
+    expectFailure(
+        "A recovering task can wait for a source or partial task that is down",
+        "CATCHING_UP",
+        () -> assertThat(job.getState(job.owner)).isEqualTo(TaskState.RUNNING));
   }
 
   /** Splits the key, and leaves the receivers' checkpoints in mid-block, three blocks behind. */

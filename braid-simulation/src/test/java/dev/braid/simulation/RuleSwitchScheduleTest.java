@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
@@ -17,6 +18,7 @@ import dev.braid.core.repair.TopicSnapshot;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.Interceptor;
+import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
@@ -227,6 +229,24 @@ class RuleSwitchScheduleTest {
     callCoordinator(node -> node.resumeJob(topology, Callback.of(outcomes::add, outcomes::add)));
 
     assertConvergesWithSwitchAt(UPGRADE_OFFSET);
+  }
+
+  @Test
+  void sourcePassesItsProposalDuringAStoreOutage() {
+    startReleasedJob(options -> {});
+    var proposals = upgradeAndHoldProposals();
+    job.faults.disturbStore(
+        "store outage", RemoteService.ServiceFault.ofOutage(request -> true), 60 * SECOND);
+    proposals.releaseItems();
+
+    job.produceKeyEvents(4 * BLOCK_SIZE);
+    job.simulation.runFor(10 * SECOND);
+
+    long position = job.getMetric(SOURCE, TaskMetric.POSITION);
+    expectFailure(
+        "A store outage stops a source with a backlog or a rule switch",
+        "but was: " + UPGRADE_OFFSET,
+        () -> assertThat(position).isEqualTo(UPGRADE_OFFSET + 4 * BLOCK_SIZE));
   }
 
   private void callCoordinator(Consumer<Coordinator> action) {

@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.job.TaskMetric;
@@ -78,6 +79,23 @@ class SinkCatchUpTest {
     ResultPartitionFaults.truncatePartition(job.simulation, job.sink, 0, endOffset - 100);
 
     job.assertConverges();
+  }
+
+  @Test
+  void longScanContinuesAfterARestartOfTheSink() {
+    loseLastRecords();
+
+    for (int restart = 0; restart < 3; restart++) {
+      failNextScanRequest();
+      job.restartTasks(job.sink);
+    }
+
+    job.assertConverges();
+    long scannedCount = job.countPath(SCANNED_RECORDS);
+    expectFailure(
+        "A sink can repeat the scan of its topic",
+        SCANNED_RECORDS,
+        () -> assertThat(scannedCount).as(SCANNED_RECORDS).isLessThan(KEY_COUNT * 11 / 10));
   }
 
   private void spillAllKeys() {

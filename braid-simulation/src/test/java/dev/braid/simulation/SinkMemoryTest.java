@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
@@ -122,6 +123,17 @@ class SinkMemoryTest {
 
     job.assertConverges();
     job.simulation.runFor(5 * SECOND);
+  }
+
+  @Test
+  void sinkWithoutAWorkingDiskScansEachRecordOnce() {
+    sinkWithoutAWorkingDiskScansOnceForEachFrame();
+
+    long scannedCount = job.countPath(SCANNED_RECORDS);
+    expectFailure(
+        "A sink can repeat the scan of its topic",
+        SCANNED_RECORDS,
+        () -> assertThat(scannedCount).as(SCANNED_RECORDS).isLessThanOrEqualTo(KEY_COUNT));
   }
 
   private void restartOwnerAndSinkInMidSpill() {

@@ -1,9 +1,12 @@
 package dev.braid.server.security;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.security.KeyPairGenerator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,5 +54,29 @@ class SecretsTest {
     assertThat(authority.formatCertificate())
         .isEqualTo(TestSecrets.createAuthority("a").formatCertificate())
         .isNotEqualTo(TestSecrets.createAuthority("b").formatCertificate());
+  }
+
+  @Test
+  void nodeCertificateDoesNotConfirmAGuessOfTheSecret() throws Exception {
+    var nodeKey = KeyPairGenerator.getInstance("EC").generateKeyPair().getPublic();
+    var issuer =
+        TestSecrets.createAuthority("b")
+            .issueCertificate(nodeKey, List.of("localhost"))
+            .getIssuerX500Principal();
+
+    List<String> confirmedGuesses =
+        Stream.of("a", "b", "c")
+            .filter(
+                guess ->
+                    issuer.equals(
+                        TestSecrets.createAuthority(guess)
+                            .getCertificate()
+                            .getSubjectX500Principal()))
+            .toList();
+
+    expectFailure(
+        "A client can test guesses of the cluster secret offline",
+        "[\"b\"]",
+        () -> assertThat(confirmedGuesses).isEmpty());
   }
 }

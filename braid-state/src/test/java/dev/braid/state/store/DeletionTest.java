@@ -1,5 +1,6 @@
 package dev.braid.state.store;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.state.format.CheckpointObject;
@@ -140,6 +141,27 @@ class DeletionTest {
     TestTask third = worker.restoreTask();
     assertThat(third.getCheckpoint().id().epoch()).isEqualTo(2);
     third.verifyAllRows();
+  }
+
+  @Test
+  void garbageIsCollectedDuringASlowRestore() {
+    worker.storeKeys(40_000);
+    worker.replaceMachine(TestWorker.SMALL_SEGMENTS);
+    worker.resources.setRestoreBudget(1, 100);
+    TestTask task = worker.restoreTask();
+    objects.requests.clear();
+
+    IntStream.range(0, 10).forEach(checkpoint -> task.completeCheckpoint());
+    loop.runFor(60 * TestLoop.SECOND);
+    int deletionCount = objects.listRequests("DELETE").size();
+
+    worker.resources.setRestoreBudget(1 << 30, 100_000);
+    loop.runFor(60 * TestLoop.SECOND);
+    verifyNoGarbageRemains(task);
+    expectFailure(
+        "Frequent restarts can fill the object store",
+        "deletions during the restore",
+        () -> assertThat(deletionCount).as("deletions during the restore").isPositive());
   }
 
   private void verifyNoGarbageRemains(TestTask task) {

@@ -1,0 +1,59 @@
+package dev.braid.core.coordinator;
+
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.health.ExternalService;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Known issues in which impaired workers keep their tasks, although healthy workers exist. */
+class ImpairedWorkerTest extends PartialFailureFixture {
+  private static final String MANY_WORKERS_ISSUE = "No task moves if too many workers are impaired";
+
+  @Test
+  void tasksLeaveAMajorityWithoutKafka() {
+    List<TestWorker> group = workers.subList(0, 20);
+    group.forEach(worker -> worker.prober.unreachableServices.add(ExternalService.Kind.KAFKA));
+    cluster.runFor(20_000);
+
+    expectTasksToStay(MANY_WORKERS_ISSUE, group);
+  }
+
+  @Test
+  void tasksLeaveManySlowWorkers() {
+    List<TestWorker> group = workers.subList(0, 12);
+    group.forEach(worker -> worker.prober.stolenPercent = 70);
+    cluster.runFor(20_000);
+
+    expectTasksToStay(MANY_WORKERS_ISSUE, group);
+  }
+
+  @Test
+  void tasksLeaveAMajorityOfIsolatedWorkers() {
+    List<TestWorker> group = workers.subList(0, 24);
+    cutWorkerLinks((sender, receiver) -> group.contains(sender) || group.contains(receiver));
+    cluster.runFor(20_000);
+
+    expectTasksToStay(MANY_WORKERS_ISSUE, group);
+  }
+
+  @Test
+  void tasksLeaveWorkersWhoseLinksFlapQuickly() {
+    List<TestWorker> group = workers.subList(4, 7);
+    for (int round = 0; round < 12; round++) {
+      Runnable heal = cutOffGroup(group);
+      cluster.runFor(900);
+      heal.run();
+      cluster.runFor(900);
+    }
+
+    expectTasksToStay("A worker with a flapping link keeps its tasks", group);
+  }
+
+  private static void expectTasksToStay(String knownIssue, List<TestWorker> group) {
+    String description = "tasks on impaired workers";
+    int taskCount = group.stream().mapToInt(worker -> worker.epochs.size()).sum();
+    expectFailure(knownIssue, description, () -> assertThat(taskCount).as(description).isZero());
+  }
+}
