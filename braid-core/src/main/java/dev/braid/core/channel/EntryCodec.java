@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.state.table.Blobs;
+import java.util.function.BooleanSupplier;
 
 /**
  * A delta or a row on the wire: the key with its length, the words as zigzag varints, then the
@@ -33,10 +34,16 @@ public final class EntryCodec {
 
   /** Reads all remaining entries, which are rows of {@code layout}, and returns their number. */
   public static int readEntries(ByteReader reader, RowLayout layout, EntryConsumer consumer) {
+    return readEntries(reader, layout, () -> false, consumer);
+  }
+
+  /** Also stops before the first entry at which {@code isFull} is true. */
+  public static int readEntries(
+      ByteReader reader, RowLayout layout, BooleanSupplier isFull, EntryConsumer consumer) {
     long[] words = new long[layout.getWidth()];
     byte[][] blobs = Blobs.createBlobs(layout.getBlobCount());
     int entryCount = 0;
-    while (reader.hasRemaining()) {
+    while (reader.hasRemaining() && !isFull.getAsBoolean()) {
       int keyLength = reader.readVarInt();
       int keyOffset = reader.skipBytes(keyLength);
       reader.readWords(words, 0, words.length);

@@ -52,10 +52,11 @@ final class ResultEncoder {
   }
 
   /**
-   * Encodes whole frames until the records have {@code maxBytes}. JSON can be many times larger
-   * than a frame.
+   * Encodes frames until the records have {@code maxBytes}. JSON can be many times larger than a
+   * frame, so it also stops inside a frame whose own records have {@code maxBytesPerFrame}. The
+   * next call continues that frame. {@code maxBytesPerFrame} must be at least {@code maxBytes}.
    */
-  Transaction encodeFrames(List<SinkFrame> frames, long maxBytes) {
+  Transaction encodeFrames(List<SinkFrame> frames, long maxBytes, long maxBytesPerFrame) {
     ResultBatch batch = new ResultBatch();
     List<byte[]> frameEntries = new ArrayList<>();
     ByteWriter entries = new ByteWriter();
@@ -63,9 +64,11 @@ final class ResultEncoder {
     while (frameEntries.size() < frames.size() && batch.getSizeBytes() < maxBytes) {
       SinkFrame sinkFrame = frames.get(frameEntries.size());
       entries.clear();
+      long startBytes = batch.getSizeBytes();
       EntryCodec.readEntries(
           sinkFrame.frame().rows(),
           layout,
+          () -> batch.getSizeBytes() - startBytes >= maxBytesPerFrame,
           (key, offset, length, row, blobs) -> {
             VersionEntry written = sinkFrame.findLastRecord(key, offset, length);
             json.clear();

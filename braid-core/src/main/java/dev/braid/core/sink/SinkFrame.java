@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  *     the later offsets is first.
  */
 record SinkFrame(int edge, RowFrame frame, List<TopicScan> scans) {
+  /** Returns whether the frame needs another transaction. No encoding may be running. */
+  boolean hasUnencodedRows() {
+    return frame.rows().hasRemaining();
+  }
+
   /** Returns the key's last record in the scanned ranges, or null. It may block on the disk. */
   @Nullable VersionEntry findLastRecord(byte[] key, int offset, int length) {
     VersionEntry entry = null;

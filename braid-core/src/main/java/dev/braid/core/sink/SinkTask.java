@@ -51,6 +51,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   /** The size at which a transaction ends, as a multiple of the size limit of a frame. */
   private static final int TRANSACTION_SIZE_FACTOR = 16;
 
+  /** A frame whose JSON has up to this multiple of its size limit takes only one transaction. */
+  private static final int ORDINARY_EXPANSION_FACTOR = 8;
+
   private record CommittedFrame(SinkFrame frame, long confirmationNanos) {}
 
   private final TaskContext context;
@@ -329,24 +332,36 @@ public final class SinkTask implements Task, RowReceiver.Listener {
       return lingerEndNanos;
     }
     List<SinkFrame> frames = List.copyOf(readyFrames);
-    long maxBytes =
-        (memory.isExceeded() ? 1L : TRANSACTION_SIZE_FACTOR)
-            * context.getSettings().maxFrameBytes();
+    long maxBytes = computeMaxTransactionBytes();
+    long maxBytesPerFrame =
+        Math.max(
+            maxBytes, (long) ORDINARY_EXPANSION_FACTOR * context.getSettings().maxFrameBytes());
     openFrames = frames;
     transitionTo(SinkState.ENCODING);
     context
         .getServices()
         .background()
         .submit(
-            () -> encoder.encodeFrames(frames, maxBytes),
+            () -> encoder.encodeFrames(frames, maxBytes, maxBytesPerFrame),
             createWriteCallback(
                 transaction -> {
                   transitionTo(SinkState.ENCODED);
                   encoded = transaction;
                   openFrames = frames.subList(0, transaction.frameCount());
-                  readyFrames.subList(0, transaction.frameCount()).clear();
+                  readyFrames
+                      .subList(0, transaction.frameCount())
+                      .removeIf(ready -> !ready.hasUnencodedRows());
                 }));
     return Clock.NEVER;
+  }
+
+  /** A transaction counts only once it is encoded, and all sink tasks may encode at once. */
+  private long computeMaxTransactionBytes() {
+    long frameBytes = context.getSettings().maxFrameBytes();
+    return memory.isExceeded()
+        ? frameBytes
+        : Math.max(
+            frameBytes, Math.min(TRANSACTION_SIZE_FACTOR * frameBytes, memory.getShareBytes()));
   }
 
   private void commitBatch(ResultEncoder.Transaction transaction) {
@@ -375,6 +390,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
               Iterator<byte[]> entries = transaction.frameEntries().iterator();
               for (SinkFrame open : openFrames) {
                 filter.recordCommit(open.edge(), startOffsets, position.offsets(), entries.next());
+                if (open.hasUnencodedRows()) {
+                  continue;
+                }
                 if (open.frame().needsImmediateConfirmation()) {
                   confirmFrame(open);
                 } else {

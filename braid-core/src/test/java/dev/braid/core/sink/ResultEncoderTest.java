@@ -8,6 +8,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.connector.OffsetRanges;
+import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
@@ -16,6 +17,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.state.table.Blobs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +35,7 @@ class ResultEncoderTest {
 
     ResultEncoder.Transaction transaction =
         new ResultEncoder(TOPOLOGY, new TaskId(TaskKind.SINK, 0, 0), new VersionHasher(1))
-            .encodeFrames(frames, maxBytes);
+            .encodeFrames(frames, maxBytes, maxBytes);
 
     int frameCount = transaction.frameCount();
     int sizeBytes = transaction.batch().getSizeBytes();
@@ -41,6 +43,25 @@ class ResultEncoderTest {
     assertThat(transaction.batch().getRecordCount()).isEqualTo(frameCount * FRAME_ROW_COUNT);
     assertThat(sizeBytes).isBetween(maxBytes, maxBytes + sizeBytes / frameCount);
     assertThat(frames.get(frameCount).frame().rows().getPosition()).isZero();
+  }
+
+  @Test
+  void frameWhoseRecordsExceedTheLimitSpansSeveralTransactions() {
+    int maxBytes = 1000;
+    SinkFrame frame = createFrame(0);
+    ResultEncoder encoder =
+        new ResultEncoder(TOPOLOGY, new TaskId(TaskKind.SINK, 0, 0), new VersionHasher(1));
+    List<String> keys = new ArrayList<>();
+
+    while (frame.frame().rows().hasRemaining()) {
+      ResultBatch batch = encoder.encodeFrames(List.of(frame), maxBytes, maxBytes).batch();
+      assertThat(batch.getSizeBytes()).isBetween(1, maxBytes + 100);
+      batch.readRecords(
+          (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
+              keys.add(new String(bytes, keyOffset, keyLength, UTF_8)));
+    }
+
+    assertThat(keys).hasSize(FRAME_ROW_COUNT).doesNotHaveDuplicates();
   }
 
   private static SinkFrame createFrame(int edge) {
