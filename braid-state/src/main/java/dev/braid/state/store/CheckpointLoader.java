@@ -80,6 +80,11 @@ final class CheckpointLoader {
   }
 
   private void loadCandidate(int attempt) {
+    context.restorePermit.admitLoad(
+        listing.sizes().getOrDefault(getCandidate(), 0L), () -> readCandidate(attempt));
+  }
+
+  private void readCandidate(int attempt) {
     ObjectName name = getCandidate();
     boolean isNewest = problems.isEmpty();
     context.getObject(
@@ -134,7 +139,9 @@ final class CheckpointLoader {
             .findFirst()
             .orElse(null);
     if (suspect == null) {
-      loadResidentSections(checkpoint, new ArrayList<>(), attempt);
+      context.restorePermit.admitLoad(
+          checkpoint.manifest().residentSections().stream().mapToLong(Section::length).sum(),
+          () -> loadResidentSections(checkpoint, new ArrayList<>(), attempt));
       return;
     }
     SegmentVerifier.verifySegment(

@@ -31,7 +31,11 @@ final class LogStructuredStore implements TaskStore {
       return Clock.NEVER;
     }
     context.runDueActions(nowNanos);
-    long deadline = restored == null ? Clock.NEVER : restored.step(nowNanos);
+    if (restored == null) {
+      return context.getNextDeadline();
+    }
+    long deadline = restored.step(nowNanos);
+    context.restorePermit.releasePermit();
     return Math.min(deadline, context.getNextDeadline());
   }
 

@@ -34,6 +34,7 @@ final class StoreContext {
   final MemoryAccount memory;
   final FetchSlots slots;
   final DownloadQueue downloads;
+  final LargeRestorePermit restorePermit = new LargeRestorePermit(this);
   private final StoreEnvironment environment;
   private final Runnable stepRequester;
   private final PriorityQueue<Timer> timers =
@@ -183,6 +184,7 @@ final class StoreContext {
     memory.close();
     slots.close();
     downloads.close();
+    restorePermit.releasePermit();
   }
 
   private void sendListing(

@@ -37,6 +37,10 @@ public final class StoreResources {
   final Permits smallCompactions = new Permits(4);
 
   final Permits largeCompactions = new Permits(2);
+
+  /** See {@link LargeRestorePermit}. */
+  final Permits largeRestores = new Permits(1);
+
   final MemoryPool memoryPool;
   final AtomicLong pendingRestoreBytes = new AtomicLong();
   final AtomicLong segmentCount = new AtomicLong();

@@ -2,7 +2,9 @@ package dev.braid.state.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
+import dev.braid.state.RowPage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -248,6 +250,53 @@ class MemoryBudgetTest {
 
     assertThat(unsentRowsByKey).isEmpty();
     assertThat(peakMemoryBytes).as("memory for 10 MB of changed rows").isLessThan(5 << 20);
+  }
+
+  @Test
+  void scanLoadsWideRowsWithinTheBudget() {
+    worker.merger = TestTask.CONCATENATION;
+    TestTask task = worker.restoreTask();
+    for (int round = 0; round < 20; round++) {
+      task.mergeKeys(0, 1000);
+    }
+    task.completeCheckpoint();
+    loop.runFor(10 * TestLoop.SECOND);
+    LazyTable table = task.store.getLazyTable();
+
+    KeyScan scan = table.scanKeys(words -> true, Long.MIN_VALUE, RowPage.START);
+    loop.runUntil(
+        "the scan has finished",
+        () -> {
+          while (scan.pollKey() != null) {
+            table.pinRow(scan.acquireRow());
+          }
+          peakMemoryBytes = Math.max(peakMemoryBytes, worker.resources.getUsedMemoryBytes());
+          return scan.isFinished();
+        });
+
+    assertThat(peakMemoryBytes).isLessThan(4 * BUDGET_BYTES);
+    task.verifyAllRows();
+  }
+
+  @Test
+  void largeResidentTableIsRestoredOnlyOnceThePreviousOneHasLeftMemory() {
+    List<String> prefixes = List.of("first/", "second/");
+    for (String prefix : prefixes) {
+      TestTask writer = worker.openTask(prefix);
+      writer.awaitRestore();
+      IntStream.range(0, 200_000).forEach(writer::writeResidentKey);
+      writer.completeCheckpoint();
+      writer.close();
+    }
+
+    List<TestTask> tasks = prefixes.stream().map(worker::openTask).toList();
+    loop.runFor(10 * TestLoop.SECOND);
+    List<TestTask> restoredTasks = tasks.stream().filter(task -> task.store.isRestored()).toList();
+    assertThat(restoredTasks).hasSize(1);
+
+    restoredTasks.get(0).store.getResidentTable().removeRows(row -> true);
+    loop.runFor(5 * TestLoop.SECOND);
+    assertThat(tasks).allMatch(task -> task.store.isRestored());
   }
 
   /** Feeds input as a task does: it pauses while the store is full, and checkpoints when asked. */
