@@ -8,8 +8,9 @@
 owner sent its next frame.
 
 **Fix.** Each frame is confirmed one interval after its own commit. Frames of a spilled backlog or a fill
-are still confirmed at once, so a key that changes during those can come sooner. So can the first row after a restart, and the
-last before a stop.
+are still confirmed at once, so a key that changes during those can come sooner. So can the first
+two rows after a restart, and the last before a stop. A first attempt also delayed the first frame of a subscription, which kept a
+restarted job `recovering` for one more interval.
 
 **Test.** `SlowSinkScheduleTest.commitIntervalHoldsAfterAnIdlePeriod`.
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.SinkPlan;
@@ -25,13 +26,7 @@ class SlowSinkScheduleTest {
 
   @Test
   void commitIntervalHoldsAfterAnIdlePeriod() {
-    ScriptedJob job =
-        new ScriptedJob(
-            options ->
-                options.sinkEditor =
-                    sink ->
-                        new SinkPlan(
-                            sink.name(), sink.view(), sink.bootstrapServers(), sink.topic(), 1000));
+    ScriptedJob job = createJob(1000);
     job.simulation.runFor(5 * SECOND);
 
     long firstNanos = writeNextRow(job);
@@ -39,6 +34,16 @@ class SlowSinkScheduleTest {
 
     assertThat(secondNanos - firstNanos).isGreaterThanOrEqualTo(SECOND);
     job.assertConverges();
+  }
+
+  @Test
+  void restartedSinkRunsWithoutWaitingForItsCommitInterval() {
+    ScriptedJob job = createJob(10_000);
+    job.faults.restartTask(job.sink, SECOND);
+    job.runWithLoad(5 * SECOND);
+
+    assertThat(job.getEpoch(job.sink)).isEqualTo(2);
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.RUNNING);
   }
 
   @Test
@@ -96,6 +101,19 @@ class SlowSinkScheduleTest {
     writes.forEach(hold -> hold.releaseItems());
     job.simulation.runUntil(
         "the job is cancelled", () -> observer.findJobState(name) == JobStatus.State.CANCELLED);
+  }
+
+  private static ScriptedJob createJob(int commitIntervalMillis) {
+    return new ScriptedJob(
+        options ->
+            options.sinkEditor =
+                sink ->
+                    new SinkPlan(
+                        sink.name(),
+                        sink.view(),
+                        sink.bootstrapServers(),
+                        sink.topic(),
+                        commitIntervalMillis));
   }
 
   /** Returns the time at which the sink has committed the row. */

@@ -393,7 +393,8 @@ public final class SinkTask implements Task, RowReceiver.Listener {
                 if (open.hasUnencodedRows()) {
                   continue;
                 }
-                if (open.frame().needsImmediateConfirmation()) {
+                // A recovery ends only with the frame after the first.
+                if (open.frame().needsImmediateConfirmation() || open.frame().sequence() == 1) {
                   confirmFrame(open);
                 } else {
                   committedFrames.add(
