@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
@@ -64,6 +65,20 @@ class ExpiredRowLossTest {
     job.restartTasks(job.owner);
     job.simulation.runFor(5 * SECOND);
     assertThat(job.simulation.getTopology().repairs().gaps()).hasSize(1);
+  }
+
+  @Test
+  void lostRowOfAnExpiredWindowIsWrittenAgain() {
+    writeWindow(0);
+    expireWindow(0);
+
+    truncateAt(0);
+    job.simulation.runFor(20 * SECOND);
+
+    expectFailure(
+        "Lost rows of expired windows are reported, but not restored",
+        "Expecting empty",
+        () -> assertThat(listLosses()).isEmpty());
   }
 
   @Test
