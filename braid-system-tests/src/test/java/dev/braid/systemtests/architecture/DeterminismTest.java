@@ -13,6 +13,7 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.lang.ArchRule;
+import dev.braid.core.function.ContextClassLoader;
 import java.net.Socket;
 import java.time.Instant;
 import java.util.List;
@@ -67,7 +68,12 @@ class DeterminismTest {
                   "org.apache.datasketches..",
                   "org.jspecify..",
                   "org.slf4j.."),
-          noClasses().should().dependOnClassesThat(nameMatching(String.join("|", FORBIDDEN_TYPES))),
+          // ContextClassLoader only sets a field of the calling thread.
+          noClasses()
+              .that()
+              .doNotBelongToAnyOf(ContextClassLoader.class)
+              .should()
+              .dependOnClassesThat(nameMatching(String.join("|", FORBIDDEN_TYPES))),
           noClasses()
               .should()
               .accessTargetWhere(

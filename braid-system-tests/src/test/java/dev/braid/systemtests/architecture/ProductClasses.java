@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 /** The classes of braid-cli and of all modules below it, imported once. */
 final class ProductClasses {
   private static final Pattern TEST_SUPPORT =
-      Pattern.compile(".*/dev/braid/(systemtests|simulation|localminio)/.*");
+      Pattern.compile(".*/dev/braid/(systemtests|simulation|localminio|testsupport)/.*");
 
   static final JavaClasses ALL =
       new ClassFileImporter()
