@@ -7,6 +7,8 @@ import dev.braid.cli.Deadline;
 import dev.braid.cli.client.KeyPath;
 import dev.braid.cli.client.TaskInfo;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -85,11 +87,29 @@ class RepairIT extends CountingJobFixture {
   }
 
   @Test
-  void gapOfAnUnreadableBatchCoversOnlyThatBatch() throws Exception {
+  void oversizedCompressedRecordIsRejectedWithoutARepair() throws Exception {
     sendKeys(List.of("a", "a"));
     topics.sendCompressedValue(job, " ".repeat(40 << 20));
     sendKeys(List.of("a"));
-    waitForFailure("when decompressed", "--accept-loss");
+
+    waitForCount("a", 3);
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(braid.runCommand("status", job).expectSuccess())
+                .contains("the record exceeds the limit"));
+  }
+
+  @Test
+  void gapOfAnUnreadableBatchCoversOnlyThatBatch() throws Exception {
+    client.cancelJob(job, true);
+    sendKeys(List.of("a", "a"));
+    sendKeys(List.of("a"));
+    try (FileChannel log = FileChannel.open(findLog(job), StandardOpenOption.WRITE)) {
+      log.write(ByteBuffer.wrap(new byte[] {0x55}), log.size() - 2);
+    }
+    sendKeys(List.of("a"));
+    braid.runCommand("submit", job + ".sql");
+    waitForFailure("wrong checksum", "--accept-loss");
 
     acceptLoss("offsets 2 to 2");
 

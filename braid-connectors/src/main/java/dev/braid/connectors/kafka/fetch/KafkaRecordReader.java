@@ -7,6 +7,7 @@ import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
+import dev.braid.core.record.RecordLimits;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.kafka.common.KafkaException;
@@ -119,6 +120,8 @@ final class KafkaRecordReader implements RecordReader {
         return null;
       }
       cursor = new RecordCursor(response.records(), SharedBufferSupplier.INSTANCE);
+      // The decoder rejects a longer value by its length alone, so the rest cannot matter (R1).
+      cursor.limitValueBytes(RecordLimits.MAX_RECORD_BYTES + 1);
       cursorReservation = response.reservation();
     }
     RecordBatch batch = readBatch(cursor);

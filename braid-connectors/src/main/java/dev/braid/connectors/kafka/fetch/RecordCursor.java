@@ -32,6 +32,11 @@ public final class RecordCursor implements AutoCloseable {
   private static final int EXPECTED_COMPRESSION_RATIO = 4;
   private static final int MAX_LENGTH_FIELD_BYTES = 5;
 
+  /** The fields of a record up to its key's length. */
+  private static final int MAX_PREFIX_BYTES = 26;
+
+  private static final int NO_LIMIT = -1;
+
   /** A compressed batch is read in windows of up to this size, or of one larger record. */
   private static final int MAX_WINDOW_BYTES = 256 << 10;
 
@@ -50,6 +55,7 @@ public final class RecordCursor implements AutoCloseable {
   private int batchEnd;
   private long windowBytes;
   private int maxWindowBytes = MAX_WINDOW_BYTES;
+  private int maxValueBytes = NO_LIMIT;
   private int batchRemainingCount;
   private long baseOffset;
   private long batchEndOffset;
@@ -135,6 +141,14 @@ public final class RecordCursor implements AutoCloseable {
     maxWindowBytes = Math.min(maxBytes, MAX_WINDOW_BYTES);
   }
 
+  /**
+   * Makes compressed records of any size readable. Of one that exceeds {@code maxBytes}, the cursor
+   * yields an empty key and at most the first {@code maxBytes} of the value.
+   */
+  void limitValueBytes(int maxBytes) {
+    maxValueBytes = maxBytes;
+  }
+
   /** Drops a window that was enlarged for the current record, whose bytes become unavailable. */
   void releaseLargeWindow() {
     if (array.length > maxWindowBytes && batchEnd - position <= MAX_LENGTH_FIELD_BYTES) {
@@ -201,13 +215,8 @@ public final class RecordCursor implements AutoCloseable {
       position = recordStart;
       return false;
     }
-    remainingCount--;
-    batchRemainingCount--;
-    recordLength = length;
-    int recordEnd = position + recordLength;
-    position++;
-    timestamp = baseTimestamp + (readVarint() & timestampDeltaMask);
-    offset = baseOffset + readVarint();
+    int recordEnd = position + length;
+    beginRecord(length);
     keyLength = readLength();
     keyStart = position;
     position += keyLength;
@@ -218,6 +227,55 @@ public final class RecordCursor implements AutoCloseable {
     }
     position = recordEnd;
     return true;
+  }
+
+  /** Reads the fields between the record's {@code length} and that of its key. */
+  private void beginRecord(int length) {
+    remainingCount--;
+    batchRemainingCount--;
+    recordLength = length;
+    position++;
+    timestamp = baseTimestamp + (readVarint() & timestampDeltaMask);
+    offset = baseOffset + readVarint();
+  }
+
+  /** Reads a compressed record without holding more of it than {@link #maxValueBytes}. */
+  private void readTruncatedRecord() throws IOException {
+    fillWindow(MAX_PREFIX_BYTES);
+    long unreadBytes = readVarint();
+    if (unreadBytes > Integer.MAX_VALUE) {
+      throw createMalformedFailure();
+    }
+    int fieldStart = position;
+    beginRecord((int) unreadBytes);
+    long keyBytes = Math.max(0, readVarint());
+    unreadBytes -= position - fieldStart + keyBytes;
+    skipBytes(keyBytes);
+    fillWindow(MAX_LENGTH_FIELD_BYTES);
+    fieldStart = position;
+    long valueBytes = Math.max(0, readVarint());
+    unreadBytes -= position - fieldStart;
+    valueLength = (int) Math.min(valueBytes, maxValueBytes);
+    fillWindow(valueLength);
+    if (valueBytes > unreadBytes || valueLength > batchEnd - position) {
+      throw createMalformedFailure();
+    }
+    keyStart = position;
+    keyLength = 0;
+    valueStart = position;
+    skipBytes(unreadBytes);
+  }
+
+  /** Skips bytes of a compressed batch, and keeps {@link #array}. */
+  private void skipBytes(long byteCount) throws IOException {
+    int bufferedBytes = (int) Math.min(byteCount, batchEnd - position);
+    position += bufferedBytes;
+    if (byteCount > bufferedBytes) {
+      if (input == null) {
+        throw createMalformedFailure();
+      }
+      input.skipNBytes(byteCount - bufferedBytes);
+    }
   }
 
   private int readLength() {
@@ -292,18 +350,23 @@ public final class RecordCursor implements AutoCloseable {
       fillWindow(MAX_LENGTH_FIELD_BYTES);
       int recordStart = position;
       long declaredLength = readVarint();
-      if (declaredLength > MAX_DECOMPRESSED_RECORD_BYTES) {
-        throw new InvalidRecordException(
-            "a record of the batch at offset %d exceeds %d bytes when decompressed (a sixteenth of the heap, from 20 to 256 MiB)"
-                .formatted(baseOffset, MAX_DECOMPRESSED_RECORD_BYTES));
-      }
       position = recordStart;
       if (declaredLength > maxRecordBytes) {
         hasMoreRecords = true;
         return false;
       }
-      fillWindow(MAX_LENGTH_FIELD_BYTES + (int) Math.max(0, declaredLength));
-      parseRecord(maxRecordBytes);
+      boolean isTruncated = maxValueBytes != NO_LIMIT && declaredLength > maxValueBytes;
+      if (!isTruncated && declaredLength > MAX_DECOMPRESSED_RECORD_BYTES) {
+        throw new InvalidRecordException(
+            "a record of the batch at offset %d exceeds %d bytes when decompressed (a sixteenth of the heap, from 20 to 256 MiB)"
+                .formatted(baseOffset, MAX_DECOMPRESSED_RECORD_BYTES));
+      }
+      if (isTruncated) {
+        readTruncatedRecord();
+      } else {
+        fillWindow(MAX_LENGTH_FIELD_BYTES + (int) Math.max(0, declaredLength));
+        parseRecord(maxRecordBytes);
+      }
       hasMoreRecords = batchRemainingCount > 0;
       if (!hasMoreRecords && input != null) {
         // A decompressor verifies its own checksum at the end of the stream.

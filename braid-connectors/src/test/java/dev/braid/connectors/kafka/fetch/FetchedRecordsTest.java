@@ -96,6 +96,39 @@ class FetchedRecordsTest {
     assertThat(cursor.advanceRecord()).isFalse();
   }
 
+  @ParameterizedTest
+  @EnumSource(value = CompressionType.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void skipsTheExcessOfAnOversizedKeyValueOrHeader(CompressionType compression) {
+    int maxValueBytes = 300_000;
+    byte[] large = new byte[1 << 20];
+    new Random(3).nextBytes(large);
+    byte[] small = {1, 2, 3};
+    SimpleRecord[] expected = {
+      new SimpleRecord(10, small, large),
+      new SimpleRecord(11, small, small),
+      new SimpleRecord(12, large, small),
+      new SimpleRecord(13, small, small, new Header[] {new RecordHeader("name", large)}),
+      new SimpleRecord(14, large, (byte[]) null),
+      new SimpleRecord(15, large, large)
+    };
+    RecordCursor cursor =
+        openCursor(
+            parseBatches(
+                0, MemoryRecords.withRecords(Compression.of(compression).build(), expected)));
+    cursor.limitValueBytes(maxValueBytes);
+
+    for (int index = 0; index < expected.length; index++) {
+      byte[] value = toBytes(expected[index].value());
+      assertThat(cursor.advanceRecord()).isTrue();
+      assertThat(cursor.getArray().length).isLessThanOrEqualTo(maxValueBytes);
+      assertThat(cursor.getOffset()).isEqualTo(index);
+      assertThat(cursor.getTimestamp()).isEqualTo(expected[index].timestamp());
+      assertThat(cursor.copyValue())
+          .isEqualTo(Arrays.copyOf(value, Math.min(value.length, maxValueBytes)));
+    }
+    assertThat(cursor.advanceRecord()).isFalse();
+  }
+
   @Test
   void noticesOffsetsThatCompactionRemoved() {
     assertThat(parseBatches(1, createBatch(0, 1), createBatch(2)).hasMissingOffsets()).isFalse();
