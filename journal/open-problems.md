@@ -1,9 +1,12 @@
 # Open problems
 
-This page lists every known fault and unexplained failure until it is fixed.
+This page lists every known fault and unexplained failure until it is fixed. The README's [known issues](../README.md#known-issues) have the
+triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Decoding
 
+- `APPROX_COUNT_DISTINCT` can [fall while its version rises](bugs/distinct-count-falls.md).
+- Without `timestamp_unit`, [milliseconds of early 1970](bugs/cast-takes-seconds-as-milliseconds.md) are read as seconds.
 - The job's `rejected_count` omits records that only an added view rejected before an upgrade to checkpoint version 3, since the earlier
   checkpoints do not say which of their records other views rejected too. During that upgrade, a record that only one version of the rules
   rejects can be counted twice or not at all, if an added view's source reads it before it learns the earlier views' rule switch.
@@ -73,6 +76,7 @@ This page lists every known fault and unexplained failure until it is fixed.
 
 ## Dashboard
 
+- The page [omits or misreports](bugs/dashboard-misleads.md) a null key's owner, an absent key's age, and faults around a coordinator's restart or pause.
 - The cluster stores no expected worker count. The header misses a lost worker that ran none of the selected job's tasks, or that was
   lost before the answering coordinator started.
 - The limits of 100 failures and 100 planned moves apply to all jobs together.
@@ -119,7 +123,7 @@ This page lists every known fault and unexplained failure until it is fixed.
   it fails about 5 of 3,000 failover seeds ([partial failures](health-reports.md)).
 - Quarantined workers count for neither side of a cut, so repeated cuts can leave all tasks on a minority. In `run --seed 41 --workers 5 --faults group-cut`,
   two workers kept them, and reads were up to 8.1 s late, probably through the other three. In that run, on 4 cores, planned moves between two cuts delayed events by 5.7 s.
-- A starved worker is not relieved if its threads lag by less than 500 ms, or while the whole cluster is starved.
+- A starved worker is [not relieved](bugs/impaired-workers-keep-tasks.md) if it stays below the thresholds, or while over a third of the workers are slow.
 - **Every run on 30 machines failed P3** ([30 machines](thirty-machines.md)). The recovery of ten workers saturates the other 20, so events off the failed paths take up to 5.9 s.
   In a burst, those on the paths took 8.7 s over HTTP and 16 s in the topic. One burst was also late for 40 s around smaller faults, probably because of Kafka.
 - The recorder can take its last sample during a planned move, which then fails the check of P1 that every task runs. That happened in one of those runs.
@@ -168,3 +172,42 @@ This page lists every known fault and unexplained failure until it is fixed.
 ## Scale
 
 - Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).
+
+## Security
+
+- A client without a token can [use up a port's connections](bugs/idle-connections-fill-port.md), and [test guesses of the cluster secret](bugs/offline-guesses-of-secret.md) offline.
+
+## Limits of Kafka and the store
+
+- A [deposed leader's end offset](bugs/deposed-leader-end-offset.md) can be accepted.
+- [Lost rows of expired windows](bugs/result-tail-loses-expired-windows.md) are not restored, and a [future window's row](bugs/future-window-row-deleted.md) can be briefly missing.
+- A [recreated result topic](bugs/recreated-topic-gets-rows.md) gets rows for about 2 s.
+- No sink can read back a batch that [exceeds its consumer quota](bugs/consumer-quota-stalls-scan.md).
+- On MinIO, a [deleted cluster state can return](bugs/deleted-cluster-state-returns.md).
+
+## Known only from reading the code
+
+These cases remain after fixes. None has been reproduced, and none has a test.
+
+- Versions can fall if [both retained checkpoints of a source are deleted](bugs/deleted-checkpoint-lowers-versions.md) while an older one remains.
+- A backup can [cross a rebuilt source's gap](bugs/backup-skips-source-gap.md) without a second acceptance.
+- Events can count twice after [an earlier release's backup of a partial task](bugs/partial-backup-counts-twice.md), or after a
+  [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap or a restart of the source.
+- A copy of a job without a sink can [commit the original's group offsets](bugs/copy-commits-group-offsets.md).
+- A cluster that is down for 7 days [loses the reservations](bugs/reservation-expires.md) of its empty topics.
+- A sink's predecessor that was idle for a day can [escape its fence](bugs/transaction-log-loss-blocks-sink.md) after Kafka has lost part of its transaction log.
+- Planned moves wait if [every coordinator misses a different worker](bugs/one-link-blocks-moves.md).
+- Stalled Kafka replies can [expire an idle partition's events](bugs/delayed-report-confirms-idle-partition.md) if the workers' clocks differ by over 1 s.
+- `complete_through` can be [null after a move](bugs/complete-through-null-after-move.md) during a long open transaction.
+- A worker clock that is days behind gives result records old timestamps, so a windowed topic's retention deletes them early.
+
+## Weakened checks
+
+Each of these was relaxed after a failing run, and has not been restored.
+
+- `ConvergenceDeadline` extends the simulation's limit of 60 s to at most 600 s for some seeds.
+- `MemoryChecker` allows [1 MiB more for each task](store-overhead.md) in scenarios without a heap size.
+- Two mutations of R13 each [remove a second mechanism](rebuilding-expiry.md) too.
+- `BlackBoxIT` never fails on P3. The simulation allows 2.25 s, and does not check added tasks.
+- `KafkaStalls` lets one partition's stall excuse all partitions. A [new meaning of `running`](running-state.md) lengthened the excused time after a loss of all nodes.
+- The limit of the [script for a held sink](simulation.md) rose from 1 s to 10 s. The [spill threshold](sink-memory.md) rose, so that seeds avoid the delay of spilled rows.
