@@ -74,9 +74,10 @@ function maybeRankKeys() {
     return;
   }
   for (const entry of entries.values()) {
-    const version = Number(entry.row?.version);
+    // After a failed read, `entry.row` is older than this ranking, so it cannot start an interval.
+    const version = entry.status === "ok" ? Number(entry.row.version) : Number.NaN;
     const rate = (1000 * (version - entry.rankedVersion)) / (nowMillis - rankingMillis);
-    entry.rate = Number.isNaN(rate) || entry.status !== "ok" ? null : rate;
+    entry.rate = Number.isNaN(rate) ? null : rate;
     // The rank decays slowly, so that a key is still listed when it turns out to be stale.
     entry.rankingRate = Math.max(entry.rate ?? 0, entry.rankingRate * (isStale(entry) ? 1 : 0.9));
     entry.rankedVersion = version;
@@ -119,7 +120,11 @@ function watchKey() {
   const input = getElement("lookup-key");
   const keyJson = getElement("lookup-json").checked ? input.value : JSON.stringify(input.value);
   try {
-    getEntry(getElement("lookup-view").value, keyJson).isWatched = true;
+    const entry = getEntry(getElement("lookup-view").value, keyJson);
+    entry.isWatched = true;
+    // Watched keys are evicted in insertion order, and a hot key's entry already exists.
+    entries.delete(entry.id);
+    entries.set(entry.id, entry);
   } catch (failure) {
     input.setCustomValidity(failure.message);
     input.reportValidity();
