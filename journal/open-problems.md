@@ -71,6 +71,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   A sink lacks the expiring windows of an owner that is rebuilt during its fill.
 - An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md), and a key that loses all its events keeps its row in result topics.
 - A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
+- Versions can fall if [both retained checkpoints of a source are deleted](bugs/deleted-checkpoint-lowers-versions.md) while an older one remains.
+- An [earlier release's backup of a partial task](bugs/partial-backup-counts-twice.md) can count events twice.
 - A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it.
 - A run that is [corrupted shortly before its task loses its disk cache](bugs/corrupt-run-goes-unnoticed.md) stops that task.
 
@@ -189,10 +191,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 These cases remain after fixes. None has been reproduced, and none has a test.
 
-- Versions can fall if [both retained checkpoints of a source are deleted](bugs/deleted-checkpoint-lowers-versions.md) while an older one remains.
 - A backup can [cross a rebuilt source's gap](bugs/backup-skips-source-gap.md) without a second acceptance.
-- Events can count twice after [an earlier release's backup of a partial task](bugs/partial-backup-counts-twice.md), or after a
-  [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap or a restart of the source.
+- Events can count twice after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap or a restart of the source.
 - A copy of a job without a sink can [commit the original's group offsets](bugs/copy-commits-group-offsets.md).
 - A cluster that is down for 7 days [loses the reservations](bugs/reservation-expires.md) of its empty topics.
 - A sink's predecessor that was idle for a day can [escape its fence](bugs/transaction-log-loss-blocks-sink.md) after Kafka has lost part of its transaction log.

@@ -19,3 +19,4 @@ effect on throughput was not measured.
 
 **What remains:** If both retained checkpoints are deleted while an older one of the same epoch is still there, its limit is
 trusted.
+`BackupScheduleTest` has an expected failure for that case.

@@ -15,3 +15,4 @@ earlier release is refused because its cursors precede the reset.
 **Cost:** None.
 
 **What remains:** A backup of an earlier release is still accepted if no input arrived between it and the reset.
+`BackupScheduleTest` has an expected failure for that case.

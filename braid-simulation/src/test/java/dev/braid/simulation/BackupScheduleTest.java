@@ -298,6 +298,52 @@ class BackupScheduleTest {
         () -> restoreBackupOfExpiredWindow(MissingTrimOffset.OTHER_RECEIVER_HELD, 2));
   }
 
+  @Test
+  void partialTaskRefusesAnEarlierReleasesBackupFromJustBeforeItsReset() {
+    TaskId partial = job.partials.get(0);
+    splitKeyAndCheckpoint();
+    Map<String, byte[]> backup = job.copyObjects(partial);
+    backup.replaceAll(
+        (name, content) ->
+            parseName(name).isCheckpoint() ? removeStateName(name, content) : content);
+    startRepairing(true);
+    job.getInputLog().deleteRecordsBefore(1);
+    rebuildTask(partial);
+
+    restoreBackup(partial, backup);
+
+    expectFailure(
+        "A partial task's backup of an earlier release can count events twice",
+        " repeats ",
+        this::splitKeyAndCheckpoint);
+  }
+
+  @Test
+  void versionsDoNotFallAfterBothRetainedCheckpointsOfASourceWereDeleted() {
+    job = EmitLimitScheduleTest.createLaggingJob();
+    List<TaskId> receivers = List.of(job.owner, job.partials.get(0), job.partials.get(1));
+    receivers.forEach(receiver -> job.holdStoreRequests(receiver, "put", ""));
+    job.holdStoreRequests(SOURCE, "delete", "");
+    job.produceKeyEvents(700);
+    job.simulation.runUntil(
+        "three limits are stored", () -> job.listStoreRequests(SOURCE, "put").size() > 2);
+    var puts = job.holdStoreRequests(SOURCE, "put", "");
+    job.simulation.runFor(5 * SECOND);
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isPositive();
+    // A running sink could report the lower version before a read does.
+    job.faults.restartTask(job.sink, 60 * SECOND);
+
+    deleteNewestCheckpoint(SOURCE);
+    deleteNewestCheckpoint(SOURCE);
+    job.restartTasks(SOURCE, job.owner, job.partials.get(0), job.partials.get(1));
+    puts.dropItems();
+
+    expectFailure(
+        "Versions can fall if both retained checkpoints of a source are deleted",
+        "ForwardOnlyChecker",
+        job::readUntilKeyIsCurrent);
+  }
+
   private void restoreBackupOfExpiredWindow(MissingTrimOffset cause, int silentPartialCount) {
     job =
         new ScriptedJob(

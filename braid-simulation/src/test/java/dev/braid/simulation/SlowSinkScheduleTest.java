@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
@@ -101,6 +102,24 @@ class SlowSinkScheduleTest {
     writes.forEach(hold -> hold.releaseItems());
     job.simulation.runUntil(
         "the job is cancelled", () -> observer.findJobState(name) == JobStatus.State.CANCELLED);
+  }
+
+  @Test
+  void commitIntervalHoldsAcrossARestart() {
+    ScriptedJob job = createJob(10_000);
+    long firstNanos = writeNextRow(job);
+    job.produceKeyEvents(1);
+
+    job.restartTasks(job.owner, job.sink);
+    job.simulation.runUntil(
+        "the next epoch writes a row", () -> job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN) > 0);
+
+    long intervalNanos = job.getNanos() - firstNanos;
+    expectFailure(
+        "A key can get rows more often than commit_interval_ms",
+        "time between rows",
+        () ->
+            assertThat(intervalNanos).as("time between rows").isGreaterThanOrEqualTo(10 * SECOND));
   }
 
   private static ScriptedJob createJob(int commitIntervalMillis) {

@@ -51,6 +51,16 @@ class ImpairedWorkerTest extends PartialFailureFixture {
     expectTasksToStay("A worker with a flapping link keeps its tasks", group);
   }
 
+  @Test
+  void tasksLeaveALossyWorkerWithinTwoSeconds() {
+    TestWorker worker = workers.get(3);
+    worker.prober.delayMillis = 200;
+    cluster.runFor(2000);
+
+    expectTasksToStay(
+        "A lossy or starved worker keeps its tasks for several seconds", List.of(worker));
+  }
+
   private static void expectTasksToStay(String knownIssue, List<TestWorker> group) {
     String description = "tasks on impaired workers";
     int taskCount = group.stream().mapToInt(worker -> worker.epochs.size()).sum();

@@ -2,6 +2,7 @@ package dev.braid.core.record;
 
 import static dev.braid.core.record.DecodedColumns.INVALID;
 import static dev.braid.core.record.DecodedColumns.createColumn;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.plan.ColumnType;
@@ -184,6 +185,17 @@ class FieldConverterTest {
           .isEqualTo(BigDecimal.valueOf(totalCents, 2).toPlainString());
       assertThat(columns.decodeOnce("{'c':" + totalWithFee + "}")).isEqualTo(INVALID);
     }
+  }
+
+  @Test
+  void millisecondsOfEarly1970AreNotReadAsSeconds() {
+    DecodedColumns columns = new DecodedColumns(createColumn("c", ColumnType.TIMESTAMP));
+
+    expectFailure(
+        "Milliseconds of early 1970 are read as seconds",
+        "2001-09-09",
+        () ->
+            assertThat(columns.decodeRecord("{'c':1000000000}")).isEqualTo("1970-01-12T13:46:40Z"));
   }
 
   private static String decodeValue(ColumnType type, String json) {
