@@ -73,6 +73,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
 - Versions can fall if [both retained checkpoints of a source are deleted](bugs/deleted-checkpoint-lowers-versions.md) while an older one remains.
 - An [earlier release's backup of a partial task](bugs/partial-backup-counts-twice.md) can count events twice.
+- A backup can [cross a rebuilt source's gap](bugs/backup-skips-source-gap.md) without a second acceptance.
+- Events can count twice after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap or a restart of the source.
 - A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it.
 - A run that is [corrupted shortly before its task loses its disk cache](bugs/corrupt-run-goes-unnoticed.md) stops that task.
 
@@ -191,12 +193,12 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 These cases remain after fixes. None has been reproduced, and none has a test.
 
-- A backup can [cross a rebuilt source's gap](bugs/backup-skips-source-gap.md) without a second acceptance.
-- Events can count twice after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap or a restart of the source.
 - A copy of a job without a sink can [commit the original's group offsets](bugs/copy-commits-group-offsets.md).
 - A cluster that is down for 7 days [loses the reservations](bugs/reservation-expires.md) of its empty topics.
 - A sink's predecessor that was idle for a day can [escape its fence](bugs/transaction-log-loss-blocks-sink.md) after Kafka has lost part of its transaction log.
 - Planned moves wait if [every coordinator misses a different worker](bugs/one-link-blocks-moves.md).
+- Nobody is revoked while [one of three coordinators is dead and the others are cut apart](bugs/worker-without-lease-keeps-tasks.md).
+- A source that [checkpoints under a new leader and restarts](bugs/owner-ignores-partial-task-checkpoints.md#what-remains) no longer makes owners wait for their partial tasks' evidence of a truncation.
 - Stalled Kafka replies can [expire an idle partition's events](bugs/delayed-report-confirms-idle-partition.md) if the workers' clocks differ by over 1 s.
 - `complete_through` can be [null after a move](bugs/complete-through-null-after-move.md) during a long open transaction.
 - A worker clock that is days behind gives result records old timestamps, so a windowed topic's retention deletes them early.

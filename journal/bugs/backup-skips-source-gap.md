@@ -17,3 +17,4 @@ Otherwise the receiver fails with `STATE_PRECEDES_GAP`, and the repair names tho
 
 **What remains:** A source that has lost its own state has no trim offset until all its receivers have checkpointed again. A
 backup that is restored meanwhile loses the events of the source's gaps without a second acceptance.
+`BackupScheduleTest` has an expected failure for that case.

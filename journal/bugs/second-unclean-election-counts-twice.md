@@ -18,3 +18,4 @@ records again stops with `DIVERGED`, and that repair resumes after all that any 
 
 **What remains:** Gaps of earlier releases lack that position. A source that restarted just before it found the truncation knows
 only what its checkpoint had read.
+`AcceptedLossTest` has an expected failure for the restarted source.

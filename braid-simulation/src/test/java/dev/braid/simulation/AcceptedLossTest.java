@@ -149,6 +149,34 @@ class AcceptedLossTest {
                 .isEqualTo(1L));
   }
 
+  @Test
+  void restoredRecordsBeyondARestartedSourcesCheckpointAreNotCountedAgain() {
+    job.produceColdEvents(0, 3);
+    job.getInputLog().electLeader();
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+    var puts = job.holdStoreRequests(SOURCE, "put", "");
+    job.produceKeyEvents(4);
+    job.simulation.runFor(5 * SECOND);
+    job.faults.restartTask(SOURCE, 2 * SECOND);
+    job.simulation.runFor(SECOND);
+    puts.dropItems();
+    Runnable electFirstLeader = job.getInputLog().detachReplica();
+    Damage.truncatePartition(job.simulation, 0, 3);
+    repairUntilConverged();
+
+    electFirstLeader.run();
+
+    expectFailure(
+        "Records that a second unclean election restores can count twice",
+        " repeats ",
+        () -> {
+          job.simulation.runFor(10 * SECOND);
+          job.produceKeyEvents(1);
+          job.assertConverges();
+        });
+  }
+
   /** Publishes an event of the key that the owner has not saved, and that Kafka then deletes. */
   private void losePublishedEvent(boolean failsSource) {
     var ownerPuts = job.holdStoreRequests(job.owner, "put", "");

@@ -344,6 +344,29 @@ class BackupScheduleTest {
         job::readUntilKeyIsCurrent);
   }
 
+  @Test
+  void backupFromBeforeASourcesGapNeedsAnAcceptedLossWhileAnotherOwnerIsHeld() {
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+    startRepairing(true);
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    job.faults.restartTask(new TaskId(job.owner.kind(), 0, 1 - job.owner.index()), 60 * SECOND);
+    rebuildTask(SOURCE);
+    job.runUntilRunning(SOURCE);
+
+    restoreBackup(job.owner, backup);
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isOne();
+    expectFailure(
+        "A backup can cross a rebuilt source's gap without notice",
+        "not to be empty",
+        () -> assertThat(listGapEnds(job.owner)).isNotEmpty());
+  }
+
   private void restoreBackupOfExpiredWindow(MissingTrimOffset cause, int silentPartialCount) {
     job =
         new ScriptedJob(
