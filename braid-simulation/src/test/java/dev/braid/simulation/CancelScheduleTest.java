@@ -98,6 +98,22 @@ class CancelScheduleTest {
   }
 
   @Test
+  void checkpointsAreIncompleteWhileARestartedSourceDoesNotKnowItsHead() {
+    var writes = holdCheckpoints();
+    requestCancellation(CancelMode.CHECKPOINT);
+    job.runUntilHeld(writes);
+    job.holdKafkaRequests(ScriptedJob.SOURCE, "listOffsets");
+    simulation.runFor(100 * MILLISECOND);
+    job.restartTasks(simulation.getTopology().listTasks().toArray(TaskId[]::new));
+    writes.dropItems();
+    simulation.runFor(5 * SECOND);
+
+    requestCancellation(CancelMode.FORCE);
+
+    assertThat(waitForOutcome()).isEqualTo(false);
+  }
+
+  @Test
   void cancellationOutlastsItsRequestWhileTheStoreIsSlow() {
     var writes = job.holdStoreRequests(job.owner, "put", "");
     requestCancellation(CancelMode.CHECKPOINT);
