@@ -109,6 +109,28 @@ class EmitLimitScheduleTest {
     assertThat(job.countPath("fallback to an older checkpoint")).isPositive();
   }
 
+  @Test
+  void limitFromBeforeBothRetainedCheckpointsIsNotTrusted() {
+    ScriptedJob job = createLaggingJob();
+    job.holdStoreRequests(SOURCE, "delete", "");
+    job.produceKeyEvents(700);
+    for (int count = 0; count < 3; count++) {
+      job.runUntilCheckpoint(SOURCE);
+    }
+    var puts = job.holdStoreRequests(SOURCE, "put", "");
+    job.simulation.runFor(2 * SECOND);
+
+    job.copyObjects(SOURCE).keySet().stream()
+        .skip(1)
+        .forEach(job.simulation.getBucket()::corruptObject);
+    job.restartTasks(SOURCE, job.owner, job.partials.get(0), job.partials.get(1));
+    puts.dropItems();
+
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+    assertThat(job.countPath("fallback to an older checkpoint")).isPositive();
+  }
+
   static ScriptedJob createLaggingJob() {
     return new ScriptedJob(
         options -> {
