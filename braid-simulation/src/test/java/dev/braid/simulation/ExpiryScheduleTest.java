@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
@@ -532,6 +533,17 @@ class ExpiryScheduleTest {
     assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isEqualTo(100);
     laterReports.releaseItems();
     job.assertConverges();
+  }
+
+  @Test
+  void ownerThatHasTooManyWindowsIsRebuiltWithoutALoss() {
+    ownerThatHasTooManyWindowsKeepsItsHorizonButStopsForTheLossOfItsCount();
+
+    String path = "SKIP_GAP of AGGREGATE after EXPIRY_LOST";
+    expectFailure(
+        "A rebuild loses the expired_count of a task with many live windows",
+        path,
+        () -> assertThat(job.countPath(path)).as(path).isZero());
   }
 
   private static ScriptedJob createJob(Consumer<ScriptedJob.Options> configuration) {

@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
@@ -109,6 +110,19 @@ class ShutdownScheduleTest {
 
     job.assertConverges();
     assertThat(job.getMachine(job.owner)).isNotEqualTo(worker.getMachine());
+  }
+
+  @Test
+  void shutdownWaitsForOneSlowCheckpoint() {
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    simulation.getContext().scheduler().schedule(19 * SECOND, puts::releaseItems);
+
+    StopOutcome outcome = runShutdown(coordinators.get(0));
+
+    expectFailure(
+        "A cluster's shutdown gives up on one slow checkpoint or sink",
+        "INCOMPLETE_CHECKPOINTS",
+        () -> assertThat(outcome).isEqualTo(StopOutcome.COMPLETE));
   }
 
   private void crashCoordinators() {
