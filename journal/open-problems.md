@@ -54,7 +54,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - [Claims](copied-stores.md#claims) cannot tell a copy from the original if its coordinators have the stored identity tokens, as clones of a running
   virtual machine do. Nor can they exclude an earlier release that is down or stalled while its copy writes the first rows, or that is idle while
   its copy writes deleted rows again. Only the sinks' mutual fencing detects those.
-- Without `Alter` on the Kafka cluster, a sink cannot end its own transaction after Kafka has expired or lost the transactional id. That
+- After a restart, or without `Alter` on the Kafka cluster, a sink cannot end its own transaction after Kafka has expired or lost the transactional id. That
   takes `kafka-transactions.sh abort` ([hanging transactions](bugs/hanging-transaction-of-expired-id.md)).
 
 ## Windows, repairs and the simulation
@@ -183,6 +183,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Limits of Kafka and the store
 
+- A [deposed transaction coordinator](bugs/deposed-coordinator-confirms-claim.md) can confirm a superseded claim.
+- A [slow clock](bugs/slow-clock-ages-result-records.md) gives the first transaction in empty partitions old timestamps.
 - A [deposed leader's end offset](bugs/deposed-leader-end-offset.md) can be accepted.
 - [Lost rows of expired windows](bugs/result-tail-loses-expired-windows.md) are not restored, and a [future window's row](bugs/future-window-row-deleted.md) can be briefly missing.
 - A [recreated result topic](bugs/recreated-topic-gets-rows.md) gets rows for about 2 s.
@@ -201,7 +203,8 @@ These cases remain after fixes. None has been reproduced, and none has a test.
 - A source that [checkpoints under a new leader and restarts](bugs/owner-ignores-partial-task-checkpoints.md#what-remains) no longer makes owners wait for their partial tasks' evidence of a truncation.
 - Stalled Kafka replies can [expire an idle partition's events](bugs/delayed-report-confirms-idle-partition.md) if the workers' clocks differ by over 1 s.
 - `complete_through` can be [null after a move](bugs/complete-through-null-after-move.md) during a long open transaction.
-- A worker clock that is days behind gives result records old timestamps, so a windowed topic's retention deletes them early.
+- A job cannot adopt a [rebuilt Kafka cluster](bugs/rebuilt-kafka-cluster.md) while one of its bootstrap addresses is silent.
+- A list of transactional ids can [miss a reservation](bugs/leaderless-log-hides-reservation.md) whose partition changes its leader during the request.
 
 ## Weakened checks
 

@@ -14,7 +14,7 @@ takes it from the first broker that confirms the topic's id. A broker of another
 coordinators, probes and all admin requests about a stored job. Only a response that names its cluster can deny a topic. Two clusters can
 have the same id, so a job also stores its former input topics, and a repair refuses to return to one.
 
-**Test.** `MisleadingBrokerTest`, `InputTopicTest` and `TopicAdministratorIT.topicOfAnotherKafkaClusterFailsNoTaskAndPermitsNoRepair`.
+**Test.** `MisleadingBrokerTest`, `InputTopicTest` and `TopicAdministratorIT.anotherKafkaClusterIsAReplacementOnlyIfItHasAllBootstrapServers`.
 
-**Cost.** Queries that any broker can answer take a second request, in parallel. A Kafka cluster that is rebuilt from nothing must be
-formatted with its old id before its jobs can be repaired.
+**Cost.** Queries that any broker can answer take a second request, in parallel. At first this fix also prevented any repair after a
+[rebuild of the Kafka cluster](rebuilt-kafka-cluster.md).

@@ -14,5 +14,5 @@ at most one of two succeeds.
 
 **Test.** `TopicAdministratorIT.completesAReservationThatWasInterruptedAfterItsLock`.
 
-**Cost.** Two contenders can both lose, and then need a new topic. A list omits the ids of a transaction log partition without a leader. A
-second cluster can therefore take a reserved topic that has no record yet, while all replicas of the partition with the holder id are down.
+**Cost.** Two contenders can both lose, and then need a new topic. At first this fix also
+[trusted an incomplete list](leaderless-log-hides-reservation.md).

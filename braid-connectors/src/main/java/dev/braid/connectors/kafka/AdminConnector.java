@@ -83,6 +83,19 @@ final class AdminConnector {
     throw Collections.min(failures, Comparator.comparing(TimeoutException.class::isInstance));
   }
 
+  /** Returns whether each of {@code bootstrapServers} answers, and names {@code clusterId}. */
+  boolean hasAllServers(Map<String, Object> settings, String bootstrapServers, String clusterId)
+      throws InterruptedException {
+    try {
+      for (String server : listServers(bootstrapServers)) {
+        openConnection(settings, server, clusterId).admin().close(Duration.ZERO);
+      }
+      return true;
+    } catch (KafkaException unusableServer) {
+      return false;
+    }
+  }
+
   /** The server that has answered last comes first. */
   private List<String> listServers(String bootstrapServers) {
     try {

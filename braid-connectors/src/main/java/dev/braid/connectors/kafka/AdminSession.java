@@ -65,12 +65,28 @@ final class AdminSession implements TransactionalIds {
 
   private static final int RETRY_DELAY_MILLIS = 10;
 
+  /** The multiplier of {@link String#hashCode}. */
+  private static final int HASH_RADIX = 31;
+
+  /**
+   * Unregistered transactional ids with consecutive hash codes. Kafka assigns an id by its hash
+   * code, so they cover a transaction log of up to 961 partitions.
+   */
+  private static final List<String> PROBE_IDS =
+      IntStream.range(0, HASH_RADIX * HASH_RADIX)
+          .mapToObj(
+              index ->
+                  "braid-probe-%c%c".formatted('A' + index / HASH_RADIX, 'A' + index % HASH_RADIX))
+          .toList();
+
   private static final String PLAINTEXT_HINT =
       ". If it needs TLS or SASL, a --kafka-config file of the nodes must list these servers";
 
   private final String bootstrapServers;
   private final String topicName;
   private final KafkaSettings security;
+  private final AdminConnector connector;
+  private final Map<String, Object> clientProperties;
   private final Admin admin;
   private final String clusterId;
 
@@ -90,6 +106,8 @@ final class AdminSession implements TransactionalIds {
     settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, TIMEOUT_MILLIS);
     settings.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, TIMEOUT_MILLIS);
     settings.put(AdminClientConfig.RETRY_BACKOFF_MS_CONFIG, RETRY_DELAY_MILLIS);
+    this.connector = connector;
+    this.clientProperties = settings;
     try {
       AdminConnector.Connection connection =
           connector.openConnection(settings, bootstrapServers, expectedClusterId);
@@ -106,6 +124,15 @@ final class AdminSession implements TransactionalIds {
 
   String getClusterId() {
     return clusterId;
+  }
+
+  /** Returns whether every bootstrap server answers, and belongs to this session's cluster. */
+  boolean hasAllBootstrapServers() throws TopicException {
+    try {
+      return connector.hasAllServers(clientProperties, bootstrapServers, clusterId);
+    } catch (InterruptedException interrupted) {
+      throw translateInterruption(interrupted);
+    }
   }
 
   int describeTransactionVersion() throws TopicException {
@@ -219,9 +246,13 @@ final class AdminSession implements TransactionalIds {
   @Override
   public Map<String, ProducerIdAndEpoch> describeIds(Collection<String> ids) throws TopicException {
     // The first request creates Kafka's transaction log.
+    return describeIds(ids, CREATION_TIMEOUT_MILLIS);
+  }
+
+  private Map<String, ProducerIdAndEpoch> describeIds(Collection<String> ids, int timeoutMillis)
+      throws TopicException {
     DescribeTransactionsResult descriptions =
-        admin.describeTransactions(
-            ids, new DescribeTransactionsOptions().timeoutMs(CREATION_TIMEOUT_MILLIS));
+        admin.describeTransactions(ids, new DescribeTransactionsOptions().timeoutMs(timeoutMillis));
     Map<String, ProducerIdAndEpoch> producers = new HashMap<>();
     for (String id : ids) {
       try {
@@ -249,13 +280,17 @@ final class AdminSession implements TransactionalIds {
         == 0;
   }
 
-  /** Returns the transactional ids that have never had a transaction. */
+  /**
+   * Returns the transactional ids that have never had a transaction. Kafka's list silently omits a
+   * transaction log partition without a leader, so each must answer before and after the request.
+   */
   List<String> listUnusedTransactionalIds() throws TopicException {
+    describeIds(PROBE_IDS, TIMEOUT_MILLIS);
     ListTransactionsOptions options =
         new ListTransactionsOptions().filterStates(List.of(TransactionState.EMPTY));
-    return waitForResult(admin.listTransactions(options).all()).stream()
-        .map(TransactionListing::transactionalId)
-        .toList();
+    Collection<TransactionListing> listings = waitForResult(admin.listTransactions(options).all());
+    describeIds(PROBE_IDS, TIMEOUT_MILLIS);
+    return listings.stream().map(TransactionListing::transactionalId).toList();
   }
 
   void commitOffsets(String groupId, Map<Integer, Long> offsetsByPartition) throws TopicException {

@@ -105,6 +105,27 @@ public final class TopicAdministrator {
     }
   }
 
+  /**
+   * Returns the id of the cluster that has replaced {@code clusterId}: each of {@code
+   * bootstrapServers} answers and names it. This administrator must not be bound to a cluster.
+   */
+  public Optional<String> findReplacementClusterId(
+      String bootstrapServers, String topic, @Nullable String clusterId) throws TopicException {
+    if (clusterId == null) {
+      return Optional.empty();
+    }
+    try (AdminSession session = openSession(bootstrapServers, topic)) {
+      return !session.getClusterId().equals(clusterId) && session.hasAllBootstrapServers()
+          ? Optional.of(session.getClusterId())
+          : Optional.empty();
+    } catch (TopicException failure) {
+      if (!failure.isTransient()) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
+  }
+
   public String getStorage() {
     return storage;
   }

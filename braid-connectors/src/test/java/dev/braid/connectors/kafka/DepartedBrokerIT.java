@@ -2,10 +2,14 @@ package dev.braid.connectors.kafka;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.connectors.kafka.claim.ReservationIds;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.topic.TopicMetadata;
 import dev.braid.connectors.kafka.topic.TopicReference;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.plan.SinkPlan;
 import dev.braid.localkafka.BrokerAddress;
 import dev.braid.localkafka.KafkaBroker;
 import dev.braid.localkafka.LocalKafka;
@@ -19,7 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +75,33 @@ class DepartedBrokerIT {
         assertThat(listQueriedPorts(metadata))
             .startsWith(fixture.kafka.getBrokers().get(0).getAddress().port());
       }
+    }
+  }
+
+  @Test
+  void reservationHoldsWhileItsTransactionLogPartitionHasNoLeader() throws Exception {
+    List<BrokerAddress> addresses = BrokerAddress.allocateLoopback(2);
+    try (KafkaFixture fixture =
+        new KafkaFixture(new LocalKafka(List.of(startBroker(addresses, 0))))) {
+      KafkaBroker departing = startBroker(addresses, 1);
+      KafkaFixture.waitUntil(() -> fixture.admin.describeCluster().nodes().get().size() == 2);
+      NewTopic log =
+          new NewTopic("__transaction_state", Map.of(0, List.of(0), 1, List.of(1)))
+              .configs(Map.of("min.insync.replicas", "1"));
+      fixture.admin.createTopics(List.of(log)).all().get();
+      SinkPlan sink = fixture.createSinkPlan("results");
+      ResultTopic topic = new ResultTopic("topic-0", List.of(0L), 1);
+      ReservationIds holder = ReservationIds.ofTopic(topic, 2, fixture.administrator.getStorage());
+      assertThat(Utils.abs(holder.lockId().hashCode()) % 2).as("the lock's partition").isZero();
+      assertThat(Utils.abs(holder.holderId().hashCode()) % 2).as("the holder's partition").isOne();
+      assertThat(fixture.administrator.tryReserveResultTopic(sink, topic, 2)).isTrue();
+
+      departing.stop();
+      KafkaFixture.waitUntil(() -> fixture.admin.describeCluster().nodes().get().size() == 1);
+
+      assertThatThrownBy(() -> fixture.administrator.tryReserveResultTopic(sink, topic, 1))
+          .isInstanceOfSatisfying(
+              TopicException.class, failure -> assertThat(failure.isTransient()).isTrue());
     }
   }
 

@@ -10,14 +10,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.memory.MemoryPool;
 import dev.braid.connectors.kafka.client.ClientThread;
+import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.fetch.FetchBudget;
 import dev.braid.connectors.kafka.fetch.FetchScheduler;
 import dev.braid.connectors.kafka.fetch.KafkaInputPartition;
 import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.connectors.kafka.topic.TopicReference;
 import dev.braid.core.connector.InputPartition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -33,8 +38,20 @@ class MisleadingBrokerTest {
 
   @Test
   void brokerOfAnotherClusterNeitherDeniesNorDescribesTheTopic() throws Exception {
-    try (FakeBroker broker = new FakeBroker(0)) {
-      TopicClient client = broker.createClient(thread);
+    try (FakeBroker broker = new FakeBroker(0);
+        FakeBroker unreachable = new FakeBroker(1)) {
+      unreachable.setResponse(
+          ApiKeys.API_VERSIONS,
+          () -> {
+            throw new IOException("unreachable");
+          });
+      String servers =
+          ClientThread.formatAddress(broker.node)
+              + ","
+              + ClientThread.formatAddress(unreachable.node);
+      TopicClient client =
+          TopicClient.createClient(
+              thread, new TopicReference(servers, FakeBroker.TOPIC, FakeBroker.TOPIC_ID));
       thread.submitOperation(client.metadata()::refreshLeadersAndSettings).get(60, SECONDS);
 
       broker.clusterId = "other-cluster";
@@ -45,7 +62,36 @@ class MisleadingBrokerTest {
           .isInstanceOf(RetriableException.class);
       assertThatThrownBy(
               () -> thread.submitOperation(client.metadata()::requestSettings).get(60, SECONDS))
+          .hasCauseInstanceOf(RetriableException.class);
+    }
+  }
+
+  @Test
+  void otherClusterAtAllBootstrapServersDeniesTheTopicUntilItsOwnReturns() throws Exception {
+    try (FakeBroker broker = new FakeBroker(0)) {
+      TopicClient client = broker.createClient(thread);
+      thread.submitOperation(client.metadata()::refreshLeadersAndSettings).get(60, SECONDS);
+
+      broker.clusterId = "other-cluster";
+      broker.topicId = new Uuid(2, 2);
+      thread.execute(client.metadata()::invalidateSettings);
+
+      InputPartition input = openFirstPartition(client);
+      assertThat(
+              KafkaFixture.waitForPermanentFailure(() -> retryUntilResult(input::requestOffsets)))
+          .hasMessageContaining("it is now cluster other-cluster");
+      assertThatThrownBy(
+              () -> thread.submitOperation(client.metadata()::requestSettings).get(60, SECONDS))
           .hasMessageContaining("belongs to Kafka cluster other-cluster");
+
+      broker.topicId = FakeBroker.TOPIC_ID;
+      broker.clusterId = FakeBroker.CLUSTER_ID;
+      waitUntil(
+          () ->
+              thread
+                  .submitOperation(client.metadata()::refreshLeadersAndSettings)
+                  .handle((settings, failure) -> failure == null)
+                  .get());
     }
   }
 
@@ -84,6 +130,36 @@ class MisleadingBrokerTest {
           "An added partition is missed while only brokers with stale metadata answer",
           "partition count",
           () -> assertThat(partitionCount).as("partition count").isEqualTo(2));
+    }
+  }
+
+  @Test
+  void slowBrokerGetsOneRequestForAddedPartitionsAtATime() throws Exception {
+    try (FakeBroker leader = new FakeBroker(0);
+        FakeBroker slow = new FakeBroker(1)) {
+      AtomicInteger requestCount = new AtomicInteger();
+      slow.setResponse(
+          ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
+          () -> {
+            requestCount.incrementAndGet();
+            new CountDownLatch(1).await();
+            throw new IOException("closed");
+          });
+      leader.liveBrokers.add(slow.node);
+      TopicClient client = leader.createClient(thread);
+      thread.submitOperation(client.metadata()::refreshLeadersAndSettings).get(60, SECONDS);
+
+      thread
+          .submitOperation(
+              () ->
+                  Futures.collectResults(
+                      Stream.generate(() -> client.metadata().requestPartitionCount(0))
+                          .limit(20)
+                          .toList()))
+          .get(60, SECONDS);
+
+      waitUntil(() -> requestCount.get() > 0);
+      assertThat(requestCount).hasValue(1);
     }
   }
 

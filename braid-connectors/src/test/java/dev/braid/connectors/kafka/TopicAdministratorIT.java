@@ -23,7 +23,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
@@ -139,19 +138,30 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
   }
 
   @Test
-  void topicOfAnotherKafkaClusterFailsNoTaskAndPermitsNoRepair() throws Exception {
+  void anotherKafkaClusterIsAReplacementOnlyIfItHasAllBootstrapServers() throws Exception {
     fixture.kafka.createTopic(topic, 1);
     InputTopic stored =
         new InputTopic(Uuid.randomUuid().toString(), List.of(0L)).withClusterId("original");
     JobTopology job = fixture.createInputJob(topic).withInput(stored);
 
     assertThatThrownBy(
-            () -> KafkaFixture.waitForResult(fixture.openPartition(job, 0)::requestOffsets))
-        .isInstanceOf(RetriableException.class)
+            () -> KafkaFixture.retryUntilResult(fixture.openPartition(job, 0)::requestOffsets))
+        .hasMessageContaining("was replaced")
         .hasMessageContaining("is in cluster original");
     assertThatThrownBy(
             () -> fixture.administrator.bindToJob(job).captureTopics(job.plan().source(), Map.of()))
         .hasMessageContaining("the job uses cluster original");
+    String servers = fixture.kafka.getBootstrapServers();
+    String clusterId = fixture.admin.describeCluster().clusterId().get();
+    assertThat(fixture.administrator.findReplacementClusterId(servers, topic, "original"))
+        .contains(clusterId);
+    assertThat(fixture.administrator.findReplacementClusterId(servers, topic, clusterId)).isEmpty();
+    try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      assertThat(
+              fixture.administrator.findReplacementClusterId(
+                  servers + ",127.0.0.1:" + silent.getLocalPort(), topic, "original"))
+          .isEmpty();
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static dev.braid.connectors.kafka.KafkaFixture.sendValues;
 import static dev.braid.connectors.kafka.KafkaFixture.waitForResult;
 import static dev.braid.connectors.kafka.KafkaFixture.waitUntil;
 import static dev.braid.connectors.kafka.ResultWriterIT.formatTransactionalId;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -23,11 +24,17 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -39,10 +46,15 @@ class TransactionLogLossIT extends SingleBrokerTestBase {
     ONGOING,
     PREPARE_COMMIT,
     /** As after the id's expiration. */
-    ABSENT
+    ABSENT,
+    /** The id is absent, but a writer that has obtained its producer id still runs. */
+    ABSENT_WITH_RUNNING_WRITER
   }
 
   private static final Map<RemainingState, JobTopology> JOBS = new EnumMap<>(RemainingState.class);
+
+  private static final Map<RemainingState, ResultWriter> FIRST_WRITERS =
+      new EnumMap<>(RemainingState.class);
 
   @BeforeAll
   static void truncateTransactionLog() throws Exception {
@@ -57,6 +69,11 @@ class TransactionLogLossIT extends SingleBrokerTestBase {
         remainingBytes = findLastBatchPosition(log);
       }
       JOBS.put(state, fixture.createResultJob(state.name(), 1, 1));
+      ResultWriter writer = fixture.openWriter(JOBS.get(state), 0);
+      FIRST_WRITERS.put(state, writer);
+      if (state == RemainingState.ABSENT_WITH_RUNNING_WRITER) {
+        initializeWriter(writer);
+      }
       String id = formatTransactionalId(JOBS.get(state));
       KafkaProducer<String, String> producer =
           fixture.createProducer(
@@ -93,11 +110,11 @@ class TransactionLogLossIT extends SingleBrokerTestBase {
   }
 
   @ParameterizedTest
-  @EnumSource(RemainingState.class)
+  @EnumSource(value = RemainingState.class, names = "ABSENT", mode = EnumSource.Mode.EXCLUDE)
   void writerContinuesAndIsFencedByItsSuccessor(RemainingState state) throws Exception {
-    ResultWriter writer = initializeWriter(state);
+    ResultWriter writer = initializeWriter(FIRST_WRITERS.get(state));
     commitValues(writer, 0, List.of("v6"));
-    ResultWriter successor = initializeWriter(state);
+    ResultWriter successor = initializeWriter(fixture.openWriter(JOBS.get(state), 0));
 
     assertThatThrownBy(() -> commitValues(writer, 0, List.of("fenced")))
         .isInstanceOf(KafkaException.class);
@@ -105,8 +122,32 @@ class TransactionLogLossIT extends SingleBrokerTestBase {
     assertThat(fixture.consumeValues(state.name(), 0)).isEqualTo(generateValues("v", 8));
   }
 
-  private static ResultWriter initializeWriter(RemainingState state) throws Exception {
-    ResultWriter writer = fixture.openWriter(JOBS.get(state), 0);
+  @Test
+  void writerCommitsNoTransactionOfAnUnknownProducer() throws Exception {
+    ResultWriter writer = FIRST_WRITERS.get(RemainingState.ABSENT);
+    waitUntil(
+        () ->
+            !(catchThrowable(() -> waitForResult(writer::initialize))
+                instanceof RetriableException));
+
+    TopicPartition partition = new TopicPartition(RemainingState.ABSENT.name(), 0);
+    long stableOffset =
+        fixture
+            .admin
+            .listOffsets(
+                Map.of(partition, OffsetSpec.latest()),
+                new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+            .partitionResult(partition)
+            .get()
+            .offset();
+    assertThat(stableOffset).as("the offset after five records and their markers").isEqualTo(10);
+    expectFailure(
+        "A sink cannot always end its own hanging transaction",
+        "BlockedPartitionException",
+        () -> KafkaFixture.retryUntilResult(writer::initialize));
+  }
+
+  private static ResultWriter initializeWriter(ResultWriter writer) throws Exception {
     waitUntil(() -> catchThrowable(() -> waitForResult(writer::initialize)) == null);
     return writer;
   }

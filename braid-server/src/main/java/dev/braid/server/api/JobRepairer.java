@@ -17,7 +17,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -44,15 +46,17 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
         .thenCombineAsync(
             access.submitQuery(
                 coordinator -> coordinator.getClusterState().getHeader().clusterId()),
-            (failures, clusterId) ->
-                new JobRepairer(access, topics.bindToJob(job), executor)
-                    .planRepair(job, failures, clusterId, takesOver),
+            (failures, clusterId) -> planRepair(job, failures, clusterId, takesOver, acceptsLoss),
             executor)
         .thenCompose(plan -> applyPlan(plan, acceptsLoss));
   }
 
   private RepairPlan planRepair(
-      JobTopology job, List<TaskReport> failures, long clusterId, boolean takesOver) {
+      JobTopology job,
+      List<TaskReport> failures,
+      long clusterId,
+      boolean takesOver,
+      boolean acceptsLoss) {
     if (failures.isEmpty()
         && takesOver
         && job.input().hasOtherGroupOwner(topics.getStorage())
@@ -63,18 +67,13 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
       throw HttpException.ofConflict("job '" + job.name() + "' has no failed task");
     }
     try {
-      ResultTopicTakeover takeover = new ResultTopicTakeover(access, topics, job, failures);
-      takeover.requestClaims(takesOver);
-      Map<Integer, String> newTopicIds = new TreeMap<>();
-      for (int sink : RepairPlanner.listSinksWithoutTopic(failures)) {
-        newTopicIds.put(sink, prepareResultTopic(job, sink, clusterId));
-      }
-      return takeover.assignOwners(
-          RepairPlanner.planRepair(
-              job,
-              failures,
-              topics.captureTopics(job.plan().source(), newTopicIds),
-              System.currentTimeMillis()));
+      ClusterReplacement replacement = ClusterReplacement.findReplacement(topics, job, failures);
+      replacement.checkAccepted(acceptsLoss);
+      JobTopology adopted = replacement.adoptClusterIds();
+      RepairPlan plan =
+          new JobRepairer(access, topics.bindToJob(adopted), executor)
+              .planTaskRepairs(adopted, failures, replacement.listSinks(), clusterId, takesOver);
+      return new RepairPlan(job, plan.repairedJob(), plan.failures());
     } catch (TopicException failure) {
       String message = String.valueOf(failure.getMessage());
       throw failure.isTransient()
@@ -83,6 +82,30 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
     } catch (IllegalArgumentException refusal) {
       throw HttpException.ofConflict(String.valueOf(refusal.getMessage()));
     }
+  }
+
+  /** {@code movedSinks} are the indexes of the sinks whose Kafka cluster was replaced. */
+  private RepairPlan planTaskRepairs(
+      JobTopology job,
+      List<TaskReport> failures,
+      List<Integer> movedSinks,
+      long clusterId,
+      boolean takesOver)
+      throws TopicException {
+    ResultTopicTakeover takeover = new ResultTopicTakeover(access, topics, job, failures);
+    takeover.requestClaims(takesOver);
+    Map<Integer, String> newTopicIds = new TreeMap<>();
+    Set<Integer> sinksWithoutTopic = new TreeSet<>(movedSinks);
+    sinksWithoutTopic.addAll(RepairPlanner.listSinksWithoutTopic(failures));
+    for (int sink : sinksWithoutTopic) {
+      newTopicIds.put(sink, prepareResultTopic(job, sink, clusterId));
+    }
+    return takeover.assignOwners(
+        RepairPlanner.planRepair(
+            job,
+            failures,
+            topics.captureTopics(job.plan().source(), newTopicIds),
+            System.currentTimeMillis()));
   }
 
   /** Returns the id of an empty topic with the deleted one's name and partition count. */

@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the transactions in result partitions that no transaction coordinator will ever end, because
- * Kafka has expired or lost their producer id. They are committed, for the reason that {@link
+ * Ends a sink task's own transactions that no transaction coordinator will ever end, because Kafka
+ * has expired or lost their producer id. They are committed, for the reason that {@link
  * TransactionProtocol#commitEmptyTransaction} gives.
  */
 record HangingTransactions(TopicClient client, List<Integer> partitions) {
@@ -37,8 +37,11 @@ record HangingTransactions(TopicClient client, List<Integer> partitions) {
   /**
    * A transaction hangs if it is open both before and after a moment at which it was unfinished at
    * no coordinator. Those of {@code stuckProducerIds} hang although a coordinator lists them.
+   *
+   * @param ownProducerIds no other producer's transaction is committed, since it may be live
+   *     although no broker lists it, or may have been aborted
    */
-  CompletableFuture<?> commitTransactions(Set<Long> stuckProducerIds) {
+  CompletableFuture<?> commitTransactions(Set<Long> ownProducerIds, Set<Long> stuckProducerIds) {
     return PartitionProducer.listProducers(client, partitions)
         .thenCompose(
             earlier ->
@@ -48,6 +51,9 @@ record HangingTransactions(TopicClient client, List<Integer> partitions) {
                           activeIds.removeAll(stuckProducerIds);
                           return earlier.stream()
                               .filter(PartitionProducer::hasOpenTransaction)
+                              .filter(
+                                  producer ->
+                                      ownProducerIds.contains(producer.state().producerId()))
                               .filter(
                                   producer -> !activeIds.contains(producer.state().producerId()))
                               .toList();

@@ -224,7 +224,7 @@ public final class KafkaResultWriter implements ResultWriter {
       return completedFuture(null);
     }
     return hangingTransactions
-        .commitTransactions(initializer.getStuckProducerIds())
+        .commitTransactions(initializer.listOwnProducerIds(), initializer.getStuckProducerIds())
         .handle(
             (ignored, cause) -> {
               if (cause != null) {

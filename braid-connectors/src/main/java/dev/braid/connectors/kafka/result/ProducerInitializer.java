@@ -62,6 +62,13 @@ final class ProducerInitializer {
     return stuckProducerIds;
   }
 
+  /** Returns the producers that Kafka has named to this writer for its task's transactional ids. */
+  Set<Long> listOwnProducerIds() {
+    Set<Long> producerIds = new HashSet<>(stuckProducerIds);
+    coordinators.forEach(coordinator -> producerIds.addAll(coordinator.getAssignedProducerIds()));
+    return producerIds;
+  }
+
   CompletableFuture<Producer> initializeProducer() {
     stuckProducerIds.clear();
     return initializeFirstUsableId(0)

@@ -8,10 +8,14 @@ import org.apache.kafka.common.errors.InvalidTimestampException;
 /**
  * The timestamps of a writer's records. Kafka refuses those that are far from a broker's time, so
  * each refusal switches between the worker's wall clock and the time of the latest commit marker.
+ * Kafka accepts old timestamps and deletes their records early, so the marker's time is the first
+ * choice while the wall clock is far behind it.
  */
 final class RecordClock {
+  private static final long MAX_WALL_CLOCK_LAG_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
   private final LongSupplier wallMillis;
-  private boolean usesBrokerTime;
+  private boolean usesSecondChoice;
 
   /** The broker's time minus the monotonic time. */
   private OptionalLong brokerOffsetMillis = OptionalLong.empty();
@@ -21,9 +25,13 @@ final class RecordClock {
   }
 
   long getMillis() {
-    return usesBrokerTime && brokerOffsetMillis.isPresent()
-        ? getMonotonicMillis() + brokerOffsetMillis.getAsLong()
-        : wallMillis.getAsLong();
+    long workerMillis = wallMillis.getAsLong();
+    if (brokerOffsetMillis.isEmpty()) {
+      return workerMillis;
+    }
+    long brokerMillis = getMonotonicMillis() + brokerOffsetMillis.getAsLong();
+    boolean isBehind = brokerMillis - workerMillis > MAX_WALL_CLOCK_LAG_MILLIS;
+    return isBehind != usesSecondChoice ? brokerMillis : workerMillis;
   }
 
   void recordMarker(long timestampMillis) {
@@ -31,7 +39,7 @@ final class RecordClock {
   }
 
   void recordFailure(Exception failure) {
-    usesBrokerTime ^= failure instanceof InvalidTimestampException;
+    usesSecondChoice ^= failure instanceof InvalidTimestampException;
   }
 
   private static long getMonotonicMillis() {

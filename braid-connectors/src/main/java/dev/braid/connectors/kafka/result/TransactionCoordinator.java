@@ -5,6 +5,7 @@ import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MIL
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -53,6 +54,7 @@ final class TransactionCoordinator {
 
   private final TopicClient client;
   private final String transactionalId;
+  private final Set<Long> assignedProducerIds = new HashSet<>();
   private @Nullable CompletableFuture<Node> coordinator;
   private OptionalLong busySinceNanos = OptionalLong.empty();
 
@@ -69,6 +71,11 @@ final class TransactionCoordinator {
 
   String getTransactionalId() {
     return transactionalId;
+  }
+
+  /** Returns the producer ids that {@link #initializeProducer} has obtained. */
+  Set<Long> getAssignedProducerIds() {
+    return assignedProducerIds;
   }
 
   /** Fences nobody. The first call on a cluster also makes it create its transaction log. */
@@ -109,6 +116,7 @@ final class TransactionCoordinator {
         response -> {
           InitProducerIdResponseData data = response.data();
           Futures.checkErrorCode(data.errorCode(), this);
+          assignedProducerIds.add(data.producerId());
           return new ProducerIdAndEpoch(data.producerId(), data.producerEpoch());
         });
   }

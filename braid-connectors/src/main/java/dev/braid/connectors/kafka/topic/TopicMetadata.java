@@ -46,11 +46,16 @@ public final class TopicMetadata {
   /** How long a silent broker can delay {@link #requestPartitionCount}. */
   private static final Duration PARTITION_COUNT_TIMEOUT = Duration.ofMillis(200);
 
+  /** A request for added partitions, which is sent when {@code predecessor} completes. */
+  private record PartitionCheck(
+      CompletableFuture<Boolean> predecessor, CompletableFuture<Boolean> answer) {}
+
   private final ClientThread client;
   private final TopicReference topic;
   private final TopicIdentity identity;
   private final BrokerDirectory brokers;
   private final Map<Integer, PartitionState> partitions = new HashMap<>();
+  private final Map<Integer, PartitionCheck> lastChecksByBrokerId = new HashMap<>();
   private final CachedRequest<Void> leaders;
   private final CachedRequest<TopicSettings> settings;
   private int partitionCount;
@@ -60,7 +65,7 @@ public final class TopicMetadata {
     this.topic = topic;
     this.identity = new TopicIdentity(topic);
     this.brokers = new BrokerDirectory(client, topic);
-    this.leaders = new CachedRequest<>(() -> brokers.queryBrokers(this::requestAllPartitions));
+    this.leaders = new CachedRequest<>(this::requestLeaders);
     this.settings = new CachedRequest<>(() -> queryBrokers(this::describeSettings));
   }
 
@@ -152,10 +157,7 @@ public final class TopicMetadata {
       if (getPartition(partition).replicaIds().contains(broker.id())) {
         continue;
       }
-      CompletableFuture<Boolean> answer =
-          requestRange(
-                  broker, new PartitionRange(partitionCount, Integer.MAX_VALUE), new HashMap<>())
-              .handle((ignored, failure) -> true);
+      CompletableFuture<Boolean> answer = queuePartitionCheck(broker);
       if (!client.isFailing(broker)) {
         awaitedAnswers.add(answer);
       }
@@ -192,10 +194,41 @@ public final class TopicMetadata {
     settings.invalidateResult();
   }
 
+  /**
+   * Keeps one request in flight for each broker, so that a slow one accumulates no queue. Callers
+   * share only an unsent request, whose answer is at least as new as their call.
+   */
+  private CompletableFuture<Boolean> queuePartitionCheck(Node broker) {
+    PartitionCheck last = lastChecksByBrokerId.get(broker.id());
+    if (last != null && !last.predecessor().isDone()) {
+      return last.answer();
+    }
+    CompletableFuture<Boolean> predecessor =
+        last == null ? CompletableFuture.completedFuture(true) : last.answer();
+    PartitionRange range = new PartitionRange(partitionCount, Integer.MAX_VALUE);
+    CompletableFuture<Boolean> answer =
+        predecessor
+            .thenCompose(ignored -> requestRange(broker, range, new HashMap<>()))
+            .handle((ignored, failure) -> true);
+    lastChecksByBrokerId.put(broker.id(), new PartitionCheck(predecessor, answer));
+    return answer;
+  }
+
   private void refreshLeadersInBackground(Duration maxAge) {
     if (leaders.isOlderThan(maxAge)) {
       Futures.ignoreOutcome(leaders.requestResult(maxAge));
     }
+  }
+
+  private CompletableFuture<Void> requestLeaders() {
+    identity.startQuery();
+    return brokers
+        .queryBrokers(this::requestAllPartitions)
+        .exceptionallyCompose(
+            failure -> {
+              identity.checkReplacement(System.nanoTime());
+              return CompletableFuture.failedFuture(failure);
+            });
   }
 
   private CompletableFuture<Void> requestAllPartitions(Node broker) {

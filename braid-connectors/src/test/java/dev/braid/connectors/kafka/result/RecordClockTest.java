@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka.result;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -9,6 +10,28 @@ import org.junit.jupiter.api.Test;
 
 class RecordClockTest {
   private static final long WALL_MILLIS = Duration.ofHours(2).toMillis();
+
+  @Test
+  void wallClockThatIsFarBehindTheLatestMarkerIsNotUsed() {
+    RecordClock clock = new RecordClock(() -> 0);
+    clock.recordMarker(WALL_MILLIS);
+    assertThat(clock.getMillis()).isGreaterThanOrEqualTo(WALL_MILLIS);
+
+    clock.recordFailure(new InvalidTimestampException("refused"));
+    assertThat(clock.getMillis()).isZero();
+  }
+
+  @Test
+  void firstTransactionHasATimestampNearThatOfItsMarker() {
+    RecordClock clock = new RecordClock(() -> 0);
+    long timestampMillis = clock.getMillis();
+    clock.recordMarker(WALL_MILLIS);
+
+    expectFailure(
+        "A worker clock that is far behind gives a sink's first rows old timestamps",
+        "first timestamp",
+        () -> assertThat(timestampMillis).as("first timestamp").isGreaterThan(WALL_MILLIS / 2));
+  }
 
   @Test
   void onlyARefusedTimestampSwitchesTheClock() {
