@@ -60,6 +60,7 @@ final class CoordinatorClocks {
                         : monotonicMillis + range.minMillis)
             .sorted()
             .toArray();
-    return times.length < majorityCount ? 0 : Math.max(0, times[times.length - majorityCount]);
+    // Only a majority of all slots lowers the time, also while some slots have no reading.
+    return times.length < majorityCount ? 0 : Math.max(0, times[majorityCount - 1]);
   }
 }

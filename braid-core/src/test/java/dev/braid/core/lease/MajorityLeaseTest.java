@@ -1,5 +1,6 @@
 package dev.braid.core.lease;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Clock;
@@ -25,6 +26,45 @@ class MajorityLeaseTest {
         }
       };
   private final MajorityLease lease = new MajorityLease(clock, TimeUnit.SECONDS.toNanos(1), 3);
+
+  @Test
+  void oneClockThatIsBehindLowersNoTimeWhileAnotherCoordinatorIsDown() {
+    wallMillis = 7_200_000;
+    recordCoordinatorTimes(lease, 7_200_000, 3_600_000);
+
+    assertThat(lease.getConfirmedWallMillis()).isEqualTo(wallMillis);
+  }
+
+  @Test
+  void majorityLowersTheTimeWhileAnotherCoordinatorIsDown() {
+    wallMillis = 7_200_000;
+    recordCoordinatorTimes(lease, 3_600_000, 3_600_000);
+
+    assertThat(lease.getConfirmedWallMillis()).isBetween(3_599_990L, 3_600_000L);
+  }
+
+  @Test
+  void clocksOfTheWorkerAndOneCoordinatorAdvanceNoTimeWhileAnotherCoordinatorIsDown() {
+    wallMillis = 7_200_000;
+    recordCoordinatorTimes(lease, 7_200_000, 3_600_000);
+
+    expectFailure(
+        "A worker and one coordinator can advance `complete_through`",
+        "to be less than or equal to",
+        () -> assertThat(lease.getConfirmedWallMillis()).isLessThanOrEqualTo(3_600_000));
+  }
+
+  @Test
+  void clockOfTheOnlyCoordinatorLowersNoTime() {
+    MajorityLease singleLease = new MajorityLease(clock, TimeUnit.SECONDS.toNanos(1), 1);
+    wallMillis = 7_200_000;
+    recordCoordinatorTimes(singleLease, 3_600_000);
+
+    expectFailure(
+        "The clock of a cluster's only coordinator can set `complete_through` back",
+        "to be greater than or equal to",
+        () -> assertThat(singleLease.getConfirmedWallMillis()).isGreaterThanOrEqualTo(wallMillis));
+  }
 
   @Test
   void leaseRunsFromTheSendingOfTheHeartbeatLessTheDriftMargin() {
@@ -107,6 +147,12 @@ class MajorityLeaseTest {
   private void grantFromMajority(SendTime sendTime) {
     lease.recordGrant(0, FIRST_GENERATIONS, sendTime);
     lease.recordGrant(1, FIRST_GENERATIONS, sendTime);
+  }
+
+  private void recordCoordinatorTimes(MajorityLease target, long... millisBySlot) {
+    for (int slot = 0; slot < millisBySlot.length; slot++) {
+      target.recordCoordinatorTime(slot, millisBySlot[slot], SendTime.readClock(clock));
+    }
   }
 
   private void advanceClocks(long millis) {
