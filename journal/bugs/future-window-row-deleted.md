@@ -20,7 +20,8 @@ hundredth of the topic's retention.
 
 ## What remains
 
-The row is missing from its deletion until the next check, 30 s later, or until that interval has passed. A consumer then gets its version a
+The row is missing from its deletion until the next check, 30 s later, or until that interval and the
+[margin for the normal lag of expiry](ordinary-windows-rewritten.md) have passed. A consumer then gets its version a
 second time. Only `retention.ms=-1` prevents both.
 
 Kafka deletes only a prefix of a partition, so keeping one row means keeping all later ones. Stamping records with their window's start, or

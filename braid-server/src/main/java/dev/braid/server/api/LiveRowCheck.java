@@ -19,6 +19,15 @@ final class LiveRowCheck {
    */
   private static final int REWRITE_INTERVAL_DIVISOR = 100;
 
+  /**
+   * A horizon normally lags by up to a quarter of the retention or 10 s, waits 10 s for an idle
+   * partition, and takes a few seconds to move. Owners also round write times down. This fraction
+   * of a row's lifetime plus {@link #EXPIRY_MARGIN_MILLIS} covers all of that.
+   */
+  private static final int EXPIRY_MARGIN_DIVISOR = 3;
+
+  private static final long EXPIRY_MARGIN_MILLIS = 30_000;
+
   private final CoordinatorAccess access;
   private final NodeClient client;
   private final Map<String, Long> nextRewriteMillisByTopicId = new HashMap<>();
@@ -33,15 +42,35 @@ final class LiveRowCheck {
     String topicId = job.results().get(sinkIndex).topicId();
     long nowMillis = System.currentTimeMillis();
     nextRewriteMillisByTopicId.values().removeIf(millis -> millis <= nowMillis);
+    WindowPlan window =
+        job.plan()
+            .views()
+            .get(job.plan().sinks().get(sinkIndex).view())
+            .findExpiringWindow()
+            .orElseThrow();
     boolean isDue =
         !nextRewriteMillisByTopicId.containsKey(topicId)
             && findOldestLiveRowMillis(job, sinkIndex).orElse(Long.MAX_VALUE)
-                <= deletedThroughMillis;
+                <= computeRewriteThroughMillis(
+                    window.sizeMillis() + window.retentionMillis(),
+                    deletedThroughMillis,
+                    nowMillis);
     if (isDue) {
       nextRewriteMillisByTopicId.put(
           topicId, nowMillis + (nowMillis - deletedThroughMillis) / REWRITE_INTERVAL_DIVISOR);
     }
     return isDue;
+  }
+
+  /**
+   * Returns the latest write time of a live row that needs a rewrite. A deleted row that has
+   * outlived {@code lifetimeMillis} only by the horizon's normal lag is about to expire. If it does
+   * not, a later check finds the same deletion.
+   */
+  static long computeRewriteThroughMillis(
+      long lifetimeMillis, long deletedThroughMillis, long nowMillis) {
+    long marginMillis = lifetimeMillis / EXPIRY_MARGIN_DIVISOR + EXPIRY_MARGIN_MILLIS;
+    return Math.min(deletedThroughMillis, nowMillis - lifetimeMillis - marginMillis);
   }
 
   /** Returns a time before which no row of an unexpired window of {@code window} was written. */
