@@ -10,5 +10,4 @@
 
 **Test.** `FunctionDirectoryTest.serviceLoaderFindsTheProvidersInTheJar`.
 
-**Cost.** Each call sets the thread's loader twice. A stored job with such a function gets the right results from the upgrade on, also in a
-replay, so it should be cancelled before the upgrade.
+**Cost.** Each call sets the thread's loader twice. A stored view [keeps its earlier results](service-loader-changes-published-row.md).

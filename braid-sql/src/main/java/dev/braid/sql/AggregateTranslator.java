@@ -105,7 +105,8 @@ final class AggregateTranslator {
   private TypedExpression addSum(
       TypedExpression addend, Expression filter, @Nullable Long emptyValue, Syntax syntax) {
     Expression sum = row.addSum(addend.expression(), filter, emptyValue);
-    return new TypedExpression(sum, addend.type(), addend.scale(), syntax).withNumeric(true);
+    return new TypedExpression(sum, addend.type(), addend.scale(), syntax)
+        .withPostgresType(addend.postgresType().getSumType());
   }
 
   private TypedExpression addDistinctCount(
@@ -144,6 +145,6 @@ final class AggregateTranslator {
     }
     Expression result = row.addSelection(function, argument.expression(), time, filter);
     return new TypedExpression(result, argument.resolveType(), argument.scale(), call.syntax())
-        .withNumeric(argument.isNumeric());
+        .withPostgresType(argument.postgresType());
   }
 }

@@ -47,7 +47,7 @@ final class BuiltInFunctions {
         TypedExpression number = arguments.get(0).requireNumber();
         Expression magnitude = Expression.Call.of(Operation.ABS, number.expression());
         yield new TypedExpression(magnitude, number.type(), number.scale(), syntax)
-            .withNumeric(number.isNumeric());
+            .withPostgresType(number.postgresType());
       }
       case "MOD" -> {
         call.checkArgumentCount(2, 2);
@@ -73,7 +73,8 @@ final class BuiltInFunctions {
       case "CONCAT" -> translateConcat();
       case "LOWER" -> bindArguments(Operation.LOWER, VARCHAR, VARCHAR);
       case "UPPER" -> bindArguments(Operation.UPPER, VARCHAR, VARCHAR);
-      case "LENGTH", "CHAR_LENGTH" -> bindArguments(Operation.LENGTH, BIGINT, VARCHAR);
+      case "LENGTH", "CHAR_LENGTH" ->
+          bindArguments(Operation.LENGTH, BIGINT, VARCHAR).withPostgresType(PostgresType.INTEGER);
       case "LTRIM" -> bindArguments(Operation.LTRIM, VARCHAR, VARCHAR);
       case "RTRIM" -> bindArguments(Operation.RTRIM, VARCHAR, VARCHAR);
       case "TRIM" -> {
@@ -89,7 +90,9 @@ final class BuiltInFunctions {
       case "LEFT" -> bindArguments(Operation.LEFT, VARCHAR, VARCHAR, BIGINT);
       case "RIGHT" -> bindArguments(Operation.RIGHT, VARCHAR, VARCHAR, BIGINT);
       case "STARTS_WITH" -> bindArguments(Operation.STARTS_WITH, BOOLEAN, VARCHAR, VARCHAR);
-      case "STRPOS", "POSITION" -> bindSearch(Operation.STRPOS, BIGINT, VARCHAR, VARCHAR);
+      case "STRPOS", "POSITION" ->
+          bindSearch(Operation.STRPOS, BIGINT, VARCHAR, VARCHAR)
+              .withPostgresType(PostgresType.INTEGER);
       case "REPLACE" -> bindSearch(Operation.REPLACE, VARCHAR, VARCHAR, VARCHAR, VARCHAR);
       case "SPLIT_PART" -> bindSearch(Operation.SPLIT_PART, VARCHAR, VARCHAR, VARCHAR, BIGINT);
       default -> throw new IllegalArgumentException(call.name() + " is not a built-in function");
@@ -131,7 +134,7 @@ final class BuiltInFunctions {
     Expression rounded = Decimals.shiftLeft(Decimals.roundNumber(number, scale, rounding), -scale);
     return new TypedExpression(
             rounded, scale > 0 ? ColumnType.DECIMAL : number.type(), Math.max(0, scale), syntax)
-        .withNumeric(true);
+        .withPostgresType(PostgresType.NUMERIC);
   }
 
   /** Unlike {@code ||}, CONCAT skips NULL, and formats a BOOLEAN as {@code t} or {@code f}. */

@@ -13,6 +13,7 @@ import dev.braid.core.plan.Expression.NumberLiteral;
 import dev.braid.core.plan.Operation;
 import java.util.List;
 import net.sf.jsqlparser.expression.CastExpression;
+import net.sf.jsqlparser.expression.operators.arithmetic.Multiplication;
 
 /** {@code CAST(value AS type)} and {@code value::type}. */
 final class Casts {
@@ -32,7 +33,8 @@ final class Casts {
       target = new DeclaredType(VARCHAR, 0, 0, 1);
     }
     Expression converted = applyLimit(convertValue(value, target, syntax, dialect), target);
-    return new TypedExpression(converted, target.type(), target.scale(), syntax);
+    return new TypedExpression(converted, target.type(), target.scale(), syntax)
+        .withPostgresType(PostgresType.parseName(typeText));
   }
 
   /** Returns any value as a VARCHAR. */
@@ -86,7 +88,7 @@ final class Casts {
       return new Expression.Comparison(
           ComparisonOperator.NOT_EQUAL, BIGINT, source, new NumberLiteral(0));
     }
-    if (from == BIGINT && to == TIMESTAMP && dialect.detectsEpochUnit() && !statesMillis(source)) {
+    if (from == BIGINT && to == TIMESTAMP && dialect.detectsEpochUnit() && !statesMillis(value)) {
       return Expression.Call.of(Operation.CONVERT_EPOCH, source);
     }
     if (from == to || to == BIGINT || (from == BIGINT && to == TIMESTAMP)) {
@@ -96,9 +98,11 @@ final class Casts {
   }
 
   /** Returns whether {@code number} is a literal or {@code seconds * 1000}, whose unit is known. */
-  private static boolean statesMillis(Expression number) {
-    return number instanceof NumberLiteral
-        || (number instanceof Expression.Call call
+  private static boolean statesMillis(TypedExpression number) {
+    // Rounding to -3 digits also compiles to a product with 1000, so the syntax must be one too.
+    return number.expression() instanceof NumberLiteral
+        || (number.syntax().tree() instanceof Multiplication
+            && number.expression() instanceof Expression.Call call
             && call.operation() == Operation.MULTIPLY
             && call.listOperands().contains(new NumberLiteral(1000)));
   }

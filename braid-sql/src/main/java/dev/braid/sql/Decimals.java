@@ -43,7 +43,7 @@ final class Decimals {
       }
       Expression product = Expression.Call.of(operation, left.expression(), right.expression());
       return new TypedExpression(product, type, scale, syntax)
-          .withNumeric(left.isNumeric() || right.isNumeric());
+          .withPostgresType(left.postgresType().widenTo(right.postgresType()));
     }
     TypedExpression.Operands operands = TypedExpression.unifyOperands(List.of(left, right));
     return operands.assignType(new Expression.Call(operation, operands.values()), syntax);
@@ -56,7 +56,7 @@ final class Decimals {
         new Quotient(left.expression(), right.expression(), left.scale() - right.scale());
     int scale = Math.max(MIN_QUOTIENT_SCALE, Math.max(left.scale(), right.scale()));
     Expression rounded = roundQuotient(quotient, scale, Operation.DIVIDE_HALF_UP);
-    return new TypedExpression(rounded, DECIMAL, scale, syntax, quotient, true);
+    return new TypedExpression(rounded, DECIMAL, scale, syntax, quotient, PostgresType.NUMERIC);
   }
 
   /**

@@ -18,7 +18,11 @@ import net.sf.jsqlparser.parser.Token;
 record DeclaredFunction(FunctionReference reference, Signature signature, boolean isAggregate) {
   /** Reads {@code AS 'class' USING JAR 'file'}, and loads the class. */
   static DeclaredFunction readDeclaration(
-      String name, TokenCursor tokens, JobParameters parameters, FunctionLibrary library)
+      String name,
+      TokenCursor tokens,
+      JobParameters parameters,
+      FunctionLibrary library,
+      boolean exposesResources)
       throws JobFileException {
     tokens.expectKeyword("AS");
     Token classToken = tokens.readToken();
@@ -32,15 +36,20 @@ record DeclaredFunction(FunctionReference reference, Signature signature, boolea
       FunctionReference reference =
           new FunctionReference(
               new FunctionReference.Declaration(
-                  name, className, jarName, library.computeDigest(jarName)));
+                  name, className, jarName, library.computeDigest(jarName), exposesResources));
       reference.linkTo(library);
       position = classToken;
-      UserFunction function = reference.resolveFunction();
-      return new DeclaredFunction(
-          reference, getSignature(reference), function instanceof AggregateFunction);
+      return loadFunction(reference);
     } catch (PermanentFailureException failure) {
       throw new JobFileException(position, String.valueOf(failure.getMessage()));
     }
+  }
+
+  /** Loads the class again if necessary, which can throw {@link PermanentFailureException}. */
+  DeclaredFunction withExposedResources(boolean exposesResources) {
+    return exposesResources == reference.getDeclaration().exposesResources()
+        ? this
+        : loadFunction(reference.withExposedResources(exposesResources));
   }
 
   /** Returns the call with the function's result type. For an aggregate, its value is a blob. */
@@ -59,6 +68,12 @@ record DeclaredFunction(FunctionReference reference, Signature signature, boolea
         getColumnType(result),
         result.scale(),
         call.syntax());
+  }
+
+  private static DeclaredFunction loadFunction(FunctionReference reference) {
+    UserFunction function = reference.resolveFunction();
+    return new DeclaredFunction(
+        reference, getSignature(reference), function instanceof AggregateFunction);
   }
 
   private static Signature getSignature(FunctionReference reference) {

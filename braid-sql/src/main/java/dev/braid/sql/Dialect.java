@@ -1,15 +1,19 @@
 package dev.braid.sql;
 
-import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.TimestampUnit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The meaning of the expressions that differ between language versions. A stored view resumes only
  * if its text compiles to the stored plan, so a released version never changes.
  *
  * @param languageVersion a {@link dev.braid.core.plan.ViewPlan#languageVersion}
+ * @param timestampUnit that of the source when the view was created
+ * @param columnTypes by the index of the source column
  */
-record Dialect(int languageVersion, SourcePlan source) {
+record Dialect(
+    int languageVersion, @Nullable TimestampUnit timestampUnit, List<PostgresType> columnTypes) {
   static final int INITIAL_VERSION = 0;
   static final int POSTGRES_CONVERSIONS_VERSION = 1;
   static final int CURRENT_VERSION = POSTGRES_CONVERSIONS_VERSION;
@@ -21,7 +25,6 @@ record Dialect(int languageVersion, SourcePlan source) {
 
   /** Returns whether a CAST from BIGINT to TIMESTAMP detects the unit, as a column does. */
   boolean detectsEpochUnit() {
-    return languageVersion > INITIAL_VERSION
-        && source.timestampUnit() != TimestampUnit.MILLISECONDS;
+    return languageVersion > INITIAL_VERSION && timestampUnit != TimestampUnit.MILLISECONDS;
   }
 }

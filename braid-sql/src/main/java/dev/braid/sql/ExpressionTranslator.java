@@ -68,7 +68,10 @@ final class ExpressionTranslator {
   TypedExpression translateValue(Syntax syntax) throws JobFileException {
     var tree = syntax.tree();
     if (tree instanceof Column) {
-      return scope.resolveColumn(syntax);
+      TypedExpression value = scope.resolveColumn(syntax);
+      return value.expression() instanceof Expression.ColumnReference column
+          ? value.withPostgresType(dialect.columnTypes().get(column.index()))
+          : value;
     }
     Call call = Call.parseCall(syntax);
     if (call != null) {

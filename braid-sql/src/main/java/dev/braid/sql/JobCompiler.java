@@ -2,11 +2,11 @@ package dev.braid.sql;
 
 import static dev.braid.sql.JobFileException.quoteText;
 
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
-import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.TimestampUnit;
 import dev.braid.core.plan.ViewPlan;
@@ -16,10 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import net.sf.jsqlparser.parser.Token;
 import org.jspecify.annotations.Nullable;
@@ -46,19 +44,24 @@ public final class JobCompiler {
   /** By name in upper case. */
   private final Map<String, DeclaredFunction> functions = new HashMap<>();
 
-  /** Finds the language version of the stored view with a name. */
-  private final Function<String, Optional<Integer>> storedVersions;
+  private final List<StoredView> storedViews;
+
+  /** The language version of the views that are not in {@link #storedViews}. */
+  private final int defaultVersion;
 
   private boolean hasNewView;
+  private List<PostgresType> columnTypes = List.of();
   private @Nullable SourcePlan source;
 
   private JobCompiler(
       String jobText,
       JobParameters parameters,
       @Nullable FunctionLibrary library,
-      Function<String, Optional<Integer>> storedVersions)
+      List<StoredView> storedViews,
+      int defaultVersion)
       throws JobFileException {
-    this.storedVersions = storedVersions;
+    this.storedViews = storedViews;
+    this.defaultVersion = defaultVersion;
     this.library = library;
     this.tokens = new TokenCursor(JobLexer.readTokens(jobText));
     this.parameters = parameters;
@@ -83,21 +86,20 @@ public final class JobCompiler {
 
   /**
    * Compiles an update or a resumption of the job that has {@code storedViews}. Those keep their
-   * language version, and the limit on the words for each event applies only if a view is added.
+   * dialect, and the limit on the words for each event applies only if a view is added.
    */
   public static JobPlan compileJob(
       String jobText,
       Map<String, String> parameters,
       @Nullable FunctionLibrary library,
-      List<ViewPlan> storedViews)
+      List<StoredView> storedViews)
       throws JobFileException {
-    Function<String, Optional<Integer>> storedVersions =
-        name ->
-            storedViews.stream()
-                .filter(view -> view.name().equals(name))
-                .map(ViewPlan::languageVersion)
-                .findFirst();
-    return new JobCompiler(jobText, new JobParameters(parameters, true), library, storedVersions)
+    return new JobCompiler(
+            jobText,
+            new JobParameters(parameters, true),
+            library,
+            storedViews,
+            Dialect.CURRENT_VERSION)
         .readJob();
   }
 
@@ -115,7 +117,8 @@ public final class JobCompiler {
                 jobText,
                 new JobParameters(parameters, true),
                 null,
-                name -> Optional.of(Dialect.INITIAL_VERSION))
+                List.of(),
+                Dialect.INITIAL_VERSION)
             .readJob();
       } catch (JobFileException storedJobError) {
         throw storedJobError instanceof MissingLibraryException ? storedJobError : newJobError;
@@ -131,7 +134,11 @@ public final class JobCompiler {
       String jobText, Map<String, String> parameters, @Nullable FunctionLibrary library)
       throws JobFileException {
     return new JobCompiler(
-            jobText, new JobParameters(parameters, false), library, name -> Optional.empty())
+            jobText,
+            new JobParameters(parameters, false),
+            library,
+            List.of(),
+            Dialect.CURRENT_VERSION)
         .readJob();
   }
 
@@ -172,7 +179,8 @@ public final class JobCompiler {
       throw new JobFileException(start, "a job has one source, and this one has " + source.name());
     }
     String name = declareName("source");
-    List<SourceColumn> columns = SourceColumnReader.readColumns(tokens);
+    SourceColumnReader.ColumnList columnList = SourceColumnReader.readColumns(tokens);
+    columnTypes = columnList.postgresTypes();
     ConnectorOptions options =
         new ConnectorOptions(
             tokens, parameters, List.of("strict_types", "start_from", "timestamp_unit"));
@@ -185,7 +193,7 @@ public final class JobCompiler {
             name,
             options.getBootstrapServers(),
             options.getTopic(),
-            columns,
+            columnList.columns(),
             strictTypes,
             startMillis,
             timestampUnit);
@@ -201,7 +209,28 @@ public final class JobCompiler {
     if (BuiltInFunctions.NAMES.contains(key) || AggregateTranslator.NAMES.contains(key)) {
       throw new JobFileException(position, "name " + quoteText(name) + " is a built-in function");
     }
-    functions.put(key, DeclaredFunction.readDeclaration(name, tokens, parameters, library));
+    boolean exposesResources = storedViews.stream().noneMatch(view -> view.hidesResourcesOf(name));
+    functions.put(
+        key, DeclaredFunction.readDeclaration(name, tokens, parameters, library, exposesResources));
+  }
+
+  /**
+   * Returns the functions as {@code stored} has loaded them, or as a new view does if it is null.
+   */
+  private Map<String, DeclaredFunction> loadFunctions(@Nullable StoredView stored, Token start)
+      throws JobFileException {
+    Map<String, DeclaredFunction> loaded = new HashMap<>(functions);
+    try {
+      loaded.replaceAll(
+          (name, function) ->
+              stored != null && !stored.callsFunction(name)
+                  ? function
+                  : function.withExposedResources(
+                      stored == null || !stored.hidesResourcesOf(name)));
+    } catch (PermanentFailureException failure) {
+      throw new JobFileException(start, String.valueOf(failure.getMessage()));
+    }
+    return loaded;
   }
 
   private void readView(Token start) throws JobFileException {
@@ -210,8 +239,17 @@ public final class JobCompiler {
     String name = declareName("view");
     long retentionMillis = WindowClause.readRetention(tokens, parameters);
     tokens.expectKeyword("AS");
-    Optional<Integer> storedVersion = storedVersions.apply(name);
-    hasNewView |= storedVersion.isEmpty();
+    StoredView stored =
+        storedViews.stream()
+            .filter(view -> view.plan().name().equals(name))
+            .findFirst()
+            .orElse(null);
+    hasNewView |= stored == null && defaultVersion == Dialect.CURRENT_VERSION;
+    Dialect dialect =
+        stored == null
+            ? new Dialect(defaultVersion, input.timestampUnit(), columnTypes)
+            : new Dialect(
+                stored.plan().languageVersion(), stored.source().timestampUnit(), columnTypes);
     try {
       views.add(
           ViewPlanner.planView(
@@ -219,8 +257,8 @@ public final class JobCompiler {
               Query.readQuery(tokens, retentionMillis),
               input,
               parameters,
-              functions,
-              storedVersion.orElse(Dialect.CURRENT_VERSION)));
+              loadFunctions(stored, start),
+              dialect));
     } catch (StackOverflowError error) {
       // JSqlParser recurses on chains of operators, and has no limit of its own.
       throw new JobFileException(start, "an expression of view " + name + " is too complex");

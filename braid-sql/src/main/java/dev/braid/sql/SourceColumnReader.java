@@ -14,15 +14,19 @@ final class SourceColumnReader {
 
   private final TokenCursor tokens;
   private final List<SourceColumn> columns = new ArrayList<>();
+  private final List<PostgresType> postgresTypes = new ArrayList<>();
+
+  /** The columns, and for each the type that its definition names in PostgreSQL. */
+  record ColumnList(List<SourceColumn> columns, List<PostgresType> postgresTypes) {}
 
   private SourceColumnReader(TokenCursor tokens) {
     this.tokens = tokens;
   }
 
-  static List<SourceColumn> readColumns(TokenCursor tokens) throws JobFileException {
+  static ColumnList readColumns(TokenCursor tokens) throws JobFileException {
     SourceColumnReader reader = new SourceColumnReader(tokens);
     reader.readFields(List.of());
-    return reader.columns;
+    return new ColumnList(reader.columns, reader.postgresTypes);
   }
 
   /** The lexer's limit on parentheses bounds the recursion. */
@@ -49,6 +53,7 @@ final class SourceColumnReader {
   }
 
   private void readColumn(List<String> path) throws JobFileException {
+    postgresTypes.add(PostgresType.parseName(tokens.peekKeyword()));
     DeclaredType type = DeclaredType.readType(tokens);
     boolean isNullable = !tokens.acceptKeyword("NOT");
     if (isNullable) {

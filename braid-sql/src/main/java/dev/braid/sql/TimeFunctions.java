@@ -88,7 +88,8 @@ final class TimeFunctions {
                       + " SECOND, EPOCH), but found "
                       + quoteText(field));
         };
-    return new TypedExpression(value, ColumnType.BIGINT, syntax).withNumeric(true);
+    return new TypedExpression(value, ColumnType.BIGINT, syntax)
+        .withPostgresType(PostgresType.NUMERIC);
   }
 
   private static Expression computeWeekday(Expression time, int epochWeekday) {

@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param type null for the literal NULL
  * @param scale a DECIMAL's value is that of {@code expression} divided by {@code 10^scale}
  * @param quotient the exact value that {@code expression} rounds, if it is a division or an average
- * @param isNumeric whether PostgreSQL gives a BIGINT a type with fractions, as it does the result
- *     of SUM, EXTRACT and the rounding functions. Only a division depends on it.
+ * @param postgresType has a meaning only for a BIGINT
  */
 record TypedExpression(
     Expression expression,
@@ -26,10 +25,10 @@ record TypedExpression(
     int scale,
     Syntax syntax,
     Decimals.@Nullable Quotient quotient,
-    boolean isNumeric) {
+    PostgresType postgresType) {
 
   TypedExpression(Expression expression, @Nullable ColumnType type, int scale, Syntax syntax) {
-    this(expression, type, scale, syntax, null, false);
+    this(expression, type, scale, syntax, null, PostgresType.inferDefault(expression));
   }
 
   TypedExpression(Expression expression, @Nullable ColumnType type, Syntax syntax) {
@@ -37,14 +36,14 @@ record TypedExpression(
   }
 
   /** Expressions that have one type and scale. */
-  record Operands(ColumnType type, int scale, List<Expression> values, boolean isNumeric) {
+  record Operands(ColumnType type, int scale, List<Expression> values, PostgresType postgresType) {
     Expression compareFirstWith(ComparisonOperator operator, int index) {
       return new Expression.Comparison(operator, type, values.get(0), values.get(index));
     }
 
     /** Returns {@code expression} with the type of these operands. */
     TypedExpression assignType(Expression expression, Syntax syntax) {
-      return new TypedExpression(expression, type, scale, syntax).withNumeric(isNumeric);
+      return new TypedExpression(expression, type, scale, syntax).withPostgresType(postgresType);
     }
   }
 
@@ -59,20 +58,26 @@ record TypedExpression(
       scale = Math.max(scale, operand.requireNumber().scale);
     }
     List<Expression> values = new ArrayList<>();
+    PostgresType postgresType = PostgresType.INTEGER;
     for (TypedExpression operand : operands) {
       values.add(operand.convertTo(type, scale));
+      postgresType = postgresType.widenTo(operand.postgresType);
     }
-    return new Operands(
-        type, scale, List.copyOf(values), operands.stream().anyMatch(TypedExpression::isNumeric));
+    return new Operands(type, scale, List.copyOf(values), postgresType);
   }
 
-  TypedExpression withNumeric(boolean newIsNumeric) {
-    return new TypedExpression(expression, type, scale, syntax, quotient, newIsNumeric);
+  TypedExpression withPostgresType(PostgresType newType) {
+    return new TypedExpression(expression, type, scale, syntax, quotient, newType);
   }
 
-  /** Returns a BIGINT that {@link #isNumeric} as a DECIMAL, and any other expression unchanged. */
+  /**
+   * Returns a BIGINT that is numeric in PostgreSQL as a DECIMAL, and any other expression
+   * unchanged.
+   */
   TypedExpression widenNumeric() {
-    return type == BIGINT && isNumeric ? new TypedExpression(expression, DECIMAL, syntax) : this;
+    return type == BIGINT && postgresType == PostgresType.NUMERIC
+        ? new TypedExpression(expression, DECIMAL, syntax)
+        : this;
   }
 
   /** Returns the type, which is VARCHAR for the literal NULL. */

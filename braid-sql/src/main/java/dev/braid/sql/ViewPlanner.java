@@ -42,12 +42,12 @@ final class ViewPlanner {
 
   private ViewPlanner(
       Query query,
+      SourcePlan source,
       Dialect dialect,
       JobParameters parameters,
       Map<String, DeclaredFunction> functions)
       throws JobFileException {
     this.query = query;
-    SourcePlan source = dialect.source();
     RepetitionBudget repetitions = new RepetitionBudget();
     ColumnScope sourceScope = new ColumnScope(source, query.qualifier(), null);
     ExpressionTranslator timeTranslator =
@@ -73,7 +73,7 @@ final class ViewPlanner {
       SourcePlan source,
       JobParameters parameters,
       Map<String, DeclaredFunction> functions,
-      int languageVersion)
+      Dialect dialect)
       throws JobFileException {
     if (!query.table().matchesText(source.name())) {
       throw new JobFileException(
@@ -81,8 +81,8 @@ final class ViewPlanner {
           "a view selects from the source %s, but found %s"
               .formatted(source.name(), quoteText(query.table().text())));
     }
-    return new ViewPlanner(query, new Dialect(languageVersion, source), parameters, functions)
-        .buildPlan(name, languageVersion);
+    return new ViewPlanner(query, source, dialect, parameters, functions)
+        .buildPlan(name, dialect.languageVersion());
   }
 
   private ViewPlan buildPlan(String name, int languageVersion) throws JobFileException {

@@ -40,7 +40,7 @@ class JobCompilerTest {
                 """,
             Map.of(),
             null,
-            storedPlan.views());
+            StoredView.listViews(storedPlan.views(), storedPlan.source()));
 
     assertThat(storedPlan).isEqualTo(plan);
     assertThat(mapper.writeValueAsString(plan))

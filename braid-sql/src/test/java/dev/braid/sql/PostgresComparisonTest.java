@@ -32,7 +32,7 @@ class PostgresComparisonTest {
   private static final int RECORD_COUNT = 60;
   private static final String COLUMNS =
       "k TEXT, m BIGINT, n BIGINT, p DECIMAL(8, 2), q DECIMAL(6, 3), t TIMESTAMP, u TIMESTAMP, b BOOLEAN";
-  private static final String SOURCE_COLUMNS = COLUMNS + ", r ROW(j TEXT)";
+  private static final String SOURCE_COLUMNS = COLUMNS + ", r ROW(j TEXT), id INT";
   private static final String FAILURE = "failure";
   private static final ObjectMapper MAPPER =
       new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
@@ -117,6 +117,38 @@ class PostgresComparisonTest {
           .as("'%s'", text)
           .isEqualTo(expected.equals(FAILURE) ? FAILURE : normalizeRow(expected).get(0));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1",
+        "3000000001",
+        "id",
+        "-id * 2 + 1",
+        "ABS(id) / 2",
+        "id + m % 2",
+        "CAST(id AS BIGINT)",
+        "CAST(1 AS BIGINT)",
+        "CAST(b AS INT)",
+        "(m % 9)::SMALLINT",
+        "CASE WHEN b THEN 1 ELSE 0 END",
+        "CASE WHEN b THEN 1 END",
+        "CASE WHEN b THEN m % 9 ELSE 0 END",
+        "COALESCE(LENGTH(k), '1')",
+        "STRPOS(k, 'a')",
+        "EXTRACT(DAY FROM t)"
+      })
+  void quotientOfASumDependsOnTheTypeOfItsArgument(String argument) throws Exception {
+    String query =
+        "SELECT SUM(%1$s) / 64 AS x, COALESCE(SUM(%1$s), 0) / 64 AS y FROM s GROUP BY id < 0"
+            .formatted(argument);
+    LocalView view = compileQuery(query);
+    RECORDS.forEach(record -> assertThat(view.addRecord(record)).isNull());
+
+    assertThat(normalizeRow(view.takeRows().get(0)).subList(0, 2))
+        .isEqualTo(
+            normalizeRow(queryPostgres("SELECT row_to_json(v) FROM (" + query + ") v").get(0)));
   }
 
   @Test

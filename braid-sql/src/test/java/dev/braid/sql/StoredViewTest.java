@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compiles the files of stored jobs. The compiler of da05373 wrote initial-dialect.json. */
 class StoredViewTest {
@@ -40,15 +42,14 @@ class StoredViewTest {
             + "CREATE MATERIALIZED VIEW added AS SELECT SUM(n) / 100 AS quotient FROM s GROUP BY k";
 
     JobCompiler.checkJob(updatedText, Map.of());
-    JobPlan updated = JobCompiler.compileJob(updatedText, Map.of(), null, stored.views());
+    JobPlan updated = compileUpdate(updatedText, stored);
 
-    assertThat(JobCompiler.compileJob(text, Map.of(), null, stored.views())).isEqualTo(stored);
+    assertThat(compileUpdate(text, stored)).isEqualTo(stored);
     assertThat(updated.views())
         .extracting(view -> ((OutputColumn.Computed) view.outputColumns().get(0)).type())
         .containsExactly(ColumnType.BIGINT, ColumnType.DECIMAL);
     JobPlan restored = MAPPER.readValue(MAPPER.writeValueAsBytes(updated), JobPlan.class);
-    assertThat(JobCompiler.compileJob(updatedText, Map.of(), null, restored.views()))
-        .isEqualTo(updated);
+    assertThat(compileUpdate(updatedText, restored)).isEqualTo(updated);
   }
 
   @Test
@@ -56,15 +57,16 @@ class StoredViewTest {
     String source =
         "CREATE SOURCE s (n BIGINT, t TIMESTAMP) WITH (bootstrap_servers = 'h:1', topic = 't');";
     StringBuilder views = new StringBuilder();
-    List<ViewPlan> storedViews = new ArrayList<>();
+    List<StoredView> storedViews = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
       views.append(formatWideView(index));
-      storedViews.addAll(JobCompiler.compileJob(source + formatWideView(index), Map.of()).views());
+      JobPlan plan = JobCompiler.compileJob(source + formatWideView(index), Map.of());
+      storedViews.addAll(StoredView.listViews(plan.views(), plan.source()));
     }
 
     JobCompiler.checkJob(source + views, Map.of());
     assertThat(JobCompiler.compileJob(source + views, Map.of(), null, storedViews).views())
-        .isEqualTo(storedViews);
+        .isEqualTo(storedViews.stream().map(StoredView::plan).toList());
     assertThatThrownBy(() -> JobCompiler.compileJob(source + views, Map.of()))
         .hasMessageContaining("the limit is 1500000");
     assertThatThrownBy(
@@ -81,9 +83,11 @@ class StoredViewTest {
         CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = 't');
         CREATE MATERIALIZED VIEW v AS SELECT CAST(k AS TIMESTAMP) AS t FROM s GROUP BY k
         """;
-    ViewPlan unversionedView =
-        JobCompiler.compileJob(text, Map.of()).views().get(0).withLanguageVersion(0);
-    JobPlan plan = JobCompiler.compileJob(text, Map.of(), null, List.of(unversionedView));
+    JobPlan current = JobCompiler.compileJob(text, Map.of());
+    ViewPlan unversionedView = current.views().get(0).withLanguageVersion(0);
+    JobPlan plan =
+        JobCompiler.compileJob(
+            text, Map.of(), null, List.of(new StoredView(unversionedView, current.source())));
     ObjectNode json =
         MAPPER.valueToTree(
             new JobTopology(
@@ -101,7 +105,7 @@ class StoredViewTest {
 
     assertThat(formatRow(plan)).startsWith("\"t\":1799238000000");
     assertThat(formatRow(upgraded)).startsWith("\"t\":null");
-    assertThat(JobCompiler.compileJob(text, Map.of(), null, upgraded.views())).isEqualTo(upgraded);
+    assertThat(compileUpdate(text, upgraded)).isEqualTo(upgraded);
   }
 
   private static String formatRow(JobPlan plan) {
@@ -110,6 +114,27 @@ class StoredViewTest {
     new RowFormatter(plan.views().get(0))
         .writeFields(key, 0, key.length, new long[] {1}, new byte[0][], json);
     return new String(json.toByteArray(), UTF_8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"seconds, milliseconds", "milliseconds, seconds"})
+  void newTimestampUnitAppliesOnlyToTheCastsOfAddedViews(String storedUnit, String newUnit)
+      throws Exception {
+    String source =
+        "CREATE SOURCE s (n BIGINT) WITH (bootstrap_servers = 'h:1', topic = 't', timestamp_unit = 'UNIT');";
+    String view =
+        "CREATE MATERIALIZED VIEW v1 AS SELECT MAX(CAST(n AS TIMESTAMP)) AS t FROM s GROUP BY n;";
+    JobPlan stored = JobCompiler.compileJob(source.replace("UNIT", storedUnit) + view, Map.of());
+    String text = source.replace("UNIT", newUnit) + view + view.replace("v1", "v2");
+
+    assertThat(compileUpdate(text, stored).views())
+        .containsExactly(
+            stored.views().get(0), JobCompiler.compileJob(text, Map.of()).views().get(1));
+  }
+
+  private static JobPlan compileUpdate(String text, JobPlan stored) throws JobFileException {
+    return JobCompiler.compileJob(
+        text, Map.of(), null, StoredView.listViews(stored.views(), stored.source()));
   }
 
   private static String formatWideView(int index) {

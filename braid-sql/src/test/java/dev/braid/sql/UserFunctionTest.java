@@ -3,6 +3,7 @@ package dev.braid.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.api.AggregateFunction;
 import dev.braid.api.Arguments;
 import dev.braid.api.ScalarFunction;
@@ -11,6 +12,7 @@ import dev.braid.api.SqlType;
 import dev.braid.api.UserFunction;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.function.FunctionLibrary;
+import dev.braid.core.plan.JobPlan;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Map;
@@ -33,7 +35,8 @@ class UserFunctionTest {
         }
 
         @Override
-        public UserFunction loadFunction(String jarName, String sha256, String className) {
+        public UserFunction loadFunction(
+            String jarName, String sha256, String className, boolean exposesResources) {
           return className.equals("Summarize") ? new Summarize() : new Padding();
         }
       };
@@ -94,6 +97,38 @@ class UserFunctionTest {
     public Long decodeAccumulator(byte[] bytes) {
       return (long) bytes.length;
     }
+  }
+
+  @Test
+  void storedViewKeepsItsClassLoadingWhileAnAddedViewExposesResources() throws Exception {
+    String view =
+        "CREATE MATERIALIZED VIEW v1 AS SELECT padding(n) AS a FROM s GROUP BY summarize(k, n, t, TRUE);";
+    String text =
+        "CREATE SOURCE s (%s) WITH (bootstrap_servers = 'h:1', topic = 't');".formatted(COLUMNS)
+            + DECLARATIONS
+            + view;
+    ObjectMapper mapper = new ObjectMapper();
+    String earlierJson =
+        mapper
+            .writeValueAsString(JobCompiler.compileJob(text, Map.of(), LIBRARY))
+            .replace(",\"exposesResources\":true", "")
+            .replace(",\"languageVersion\":1", "");
+    JobPlan stored = mapper.readValue(earlierJson, JobPlan.class);
+
+    JobPlan updated =
+        JobCompiler.compileJob(
+            text + view.replace("v1", "v2"),
+            Map.of(),
+            LIBRARY,
+            StoredView.listViews(stored.views(), stored.source()));
+
+    assertThat(mapper.writeValueAsString(stored)).isEqualTo(earlierJson);
+    assertThat(updated.views().get(0)).isEqualTo(stored.views().get(0));
+    assertThat(updated.views().get(0).listFunctions())
+        .noneMatch(function -> function.getDeclaration().exposesResources());
+    assertThat(updated.views().get(1).listFunctions())
+        .isNotEmpty()
+        .allMatch(function -> function.getDeclaration().exposesResources());
   }
 
   @Test

@@ -29,7 +29,9 @@ public final class FunctionDirectory implements FunctionLibrary {
   private static final Pattern JAR_NAME = Pattern.compile("[A-Za-z0-9][\\w.+-]{0,123}\\.jar");
 
   private final @Nullable Path directory;
-  private final Map<String, JarClassLoader> loadersByDigest = new ConcurrentHashMap<>();
+  private final Map<LoaderKey, JarClassLoader> loaders = new ConcurrentHashMap<>();
+
+  private record LoaderKey(String sha256, boolean exposesResources) {}
 
   /** Creates a library, which has no jars if {@code directory} is null. */
   public FunctionDirectory(@Nullable Path directory) {
@@ -42,9 +44,12 @@ public final class FunctionDirectory implements FunctionLibrary {
   }
 
   @Override
-  public UserFunction loadFunction(String jarName, String sha256, String className) {
+  public UserFunction loadFunction(
+      String jarName, String sha256, String className, boolean exposesResources) {
     JarClassLoader loader =
-        loadersByDigest.computeIfAbsent(sha256, unused -> openJar(jarName, sha256));
+        loaders.computeIfAbsent(
+            new LoaderKey(sha256, exposesResources),
+            key -> openJar(jarName, key.sha256(), key.exposesResources()));
     String subject = "class %.200s in %s".formatted(className, jarName);
     if (!loader.containsClass(className)) {
       throw new PermanentFailureException("there is no " + subject);
@@ -70,7 +75,7 @@ public final class FunctionDirectory implements FunctionLibrary {
     }
   }
 
-  private JarClassLoader openJar(String jarName, String sha256) {
+  private JarClassLoader openJar(String jarName, String sha256, boolean exposesResources) {
     byte[] content = readJar(jarName);
     String actual = hashContent(content);
     if (!actual.equals(sha256)) {
@@ -79,7 +84,7 @@ public final class FunctionDirectory implements FunctionLibrary {
               .formatted(jarName, directory, actual, sha256));
     }
     try {
-      return new JarClassLoader(jarName, content);
+      return new JarClassLoader(jarName, content, exposesResources);
     } catch (IOException | IllegalArgumentException failure) {
       throw new PermanentFailureException("cannot unpack " + jarName + ": " + failure, failure);
     }

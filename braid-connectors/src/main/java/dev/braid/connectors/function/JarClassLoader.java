@@ -1,6 +1,7 @@
 package dev.braid.connectors.function;
 
 import dev.braid.api.UserFunction;
+import dev.braid.core.function.ContextClassLoader;
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -24,15 +25,17 @@ import org.jspecify.annotations.Nullable;
  * The classes and resources of one jar, in memory. They see the JDK and {@code dev.braid.api}, but
  * none of Braid's libraries, so a jar can bring its own versions of those.
  */
-final class JarClassLoader extends ClassLoader {
+final class JarClassLoader extends ClassLoader implements ContextClassLoader.JarLoader {
   private static final String API_PREFIX = UserFunction.class.getPackageName() + ".";
 
   private static final String URL_PROTOCOL = "braid-jar";
 
   private final Map<String, byte[]> entries = new HashMap<>();
+  private final boolean exposesResources;
 
-  JarClassLoader(String jarName, byte[] content) throws IOException {
+  JarClassLoader(String jarName, byte[] content, boolean exposesResources) throws IOException {
     super(jarName, getPlatformClassLoader());
+    this.exposesResources = exposesResources;
     int remainingBytes = FunctionDirectory.MAX_JAR_BYTES;
     try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(content))) {
       for (ZipEntry entry; (entry = input.getNextEntry()) != null; ) {
@@ -45,6 +48,11 @@ final class JarClassLoader extends ClassLoader {
         entries.put(entry.getName(), bytes);
       }
     }
+  }
+
+  @Override
+  public boolean exposesResources() {
+    return exposesResources;
   }
 
   boolean containsClass(String className) {
@@ -61,7 +69,7 @@ final class JarClassLoader extends ClassLoader {
   // The replacement of this constructor needs Java 20.
   @SuppressWarnings("deprecation")
   protected @Nullable URL findResource(String name) {
-    if (!entries.containsKey(name)) {
+    if (!exposesResources || !entries.containsKey(name)) {
       return null;
     }
     try {

@@ -32,6 +32,8 @@ import java.util.zip.ZipOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FunctionDirectoryTest {
   private static final String CLASS_NAME = ResourceLength.class.getName();
@@ -69,11 +71,12 @@ class FunctionDirectoryTest {
 
     @Override
     public Object computeResult(Arguments arguments) {
-      return "%d %d %d"
+      return "%d %d %d %b"
           .formatted(
               ServiceLoader.load(Other.class, getClass().getClassLoader()).stream().count(),
               initialCount,
-              ServiceLoader.load(Other.class).stream().count());
+              ServiceLoader.load(Other.class).stream().count(),
+              getClass().getClassLoader().equals(Thread.currentThread().getContextClassLoader()));
     }
   }
 
@@ -96,15 +99,23 @@ class FunctionDirectoryTest {
         "has the SHA-256 " + second + ", but the job was submitted with " + first);
   }
 
-  @Test
-  void serviceLoaderFindsTheProvidersInTheJar() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"true, 1 1 1 true", "false, 0 0 0 false"})
+  void serviceLoaderFindsTheProvidersInTheJar(boolean exposesResources, String expected)
+      throws IOException {
     writeJar(1);
     FunctionDirectory library = new FunctionDirectory(directory);
     FunctionReference function =
         new FunctionReference(
             new FunctionReference.Declaration(
-                "f", ProviderCount.class.getName(), "a.jar", library.computeDigest("a.jar")));
+                "f",
+                ProviderCount.class.getName(),
+                "a.jar",
+                library.computeDigest("a.jar"),
+                exposesResources));
     function.linkTo(library);
+    // Another view has loaded the same jar with the other setting.
+    function.withExposedResources(!exposesResources).resolveFunction();
     KeyColumn column =
         new KeyColumn("k", ColumnType.VARCHAR, new Expression.UserCall(function, List.of()), 0);
     ViewPlan view =
@@ -132,7 +143,7 @@ class FunctionDirectoryTest {
                     keys.add(new String(key, offset, length, UTF_8)));
 
     assertThat(rejection).isNull();
-    assertThat(keys).containsExactly("1 1 1");
+    assertThat(keys).containsExactly(expected);
     assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(threadLoader);
   }
 
@@ -154,11 +165,12 @@ class FunctionDirectoryTest {
     String digest = library.computeDigest("a.jar");
 
     assertRefused(
-        () -> library.loadFunction("a.jar", digest, "java.lang.Object"), "there is no class");
+        () -> library.loadFunction("a.jar", digest, "java.lang.Object", true), "there is no class");
     assertRefused(
-        () -> library.loadFunction("a.jar", digest, Other.class.getName()), "implements neither");
+        () -> library.loadFunction("a.jar", digest, Other.class.getName(), true),
+        "implements neither");
     assertRefused(
-        () -> library.loadFunction("a.jar", digest, NeedsLibrary.class.getName()),
+        () -> library.loadFunction("a.jar", digest, NeedsLibrary.class.getName(), true),
         "NoClassDefFoundError");
   }
 
@@ -191,7 +203,7 @@ class FunctionDirectoryTest {
   }
 
   private static Object callFunction(FunctionDirectory library, String digest) {
-    return ((ScalarFunction) library.loadFunction("a.jar", digest, CLASS_NAME))
+    return ((ScalarFunction) library.loadFunction("a.jar", digest, CLASS_NAME, true))
         .computeResult(Arguments.of());
   }
 

@@ -10,14 +10,23 @@ public final class ContextClassLoader {
   private final @Nullable ClassLoader previousLoader =
       Thread.currentThread().getContextClassLoader();
 
+  /** The class loader of a function's jar. */
+  public interface JarLoader {
+    /** Returns the {@link FunctionReference.Declaration#exposesResources} of its functions. */
+    boolean exposesResources();
+  }
+
   private ContextClassLoader() {}
 
   /**
-   * Sets the loader of {@code functionClass}, until the same thread calls {@link #restoreLoader}.
+   * Sets the loader of {@code functionClass} if it exposes its resources, until the same thread
+   * calls {@link #restoreLoader}.
    */
   public static ContextClassLoader setLoaderOf(Class<?> functionClass) {
     ContextClassLoader context = new ContextClassLoader();
-    Thread.currentThread().setContextClassLoader(functionClass.getClassLoader());
+    if (functionClass.getClassLoader() instanceof JarLoader jar && jar.exposesResources()) {
+      Thread.currentThread().setContextClassLoader(functionClass.getClassLoader());
+    }
     return context;
   }
 

@@ -12,5 +12,6 @@ public interface FunctionLibrary {
   String computeDigest(String jarName);
 
   /** Creates an instance of a class in the jar, which must have the digest {@code sha256}. */
-  UserFunction loadFunction(String jarName, String sha256, String className);
+  UserFunction loadFunction(
+      String jarName, String sha256, String className, boolean exposesResources);
 }

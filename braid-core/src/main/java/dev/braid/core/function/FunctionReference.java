@@ -1,6 +1,7 @@
 package dev.braid.core.function;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.braid.api.Signature;
 import dev.braid.api.UserFunction;
@@ -15,8 +16,19 @@ import org.jspecify.annotations.Nullable;
  * the class.
  */
 public final class FunctionReference {
-  /** A CREATE FUNCTION statement, and the SHA-256 that its jar had at the job's submission. */
-  public record Declaration(String name, String className, String jarName, String sha256) {}
+  /**
+   * A CREATE FUNCTION statement, and the SHA-256 that its jar had at the job's submission.
+   *
+   * @param exposesResources whether the jar's resources have URLs, and its loader is the context
+   *     class loader. It is false in views from before release 0.4.0, whose replays must not
+   *     change.
+   */
+  public record Declaration(
+      String name,
+      String className,
+      String jarName,
+      String sha256,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean exposesResources) {}
 
   private final Declaration declaration;
   private volatile @Nullable FunctionLibrary library;
@@ -32,6 +44,22 @@ public final class FunctionReference {
     return declaration;
   }
 
+  /**
+   * Returns a copy with another {@link Declaration#exposesResources}, linked to the same library.
+   */
+  public FunctionReference withExposedResources(boolean exposesResources) {
+    FunctionReference copy =
+        new FunctionReference(
+            new Declaration(
+                declaration.name,
+                declaration.className,
+                declaration.jarName,
+                declaration.sha256,
+                exposesResources));
+    copy.library = library;
+    return copy;
+  }
+
   public void linkTo(FunctionLibrary newLibrary) {
     library = newLibrary;
   }
@@ -45,7 +73,11 @@ public final class FunctionReference {
         throw new PermanentFailureException(this + " is not linked to a function directory");
       }
       resolved =
-          source.loadFunction(declaration.jarName, declaration.sha256, declaration.className);
+          source.loadFunction(
+              declaration.jarName,
+              declaration.sha256,
+              declaration.className,
+              declaration.exposesResources);
       function = resolved;
     }
     return resolved;

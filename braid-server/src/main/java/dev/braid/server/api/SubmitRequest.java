@@ -4,19 +4,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.function.FunctionLibrary;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SourcePlan;
-import dev.braid.core.plan.ViewPlan;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
+import dev.braid.sql.StoredView;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +48,12 @@ record SubmitRequest(
       String text = root.get("parallelism").toString();
       aggregateCount = (int) Request.parseLong("parallelism", text, 1, MAX_AGGREGATE_COUNT);
     }
-    List<ViewPlan> storedViews =
+    List<StoredView> storedViews =
         jobs.stream()
             .filter(
                 job ->
                     job.topology().name().equals(name) && job.state() != JobStatus.State.DELETING)
-            .flatMap(job -> job.topology().plan().views().stream())
+            .flatMap(job -> listStoredViews(job.topology()))
             .toList();
     JobPlan plan =
         compileJob(getText("sql", root.path("sql")), getParameters(root), functions, storedViews);
@@ -63,11 +66,17 @@ record SubmitRequest(
     return new SubmitRequest(name, plan, aggregateCount, startMillis != SourcePlan.EARLIEST);
   }
 
+  private static Stream<StoredView> listStoredViews(JobTopology job) {
+    return IntStream.range(0, job.countGroups())
+        .mapToObj(group -> StoredView.listViews(job.listViews(group), job.getGroup(group).source()))
+        .flatMap(List::stream);
+  }
+
   private static JobPlan compileJob(
       String sql,
       Map<String, String> parameters,
       FunctionLibrary functions,
-      List<ViewPlan> storedViews) {
+      List<StoredView> storedViews) {
     try {
       return JobCompiler.compileJob(sql, parameters, functions, storedViews);
     } catch (JobFileException mistake) {

@@ -20,7 +20,8 @@ public final class IndexList implements AggregateFunction<char[]> {
         }
 
         @Override
-        public UserFunction loadFunction(String jarName, String sha256, String className) {
+        public UserFunction loadFunction(
+            String jarName, String sha256, String className, boolean exposesResources) {
           return new IndexList();
         }
       };
