@@ -211,6 +211,7 @@ These cases remain after fixes. None has been reproduced, and none has a test.
 Each of these was relaxed after a failing run, and has not been restored.
 
 - `ConvergenceDeadline` extends the simulation's limit of 60 s to at most 600 s for some seeds.
+- `Convergence` allows `complete_through` to [lag with the clocks of most coordinators](bugs/one-coordinator-clock-behind.md).
 - `MemoryChecker` allows [1 MiB more for each task](store-overhead.md) in scenarios without a heap size.
 - Two mutations of R13 each [remove a second mechanism](rebuilding-expiry.md) too.
 - `BlackBoxIT` never fails on P3. The simulation allows 2.25 s, and does not check added tasks.
