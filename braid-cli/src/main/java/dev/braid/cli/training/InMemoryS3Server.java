@@ -117,7 +117,11 @@ public final class InMemoryS3Server {
                         .formatted(
                             entry.getKey().substring(bucketPath.length()),
                             entry.getValue().content().length))
-            .collect(Collectors.joining("", "<ListBucketResult>", "</ListBucketResult>")));
+            .collect(
+                Collectors.joining(
+                    "",
+                    "<ListBucketResult><IsTruncated>false</IsTruncated>",
+                    "</ListBucketResult>")));
   }
 
   private static void sendXml(HttpExchange exchange, int status, String xml) throws IOException {

@@ -5,11 +5,14 @@ import dev.braid.core.warmup.WarmUp;
 import dev.braid.state.object.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -43,6 +46,10 @@ public final class ObjectStorePool implements AutoCloseable {
   private final Map<RequestClass, ThreadPoolExecutor> pools = new EnumMap<>(RequestClass.class);
   private final ScheduledThreadPoolExecutor timer;
 
+  /** A writer repeats a failed write with the same array. */
+  private final Set<byte[]> failedContents =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
   /**
    * Takes ownership of {@code store} and warms it up. {@code timeout} includes the time that a
    * request waits for one of the threads.
@@ -67,6 +74,7 @@ public final class ObjectStorePool implements AutoCloseable {
       threads.allowCoreThreadTimeOut(true);
       pools.put(requestClass, threads);
     }
+    resizeUploadPool(threadCount -> 1);
     timer = new ScheduledThreadPoolExecutor(1, threadFactory);
     timer.setRemoveOnCancelPolicy(true);
     getPool(RequestClass.READ).execute(store::warmUp);
@@ -212,7 +220,8 @@ public final class ObjectStorePool implements AutoCloseable {
 
     @Override
     public void put(String name, byte[] content, Callback<String> callback) {
-      RequestClass requestClass = RequestClass.classifyPut(content.length);
+      RequestClass requestClass =
+          RequestClass.classifyPut(content.length, failedContents.contains(content));
       submitRequest(
           requestClass,
           "put",
@@ -221,7 +230,12 @@ public final class ObjectStorePool implements AutoCloseable {
               requestClass == RequestClass.UPLOAD
                   ? uploadObject(name, content)
                   : store.put(name, content),
-          callback);
+          Callback.of(
+              callback::handleSuccess,
+              failure -> {
+                failedContents.add(content);
+                callback.handleFailure(failure);
+              }));
     }
 
     @Override

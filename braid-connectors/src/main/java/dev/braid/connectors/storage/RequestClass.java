@@ -5,10 +5,15 @@ package dev.braid.connectors.storage;
  * counts are sized for a store with 30 ms of latency.
  */
 enum RequestClass {
-  /** Small checkpoints and the coordinators' state: about 1,000 a second. */
+  /**
+   * Checkpoints, compaction output and the coordinators' state: about 1,000 small ones a second.
+   */
   WRITE(32),
 
-  /** Large segments. They use fewer threads while the store is too slow for them. */
+  /**
+   * Large writes that have failed before. They use fewer threads while the store is too slow for
+   * them.
+   */
   UPLOAD(32),
 
   /** What a restarting task or a reader waits for: about 3,000 a second. */
@@ -28,8 +33,8 @@ enum RequestClass {
     this.threadCount = threadCount;
   }
 
-  static RequestClass classifyPut(int length) {
-    return length < MIN_UPLOAD_BYTES ? WRITE : UPLOAD;
+  static RequestClass classifyPut(int length, boolean hasFailed) {
+    return hasFailed && length >= MIN_UPLOAD_BYTES ? UPLOAD : WRITE;
   }
 
   static RequestClass classifyRange(int length) {

@@ -36,7 +36,7 @@ class ObjectStorePoolTest {
     Semaphore repeatedUploads = new Semaphore(0);
     InvocationHandler slowLink =
         (proxy, method, arguments) -> {
-          if (!method.getName().equals("put") || arguments[0].equals("small")) {
+          if (!method.getName().equals("put") || arguments[0].equals("other")) {
             return "tag";
           }
           if (arguments[0].equals("repeated")) {
@@ -58,7 +58,7 @@ class ObjectStorePoolTest {
       }
 
       IntStream.range(0, uploadCount).forEach(index -> objects.put("repeated", content, callback));
-      objects.put("small", new byte[1], callback);
+      objects.put("other", content.clone(), callback);
       repeatedUploads.acquire();
       loop.take().run();
 

@@ -171,7 +171,7 @@ public final class Coordinator {
    */
   public boolean isClusterEstablished() {
     ClusterState state = getClusterState();
-    return state.getCoordinators().size() >= state.getMajorityCount()
+    return hasRegisteredMajority()
         && (state.getHeader().lastSessionId() > 0 || !messenger.hasHeardOtherCluster());
   }
 
@@ -470,7 +470,15 @@ public final class Coordinator {
     }
   }
 
+  private boolean hasRegisteredMajority() {
+    return getClusterState().getCoordinators().size() >= getClusterState().getMajorityCount();
+  }
+
   private void handleJoinRequest(String sender, WorkerRegistration registration) {
+    if (!hasRegisteredMajority()) {
+      // A worker stays with the first cluster that admits it.
+      return;
+    }
     detector.recordJoinRequest(registration);
     WorkerSession session = detector.findSessionByAddress(registration.node().address());
     if (session != null && session.registration().equals(registration)) {

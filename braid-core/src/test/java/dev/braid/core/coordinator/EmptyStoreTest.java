@@ -24,6 +24,20 @@ class EmptyStoreTest {
 
   /** Some servers ignore the condition of a write if the object is absent. */
   @Test
+  void minorityOnAnEmptyStoreAdmitsNoWorker() {
+    TestCluster cluster = TestCluster.startWithJob(3, 1);
+    cluster.coordinators.forEach(cluster::killProcess);
+    cluster.workers.forEach(cluster::killProcess);
+    cluster.runFor(1000);
+    cluster.store.objects.clear();
+
+    cluster.restartCoordinator(0);
+    TestWorker worker = cluster.startWorker(0);
+
+    cluster.assertHoldsFor(5000, () -> worker.agent.getClusterState().getVersion() == 0);
+  }
+
+  @Test
   void stateThatWasFoundDeletedIsNotWritten() {
     TestCluster cluster = TestCluster.startWithJob(3, 2);
     cluster.store.objects.clear();

@@ -10,6 +10,8 @@ import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import dev.braid.server.runtime.SystemClock;
+import dev.braid.state.RowPage;
+import dev.braid.state.table.KeyHash;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +25,7 @@ final class ExportPage {
   private static final int DEFAULT_ROW_LIMIT = 1_000;
   private static final int MAX_ROW_LIMIT = 10_000;
 
-  /** A reply takes no further page of an owner from this size on. */
+  /** A reply takes no further row from this size on. */
   private static final int TARGET_REPLY_BYTES = 2 << 20;
 
   private final LocalTasks tasks;
@@ -104,8 +106,20 @@ final class ExportPage {
     reply.complete(Response.ofEncodedJson(HttpResponseStatus.OK, json.toByteArray()));
   }
 
+  private static long hashKey(byte[] key) {
+    return KeyHash.hashKey(key, 0, key.length);
+  }
+
   private void writeRows(PageResult page) {
     for (int index = 0; index < page.keys().size(); index++) {
+      if (index > 0 && json.size() >= TARGET_REPLY_BYTES) {
+        // A row's JSON can be far larger than its state. Keys with one hash share a page.
+        long hash = hashKey(page.keys().get(index));
+        if (hash > hashKey(page.keys().get(index - 1)) && hash != RowPage.END) {
+          cursor = cursor.advanceTo(hash);
+          return;
+        }
+      }
       if (rowCount++ > 0) {
         json.writeByte(',');
       }

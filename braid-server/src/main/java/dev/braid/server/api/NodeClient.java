@@ -6,6 +6,7 @@ import dev.braid.server.http.Json;
 import dev.braid.server.http.RequestTarget;
 import dev.braid.server.http.Response;
 import dev.braid.server.http.Route;
+import dev.braid.server.http.StorageHeader;
 import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.Futures;
 import dev.braid.server.security.NodeTls;
@@ -46,6 +47,7 @@ public final class NodeClient {
 
   private final Executor executor;
   private final Executor resolver;
+  private final StorageHeader storage;
   private final boolean hasTls;
   private final CompletableFuture<HttpClient> client;
   private final Semaphore permits = new Semaphore(MAX_REQUESTS_IN_FLIGHT);
@@ -55,7 +57,7 @@ public final class NodeClient {
 
   /** Creates a client for a cluster without a secret. */
   public NodeClient(Executor executor) {
-    this(executor, executor, null);
+    this(executor, executor, null, StorageHeader.ANY);
   }
 
   /**
@@ -63,7 +65,9 @@ public final class NodeClient {
    *
    * @param resolver runs the blocking lookups of host names
    */
-  public NodeClient(Executor executor, Executor resolver, @Nullable NodeTls tls) {
+  public NodeClient(
+      Executor executor, Executor resolver, @Nullable NodeTls tls, StorageHeader storage) {
+    this.storage = storage;
     this.executor = executor;
     this.resolver = resolver;
     hasTls = tls != null;
@@ -109,6 +113,7 @@ public final class NodeClient {
                   http.sendAsync(
                       HttpRequest.newBuilder(URI.create(resolveUrl(node) + target.encode()))
                           .method(method.name(), HttpRequest.BodyPublishers.ofByteArray(body))
+                          .header(StorageHeader.NAME, storage.value())
                           .timeout(timeout)
                           .build(),
                       head -> receiveReply(node, head, completion));

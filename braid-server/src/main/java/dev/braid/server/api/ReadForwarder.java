@@ -1,6 +1,7 @@
 package dev.braid.server.api;
 
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import dev.braid.server.http.Router;
@@ -11,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Passes a read to a worker, and ends it near its own timeout if that worker goes silent. */
@@ -19,6 +22,14 @@ final class ReadForwarder implements Router.Handler {
   static final int MAX_READS_PER_WORKER = 160;
 
   private static final Duration REPLY_MARGIN = Duration.ofSeconds(2);
+
+  /** The recent reads of a burst soon end or become evictable, so another one waits this long. */
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Executor RETRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS, Runnable::run);
+
+  private record PendingRead(Request request, Duration timeout, long startNanos) {}
 
   private final NodeClient client;
   private final Supplier<List<NodeInfo>> workers;
@@ -32,22 +43,43 @@ final class ReadForwarder implements Router.Handler {
   @Override
   public CompletableFuture<Response> handleRequest(Request request) {
     Duration timeout = REPLY_MARGIN.plusMillis(RowRoutes.getTimeoutMillis(request));
+    return selectWorker(new PendingRead(request, timeout, SystemClock.INSTANCE.getNanos()));
+  }
+
+  private CompletableFuture<Response> selectWorker(PendingRead read) {
     List<NodeInfo> candidates = workers.get();
     if (limiters.size() > candidates.size()) {
       limiters.keySet().retainAll(Set.copyOf(candidates));
     }
     return Forwarder.findReadyNode(client, "worker", candidates)
-        .thenCompose(worker -> forwardRead(worker, request, timeout));
+        .thenCompose(worker -> forwardRead(worker, read));
   }
 
-  private CompletableFuture<Response> forwardRead(NodeInfo worker, Request read, Duration timeout) {
-    return limiters
-        .computeIfAbsent(
-            worker, absent -> new ReadLimiter(MAX_READS_PER_WORKER, SystemClock.INSTANCE::getNanos))
-        .runRead(
-            1,
-            eviction ->
-                client.sendRequest(
-                    worker, read.route().method(), read.target(), read.body(), timeout, eviction));
+  private CompletableFuture<Response> forwardRead(NodeInfo worker, PendingRead read) {
+    Duration age = Duration.ofNanos(SystemClock.INSTANCE.getNanos() - read.startNanos());
+    boolean mayWait = age.compareTo(ADMISSION_TIMEOUT) < 0;
+    Duration timeout = read.timeout().minus(mayWait ? age : ADMISSION_TIMEOUT);
+    Request request = read.request();
+    try {
+      return limiters
+          .computeIfAbsent(
+              worker,
+              absent -> new ReadLimiter(MAX_READS_PER_WORKER, SystemClock.INSTANCE::getNanos))
+          .runRead(
+              1,
+              eviction ->
+                  client.sendRequest(
+                      worker,
+                      request.route().method(),
+                      request.target(),
+                      request.body(),
+                      timeout,
+                      eviction));
+    } catch (HttpException refusal) {
+      return mayWait
+          ? CompletableFuture.completedFuture(read)
+              .thenComposeAsync(this::selectWorker, RETRY_EXECUTOR)
+          : CompletableFuture.failedFuture(refusal);
+    }
   }
 }

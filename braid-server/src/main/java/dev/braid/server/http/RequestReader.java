@@ -106,6 +106,10 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void handleHead(ChannelHandlerContext context, HttpRequest request) {
+    if (request.headers().contains(StorageHeader.NAME)) {
+      // A node closes a connection only when it has abandoned its request.
+      context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+    }
     boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
     try {
       dispatcher = router.apply(request);

@@ -27,6 +27,12 @@ public final class Router {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
   private final List<Entry> entries = new ArrayList<>();
+  private StorageHeader storage = StorageHeader.ANY;
+
+  /** Refuses the nodes of other stores. Call it before the server starts. */
+  public void setStorage(StorageHeader ownStorage) {
+    storage = ownStorage;
+  }
 
   /** Adds a route before the server starts. Routes are tried in the order of these calls. */
   public void addRoute(Route route, Handler handler) {
@@ -44,6 +50,7 @@ public final class Router {
    * @throws HttpException if no route matches, or {@code guard} refuses
    */
   Dispatcher routeRequest(HttpRequest head, int loopIndex, AccessGuard guard) {
+    storage.checkRequest(head.headers());
     RequestTarget target = RequestTarget.parse(head.uri());
     HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
     for (Entry entry : entries) {

@@ -13,6 +13,7 @@ import dev.braid.server.api.NodeRoutes;
 import dev.braid.server.api.Readiness;
 import dev.braid.server.http.HttpServer;
 import dev.braid.server.http.Router;
+import dev.braid.server.http.StorageHeader;
 import dev.braid.server.metrics.NodeMetrics;
 import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.EventLoop;
@@ -93,7 +94,7 @@ final class NodeRuntime {
                 security,
                 options.httpAddress().getAdvertisedHost(),
                 startPool("tls", TLS_THREAD_COUNT));
-    client = new NodeClient(httpExecutor, resolver, tls);
+    client = new NodeClient(httpExecutor, resolver, tls, StorageHeader.ofStorage(formatStorage()));
     functions = new FunctionDirectory(options.functionDirectory());
     topics = new TopicAdministrator(options.kafka(), formatStorage());
     metrics = new NodeMetrics(httpExecutor);
@@ -181,6 +182,7 @@ final class NodeRuntime {
         samples ->
             samples.addGauge(
                 "ready", "Whether the node is ready.", isReady.getAsBoolean() ? 1 : 0));
+    router.setStorage(StorageHeader.ofStorage(formatStorage()));
     if (tls == null) {
       HttpServer.start(httpAcceptor, httpAddress, loops, router);
     } else {

@@ -8,6 +8,7 @@ import dev.braid.server.http.HttpServer;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import dev.braid.server.http.Router;
+import dev.braid.server.http.StorageHeader;
 import dev.braid.server.metrics.NodeMetrics;
 import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.EventLoop;
@@ -46,6 +47,19 @@ class ForwarderTest {
   private final NodeClient client = new NodeClient(pool);
   private final List<Condition> receivers = new CopyOnWriteArrayList<>();
   private final Semaphore receivedReads = new Semaphore(0);
+
+  @Test
+  void commandOfACopyDoesNotReachTheOriginal() throws IOException {
+    List<NodeInfo> nodes = List.of(startNode(Condition.READY));
+    NodeClient copy = new NodeClient(pool, pool, null, StorageHeader.ofStorage("file:///copy"));
+    Forwarder forwarder = new Forwarder(copy, "coordinator", () -> nodes, Duration.ofSeconds(30));
+    Request request =
+        new Request(Routes.SUBMIT_JOB, Routes.SUBMIT_JOB.createTarget(), new byte[3], 0);
+
+    assertThatThrownBy(() -> forwarder.handleRequest(request).join())
+        .hasMessageContaining("no coordinator");
+    assertThat(receivers).isEmpty();
+  }
 
   @Test
   void readThroughASilentWorkerEndsNearItsTimeout() throws IOException {
@@ -155,6 +169,7 @@ class ForwarderTest {
         SocketAcceptor.bind(loop, new InetSocketAddress(NetUtil.LOCALHOST4, 0));
     String address = "127.0.0.1:" + acceptor.getBoundAddress().getPort();
     Router router = new Router();
+    router.setStorage(StorageHeader.ofStorage("file:///original"));
     NodeRoutes.addRoutes(
         router,
         "node",

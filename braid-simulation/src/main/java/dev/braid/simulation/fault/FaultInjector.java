@@ -20,6 +20,7 @@ import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.state.object.ObjectStore;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Injects faults, and records in the {@link FaultScope} which tasks each of them hits. */
@@ -178,7 +179,8 @@ public final class FaultInjector {
 
   /**
    * Flips a bit in the task's newest checkpoint, and returns false if it has none. The task must
-   * fall back, unless that is its only checkpoint, or a running epoch builds another one on it.
+   * fall back, unless that is its only checkpoint, or an epoch that has loaded it before builds
+   * another one on it. That is the running one, or a later one with an early load.
    */
   public boolean corruptNewestCheckpoint(TaskId task) {
     List<String> names = listCheckpoints(task);
@@ -197,13 +199,22 @@ public final class FaultInjector {
             "%s%010d",
             topology.get().getStoragePrefix(task),
             tasks.getEpoch(task) + 1);
+    List<RemoteService.Request> requests = infrastructure.bucket().getRequestLog();
+    int earlierRequestCount = requests.size();
+    BooleanSupplier isUnread =
+        () ->
+            requests.subList(earlierRequestCount, requests.size()).stream()
+                .noneMatch(
+                    request ->
+                        request.operation().equals("get") && request.target().equals(corruptName));
     infrastructure
         .bucket()
         .addPutListener(
             name -> {
               if (name.endsWith(".checkpoint")
                   && name.compareTo(corruptName) > 0
-                  && name.compareTo(nextEpochName) < 0) {
+                  && name.startsWith(topology.get().getStoragePrefix(task))
+                  && (name.compareTo(nextEpochName) < 0 || isUnread.getAsBoolean())) {
                 checker.permitFailures(task::equals);
               }
             });
