@@ -6,7 +6,8 @@
 
 **Cause.** Up to 32 uploads shared the link, so each exceeded its timeout and was repeated whole.
 
-**Fix.** Writes of 256 KiB or more have their own threads. Each failure halves their number, and each upload that takes under 3 s adds one.
+**Fix.** A failed write of 256 KiB or more is repeated on threads of its own, of which there is one at first. Each failure halves their
+number, and each upload that takes under 3 s adds one. The first attempt at this fix [delayed other jobs](hung-uploads-block-other-jobs.md).
 
 **Test.** `ObjectStorePoolTest.uploadsThatFailTogetherAreRepeatedInTurn`, and `reproductions/core/slow-store-uploads`.
 

@@ -23,6 +23,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -47,6 +48,23 @@ class ForwarderTest {
   private final NodeClient client = new NodeClient(pool);
   private final List<Condition> receivers = new CopyOnWriteArrayList<>();
   private final Semaphore receivedReads = new Semaphore(0);
+
+  @Test
+  void readBeyondTheLimitWaitsForRoomInsteadOfFailing() throws Exception {
+    List<NodeInfo> workers = List.of(startNode(Condition.READY));
+    ReadForwarder forwarder = new ReadForwarder(client, () -> workers);
+    assertThat(client.probeNode(workers.get(0)).join()).isTrue();
+    long startNanos = System.nanoTime();
+    CompletableFuture<?>[] replies =
+        new CompletableFuture<?>[ReadForwarder.MAX_READS_PER_WORKER + 1];
+    Arrays.setAll(replies, index -> forwarder.handleRequest(createBatch(240_000)));
+
+    boolean isRefused =
+        CompletableFuture.anyOf(replies).handle((reply, refusal) -> refusal != null).join();
+
+    // On a stalled machine, the read may have used up its time for admission.
+    assertThat(isRefused && System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(1)).isFalse();
+  }
 
   @Test
   void commandOfACopyDoesNotReachTheOriginal() throws IOException {

@@ -17,7 +17,7 @@ class ReadLimiterTest {
 
   @Test
   void readsAreRefusedUntilTheRecentOnesEnd() {
-    assertThat(startRead(1_000)).isNotDone();
+    assertThat(startRead(ReadLimiter.estimateHeapBytes(100, 800))).isNotDone();
     assertThatThrownBy(() -> startRead(1_000)).hasMessageContaining("too many reads");
 
     reply.complete(Response.ofText(""));

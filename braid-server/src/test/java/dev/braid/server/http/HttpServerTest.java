@@ -51,6 +51,7 @@ class HttpServerTest {
         request ->
             CompletableFuture.completedFuture(
                 Response.ofText("x".repeat(request.getIntSegment("{size}")))));
+    router.addRoute(Route.ofQuery(HttpMethod.GET, "/never"), request -> new CompletableFuture<>());
     AtomicInteger version = new AtomicInteger();
     router.addRoute(
         Route.ofQuery(HttpMethod.GET, "/version").withParameters("delay_ms"),
@@ -73,6 +74,11 @@ class HttpServerTest {
     String request =
         "GET /echo/a HTTP/1.1\r\nHost: localhost\r\nSec-Fetch-Site: " + site + "\r\n\r\n";
     assertThat(listStatuses(exchangeText(request))).containsExactly(status);
+  }
+
+  @Test
+  void requestThatANodeAbandonsKeepsNoConnection() throws IOException {
+    assertThat(exchangeText("GET /never HTTP/1.1\r\nBraid-Storage: *\r\n\r\n")).isEmpty();
   }
 
   @Test

@@ -68,6 +68,11 @@ class DeterminismTest {
                   "org.apache.datasketches..",
                   "org.jspecify..",
                   "org.slf4j.."),
+          noClasses()
+              .should()
+              .dependOnClassesThat(
+                  nameMatching(String.join("|", FORBIDDEN_TYPES))
+                      .and(nameMatching("(?!java\\.lang\\.Thread$).*"))),
           // ContextClassLoader only sets a field of the calling thread.
           noClasses()
               .that()
