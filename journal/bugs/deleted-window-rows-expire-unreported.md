@@ -29,3 +29,5 @@ Deriving the answer from the owners' checkpoints was rejected: they cannot tell 
 partition would degrade the job.
 
 An ordinary rewrite still discards the positions of expired rows, so a later truncation below that rewrite does not report them.
+
+With `--restart-coordinator`, the script shows the case without a sample, and is expected to fail.
