@@ -51,14 +51,18 @@ class BraidTest {
 
   @Test
   void stateIsDeletedOnlyOnRequest() {
-    node.addResponse(200, "{}");
-    node.addResponse(200, "{}");
+    for (int index = 0; index < 4; index++) {
+      node.addResponse(200, "{}");
+    }
 
     executeBraid("cancel job --url " + node.getUrl());
     executeBraid("cancel job --delete-state --url " + node.getUrl());
 
     assertThat(node.listRequests())
-        .containsExactly("DELETE /v1/jobs/job", "DELETE /v1/jobs/job?delete_state=true");
+        .filteredOn(request -> request.startsWith("DELETE /v1/jobs/job"))
+        .noneMatch(request -> request.contains("force=true"))
+        .map(request -> request.contains("delete_state=true"))
+        .containsExactly(false, true);
   }
 
   @Test
