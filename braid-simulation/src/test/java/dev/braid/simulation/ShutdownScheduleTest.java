@@ -69,6 +69,22 @@ class ShutdownScheduleTest {
   }
 
   @Test
+  void shutdownDuringARestoreDoesNotReuseTheOutcomeOfTheWorkersExit() {
+    assertThat(runExits(workers)).containsOnly(StopOutcome.COMPLETE);
+    int epoch = job.getEpoch(ScriptedJob.SOURCE);
+    workers.forEach(worker -> job.faults.crashNode(worker.getMachine(), false));
+    job.runWithLoad(2 * SECOND);
+    var reads = job.holdStoreRequests(ScriptedJob.SOURCE, "list", "");
+    workers.forEach(worker -> simulation.getCluster().startNode(worker.getMachine()));
+    job.runUntilEpoch(ScriptedJob.SOURCE, epoch + 1);
+    simulation.getContext().scheduler().schedule(200 * MILLISECOND, reads::releaseItems);
+
+    assertThat(runShutdown(coordinators.get(0))).isEqualTo(StopOutcome.COMPLETE);
+
+    assertInputIsCheckpointed();
+  }
+
+  @Test
   void workersRememberTheOutcomeAfterTheCoordinatorsHaveExited() {
     runShutdown(coordinators.get(1));
     simulation.runFor(500 * MILLISECOND);

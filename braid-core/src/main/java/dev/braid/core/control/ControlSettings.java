@@ -70,6 +70,11 @@ public record ControlSettings(
     return takeoverDelayNanos / 3;
   }
 
+  /** Returns how long the store's client may need to reconnect after a network partition. */
+  public long getStoreReconnectTimeoutNanos() {
+    return 4 * takeoverDelayNanos;
+  }
+
   /** Returns the pause after which a coordinator reads the store before it grants again. */
   public long getPauseThresholdNanos() {
     return takeoverDelayNanos / 3;

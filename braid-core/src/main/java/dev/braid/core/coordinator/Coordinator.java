@@ -39,7 +39,9 @@ import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.state.object.ObjectStore;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,7 @@ public final class Coordinator {
   private final Planner planner;
   private final OperationQueue operations;
   private final StatusView statusView;
+  private final Map<Integer, Long> refusalEndNanosBySession = new HashMap<>();
   private @Nullable PeerStatus lastStatus;
   private long nextTickNanos;
   private long nextRoundNanos;
@@ -230,7 +233,7 @@ public final class Coordinator {
     } else if (message instanceof ExitRequest request) {
       shutdown.recordExitRequest(request.session(), getClusterState());
     } else if (message instanceof ShutdownNotice notice && listPeerAddresses().contains(sender)) {
-      shutdown.recordPeerNotice(notice);
+      shutdown.recordPeerNotice(notice, getClusterState());
     }
   }
 
@@ -351,7 +354,7 @@ public final class Coordinator {
    * until the outcome is not {@link StopOutcome#PENDING}. The jobs continue once the calls end.
    */
   public StopOutcome prepareShutdown() {
-    return shutdown.requestShutdown();
+    return shutdown.requestShutdown(getClusterState());
   }
 
   public ClusterStatus getClusterStatus() {
@@ -391,9 +394,7 @@ public final class Coordinator {
     detector.recordHeartbeat(sessionId, heartbeat.health().isStarved());
     planner.recordHealth(heartbeat, state);
     boolean isRefused =
-        !isReady()
-            || !state.isSessionActive(sessionId)
-            || isPartitionedWithWorker(heartbeat.health());
+        !isReady() || !state.isSessionActive(sessionId) || updatePartitionRefusal(heartbeat);
     detector.recordLeaseStatus(sessionId, !isRefused, heartbeat.lease().wasValid());
     if (isRefused) {
       messenger.sendMessage(sender, new VersionNotice(state.getVersion()));
@@ -418,6 +419,21 @@ public final class Coordinator {
             state.getVersion(),
             reports.getReceivedSequence(sessionId),
             restoreBudget.updateShare(sessionId, heartbeat.pendingRestoreBytes())));
+  }
+
+  /**
+   * Returns whether a current or recent partition forbids a grant. When a partition heals, Kafka
+   * can answer the worker before a read of the store tells this process of a takeover.
+   */
+  private boolean updatePartitionRefusal(Heartbeat heartbeat) {
+    long nowNanos = clock.getNanos();
+    if (isPartitionedWithWorker(heartbeat.health())) {
+      refusalEndNanosBySession.put(
+          heartbeat.session(), nowNanos + environment.settings().getStoreReconnectTimeoutNanos());
+    } else if (replica.isStoreReachable()) {
+      refusalEndNanosBySession.clear();
+    }
+    return nowNanos < refusalEndNanosBySession.getOrDefault(heartbeat.session(), Long.MIN_VALUE);
   }
 
   /**

@@ -44,8 +44,11 @@ final class ShutdownTracker {
   private long progressNanos;
   private long majorityNanos;
 
-  /** It outlasts the shutdown until a task publishes again, for the nodes that exit later. */
+  /** It outlasts the shutdown until a task runs again, for the nodes that exit later. */
   private StopOutcome outcome = StopOutcome.PENDING;
+
+  /** The newest session when {@link #outcome} was determined. Later ones have not learned it. */
+  private int lastStoppedSessionId;
 
   ShutdownTracker(Clock clock, ReportTable reports) {
     this.clock = clock;
@@ -53,14 +56,16 @@ final class ShutdownTracker {
   }
 
   /** Begins or prolongs the shutdown, and returns its outcome so far. */
-  StopOutcome requestShutdown() {
+  StopOutcome requestShutdown(ClusterState state) {
     long nowNanos = clock.getNanos();
     if (!isActive()) {
       requestId = ++highestRequestId;
       highestProgress = 0;
       progressNanos = nowNanos;
       majorityNanos = nowNanos;
-      outcome = outcome == StopOutcome.COMPLETE ? outcome : StopOutcome.PENDING;
+      if (outcome != StopOutcome.COMPLETE || hasTaskOnLaterSession(state)) {
+        outcome = StopOutcome.PENDING;
+      }
     }
     expiryNanos = nowNanos + REQUEST_LIFETIME_NANOS;
     return outcome;
@@ -74,7 +79,7 @@ final class ShutdownTracker {
     if (state.isSessionActive(sessionId)) {
       exitingSessionIds.add(sessionId);
       if (!state.canPlaceTasks()) {
-        requestShutdown();
+        requestShutdown(state);
       }
     }
   }
@@ -83,8 +88,9 @@ final class ShutdownTracker {
     return exitingSessionIds.contains(sessionId);
   }
 
-  void recordPeerNotice(ShutdownNotice notice) {
-    if (notice.outcome().compareTo(outcome) > 0) {
+  void recordPeerNotice(ShutdownNotice notice, ClusterState state) {
+    if (notice.outcome().compareTo(outcome) >= 0) {
+      lastStoppedSessionId = state.getHeader().lastSessionId();
       outcome = notice.outcome();
     }
   }
@@ -149,7 +155,15 @@ final class ShutdownTracker {
             .map(JobStop::computeOutcome)
             .min(Comparator.naturalOrder())
             .orElse(StopOutcome.COMPLETE);
+    lastStoppedSessionId = state.getHeader().lastSessionId();
     return new ShutdownNotice(requestId, outcome);
+  }
+
+  /** Such a task may have started, and then publishes before any of its reports says so. */
+  private boolean hasTaskOnLaterSession(ClusterState state) {
+    return state.getJobs().stream()
+        .flatMap(job -> job.listPlacements().stream())
+        .anyMatch(placement -> placement.session() > lastStoppedSessionId);
   }
 
   private boolean isActive() {

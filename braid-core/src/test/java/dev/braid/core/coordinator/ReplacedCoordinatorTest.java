@@ -75,6 +75,32 @@ class ReplacedCoordinatorTest {
   }
 
   @Test
+  void replacedMajorityGrantsNoLeaseIfKafkaAnswersBeforeTheStore() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    TestWorker victim = cluster.workers.get(0);
+    victim.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
+    replacePartitionedMajority(cluster, victim);
+    cluster.runFor(10_000);
+
+    victim.prober.unreachableServices.clear();
+
+    cluster.assertHoldsFor(10_000, () -> !victim.agent.isReady());
+  }
+
+  @Test
+  void leasesReturnAfterKafkaDoesAlthoughTheStoreOutageContinues() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    TestWorker worker = cluster.workers.get(0);
+    cluster.store.isUnreachable = process -> true;
+    worker.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
+    cluster.runUntil(() -> !worker.agent.isReady(), 10_000);
+
+    worker.prober.unreachableServices.clear();
+
+    cluster.runUntil(worker.agent::isReady, 20_000);
+  }
+
+  @Test
   void replacedMajorityThatIsCutOffFromTheStoreAloneGrantsNoLease() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
 
