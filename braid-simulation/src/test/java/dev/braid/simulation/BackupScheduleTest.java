@@ -78,6 +78,57 @@ class BackupScheduleTest {
     assertThat(listGapEnds(job.owner)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void ownerRecoversExactlySoonAfterAPartialTasksReset(int restartCount) {
+    startJobWithLongCheckpointInterval();
+    startRepairing(true);
+    resetPartialTask();
+
+    restartOwner(restartCount);
+
+    assertThat(listGapEnds(job.owner)).isEmpty();
+    assertKeyHasAllEvents();
+  }
+
+  @Test
+  void ownerThatReachesTheResetOffsetLateRecoversWithoutAnotherRepair() {
+    startJobWithLongCheckpointInterval();
+    startRepairing(true);
+    var frames = job.holdPackets(MessageType.DELTA_FRAME, List.of(SOURCE));
+    job.produceColdEvents(0, 50);
+    job.simulation.runFor(SECOND);
+    job.getInputLog().deleteRecordsBefore(1);
+    rebuildTask(job.partials.get(0));
+    frames.releaseItems();
+    job.simulation.runFor(5 * SECOND);
+
+    job.holdStoreRequests(job.owner, "put", "");
+    restartOwner(2);
+
+    assertThat(listGapEnds(job.partials.get(0))).isNotEmpty();
+    assertThat(listGapEnds(job.owner)).isEmpty();
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
+  void ownerThatRestartsBeforeAPartialTasksResetKeepsTheEarlierSplitEvents() {
+    startJobWithLongCheckpointInterval();
+    resetPartialTask();
+    assertThat(job.getState(job.partials.get(0))).isEqualTo(TaskState.FAILED);
+
+    job.restartTasks(job.owner);
+    job.simulation.runFor(2 * SECOND);
+    startRepairing(true);
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isPositive();
+    expectFailure(
+        "An owner that restarts while its partial task is failed loses earlier split events",
+        "version of the split key",
+        this::assertKeyHasAllEvents);
+  }
+
   @Test
   void rebuildAfterAPartialTasksResetNamesTheSplitEventsThatItLoses() {
     startRepairing(true);
@@ -415,6 +466,33 @@ class BackupScheduleTest {
     startRepairing(false);
     job.assertConverges();
     assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isTrue();
+  }
+
+  /** Returns once every task has a checkpoint, and the owner's next one is 60 s or more away. */
+  private void startJobWithLongCheckpointInterval() {
+    job = new ScriptedJob(options -> options.checkpointIntervalNanos = 60 * SECOND);
+    job.produceKeyEvents(1);
+    job.simulation.runFor(250 * SECOND);
+    int putCount = job.listStoreRequests(job.owner, "put").size();
+    job.produceKeyEvents(1);
+    while (job.listStoreRequests(job.owner, "put").size() == putCount) {
+      assertThat(job.getNanos()).isLessThan(400 * SECOND);
+      job.simulation.runFor(SECOND);
+    }
+  }
+
+  /** After an epoch without a checkpoint, the owner treats its checkpoint as a possible backup. */
+  private void restartOwner(int restartCount) {
+    for (int index = 0; index < restartCount; index++) {
+      job.restartTasks(job.owner);
+      job.simulation.runFor(5 * SECOND);
+    }
+  }
+
+  private void assertKeyHasAllEvents() {
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version())
+        .as("version of the split key")
+        .isEqualTo(job.key.getEvents().size());
   }
 
   private void splitKeyAndCheckpoint() {

@@ -56,6 +56,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   /** When this epoch learned of a sink that only its successor can feed. */
   private long sinkAdditionNanos = Clock.NEVER;
 
+  /** Whether slots were frozen since the last capture. No replay can restore their events. */
+  private boolean hasUncapturedReset;
+
   public AggregateTask(TaskContext context, TaskStore store) {
     JobPlan plan = context.getTopology().plan();
     int view = context.getId().stage();
@@ -134,7 +137,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public void handlePlacement() {
     deltas.handlePlacement();
-    slots.applyResets(context.getTopology().repairs());
+    hasUncapturedReset |= slots.applyResets(context.getTopology().repairs());
     partialInput.handlePlacement();
     maybeResendRowsAfterGap();
     if (lacksSinkOutput()) {
@@ -249,6 +252,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   @Override
   public Checkpointer.Urgency getUrgency() {
+    if (hasUncapturedReset || deltas.hasReachedResetSinceCapture()) {
+      return Checkpointer.Urgency.IMMEDIATE;
+    }
     for (SinkOutput output : outputs) {
       if (output.needsFillLimit()) {
         return Checkpointer.Urgency.IMMEDIATE;
@@ -289,6 +295,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   @Override
   public void captureMetadata(ByteWriter metadata) {
+    hasUncapturedReset = false;
     if (expiry != null) {
       expiry.captureMetadata(metadata);
     }

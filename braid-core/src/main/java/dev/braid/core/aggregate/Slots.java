@@ -91,17 +91,22 @@ final class Slots {
    * Freezes the slots of each partial task that has lost its state for good. That task continues
    * empty, after every offset that those slots cover, so its new rows get slots of their own. Must
    * be called before the owner subscribes to the partial tasks of a new placement.
+   *
+   * @return whether {@code repairs} has a new reset
    */
-  void applyResets(Repairs repairs) {
+  boolean applyResets(Repairs repairs) {
+    boolean hasNewReset = false;
     for (int candidate = 0; candidate < resetCounts.length; candidate++) {
       long resetCount = repairs.countResets(candidates.get(candidate));
       if (resetCount > resetCounts[candidate]) {
         resetCounts[candidate] = resetCount;
+        hasNewReset = true;
         if (windowCounts != null) {
           windowCounts.takeCount(candidate, Long.MAX_VALUE);
         }
       }
     }
+    return hasNewReset;
   }
 
   /**

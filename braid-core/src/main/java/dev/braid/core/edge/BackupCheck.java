@@ -28,6 +28,11 @@ final class BackupCheck {
   private final boolean hasCheckpoint;
   private boolean mayBeOutdated;
 
+  /**
+   * For each partition, the {@link Repairs#findResetOffset} of this task. Empty without a reset.
+   */
+  private long[] resetOffsets = new long[0];
+
   BackupCheck(TaskContext context, TaskStore store, Cursors cursors, int group) {
     this.context = context;
     this.cursors = cursors;
@@ -44,6 +49,37 @@ final class BackupCheck {
 
   boolean mayBeOutdated() {
     return mayBeOutdated;
+  }
+
+  /** Must be called after {@code cursors} has all partitions of the new placement. */
+  void handlePlacement() {
+    TaskId task = context.getId();
+    Repairs repairs = context.getTopology().repairs();
+    List<TaskId> partials =
+        task.kind() == TaskKind.AGGREGATE
+            ? context.getRouter().listCandidates(task)
+            : List.of(task);
+    if (partials.stream().anyMatch(partial -> repairs.countResets(partial) > 0)) {
+      resetOffsets =
+          IntStream.range(0, cursors.size())
+              .mapToLong(partition -> repairs.findResetOffset(partials, partition))
+              .toArray();
+    }
+  }
+
+  /**
+   * Returns whether the last checkpoint precedes a reset, and a new one would not. A successor that
+   * restores the last one can fail in {@link #checkResets}.
+   */
+  boolean hasReachedResetSinceCapture() {
+    boolean precedesReset = false;
+    for (int partition = 0; partition < resetOffsets.length; partition++) {
+      if (cursors.get(partition) < resetOffsets[partition]) {
+        return false;
+      }
+      precedesReset |= cursors.getCaptured(partition) < resetOffsets[partition];
+    }
+    return precedesReset;
   }
 
   void checkAtStart() {
@@ -91,9 +127,8 @@ final class BackupCheck {
     TaskId task = context.getId();
     boolean isOwner = task.kind() == TaskKind.AGGREGATE;
     Repairs repairs = context.getTopology().repairs();
-    List<TaskId> partials = isOwner ? context.getRouter().listCandidates(task) : List.of(task);
-    for (int partition = 0; partition < cursors.size(); partition++) {
-      long resetOffset = repairs.findResetOffset(partials, partition);
+    for (int partition = 0; partition < resetOffsets.length; partition++) {
+      long resetOffset = resetOffsets[partition];
       long savedCursor = cursors.getCaptured(partition);
       if (savedCursor < resetOffset
           && !repairs.permitsSplitEventLoss(task, partition, resetOffset)) {

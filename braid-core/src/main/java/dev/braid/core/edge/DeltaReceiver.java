@@ -147,6 +147,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     return backupCheck.mayBeOutdated();
   }
 
+  /** See {@link BackupCheck#hasReachedResetSinceCapture}. */
+  public boolean hasReachedResetSinceCapture() {
+    return backupCheck.hasReachedResetSinceCapture();
+  }
+
   /** Returns whether a source reports {@link SourceProgress#mayBeTruncated}. */
   public boolean mayInputBeTruncated() {
     return !uncheckedPartitions.isEmpty();
@@ -178,6 +183,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         barrier.addPartitions(cursors.size());
       }
     }
+    backupCheck.handlePlacement();
     subscriptions.followPlacement(startOffsets.size());
   }
 
