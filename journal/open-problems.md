@@ -74,6 +74,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - Versions can fall if [both retained checkpoints of a source are deleted](bugs/deleted-checkpoint-lowers-versions.md) while an older one remains.
 - An [earlier release's backup of a partial task](bugs/partial-backup-counts-twice.md) can count events twice.
 - A backup can [cross a rebuilt source's gap](bugs/backup-skips-source-gap.md) without a second acceptance.
+- Backups of several tasks can [cross a gap](bugs/source-and-owner-backups-skip-gap.md) or [return expired windows](bugs/owner-and-partial-backups-return-expired-window.md) without notice.
+- An owner that restarts before the reset of its failed partial task [loses earlier split events](bugs/owner-crash-after-reset-loses-events.md).
 - Events can count twice after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap or a restart of the source.
 - A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it.
 - A run that is [corrupted shortly before its task loses its disk cache](bugs/corrupt-run-goes-unnoticed.md) stops that task.

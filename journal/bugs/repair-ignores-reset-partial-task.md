@@ -21,7 +21,7 @@ is repaired exactly.
 `rebuildAfterAPartialTasksResetNamesTheSplitEventsThatItLoses`.
 
 **Cost:** An owner that restarts between a reset and its next checkpoint can fail with this cause too, for example if it restarts
-twice. That loss is real, but the operator has to accept it a second time.
+twice. That checkpoint [follows the reset at once](owner-crash-after-reset-fails.md).
 
 **What remains:** The events are named, not recovered. Routing them to the owner instead would need the offset up to which each
 slot covers each partition, which no slot stores.
