@@ -66,6 +66,27 @@ class BraidTest {
   }
 
   @Test
+  void drainFinishesOnANodeThatRejectsThePollParameter() {
+    node.addResponse(200, "{'task_count':1}");
+    node.addResponse(400, "{'error':'unknown query parameter'}");
+    node.addResponse(200, "{'task_count':0}");
+
+    assertThat(executeBraid("drain worker-1 --url " + node.getUrl())).isZero();
+    assertThat(node.listRequests()).endsWith("POST /v1/workers/worker-1/drain");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"unrelated_field, 0, do not report", "has_delivered_rows, 1, may have rows"})
+  void cancellationFailsOnlyIfTheNodeReportsUndeliveredRows(
+      String falseField, int expectedExitCode, String expectedMessage) {
+    node.addResponse(200, "{}");
+    node.addResponse(200, "{'has_final_checkpoint':true,'" + falseField + "':false}");
+
+    assertThat(executeBraid("cancel job --url " + node.getUrl())).isEqualTo(expectedExitCode);
+    assertThat(errors.toString()).contains(expectedMessage);
+  }
+
+  @Test
   void errorOfANodeIsOneEscapedLineOnStandardError() {
     node.addResponse(404, "{'error':'no job \\u001b[2J'}");
 

@@ -153,7 +153,15 @@ public final class BraidClient {
 
   /** Like {@link #drainWorker}, but does not drain a worker that has restarted since. */
   public JsonNode pollDrain(String worker) {
-    return sendDrainRequest(worker, "?poll=true");
+    try {
+      return sendDrainRequest(worker, "?poll=true");
+    } catch (ApiException e) {
+      if (!String.valueOf(e.getMessage()).startsWith("unknown query parameter")) {
+        throw e;
+      }
+      // Nodes before 0.4.0 have no parameter `poll`.
+      return drainWorker(worker);
+    }
   }
 
   private JsonNode sendDrainRequest(String worker, String query) {

@@ -59,6 +59,8 @@ public final class CancelCommand implements Runnable {
     if (!response.path("has_final_checkpoint").asBoolean()) {
       reportIncompleteStop(
           "has no complete final checkpoint. To resume it, Kafka must keep the records since its last checkpoints.");
+    } else if (!response.has("has_delivered_rows")) {
+      printWarning("Nodes before 0.4.0 do not report whether the result topics have all rows.");
     } else if (!response.path("has_delivered_rows").asBoolean()) {
       reportIncompleteStop(
           "may have rows that its result topics lack. Resuming the job writes them.");
