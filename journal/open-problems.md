@@ -38,6 +38,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Sinks
 
+- A worker restart can [clear a sink's report of lost input](bugs/restart-clears-detected-input-loss.md).
 - Input that is silent for longer than a result topic's retention makes its sink [repeat versions](bugs/silent-input-repeats-window-rows.md).
 - Rows that are deleted while no coordinator runs can [expire without a report](bugs/deleted-window-rows-expire-unreported.md#what-remains).
 - Result records that Kafka lost before an upgrade to checkpoint version 3 are not found ([result truncation](result-truncation.md)).
