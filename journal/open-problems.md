@@ -61,6 +61,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 ## Windows, repairs and the simulation
 
 - After a burst of input that leaves a partition empty, nothing expires until more events arrive, since silence makes no partition idle.
+- Stalled Kafka replies can [expire an idle partition's events](bugs/delayed-report-confirms-idle-partition.md) if the workers' clocks differ by over 1 s.
 - An owner that crashes before or during an added sink's fill answers `unavailable` for its sealed windows, and serves no export, until the
   fill ends. `expired_count` can be null during any fill.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
@@ -142,6 +143,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A worker without Kafka loses all its tasks, also those that need no Kafka. One that misses only some brokers keeps all, as do all workers if more than half miss Kafka.
 - A coordinator that is cut off from most workers and from its peers reports their tasks as recovering to a client that asks it directly.
 - A worker that goes silent together with most coordinators is fenced only once [all of those are back](bugs/replaced-coordinator-never-confirms.md), if one returns as a replacement.
+- Nobody is revoked while [one of three coordinators is dead and the others are cut apart](bugs/worker-without-lease-keeps-tasks.md).
 - Overload sheds no compactions or buffer refills. Starvation on real processes has been tested only by hand.
 - A recovering task still waits for a source that kept ending workers, and for one without a checkpoint if Kafka has deleted the block before
   the task's cursor ([replay tasks](replay-tasks.md)). It also reads the whole backlog of a source that restarts without an emit limit, as after a long outage.
@@ -163,9 +165,11 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - No task moves between the event loops of one worker, and an overloaded worker with packed sources is relieved only by the other source workers.
 - Objects that a paused worker stores after their job was deleted stay in the store, if all coordinators have restarted in between.
 - A task that has stopped for a planned move stays stopped if the store fails before its next epoch has loaded ([why](bugs/store-outage-stops-moving-task.md)).
+- `complete_through` can be [null after a move](bugs/complete-through-null-after-move.md) during a long open transaction.
 - While a sink works off a spilled backlog or a fill, a busy key can get rows more often than `commit_interval_ms`.
 - A cluster's shutdown gives up, and reports that, if one checkpoint or one sink's backlog takes over 15 s while no other task advances.
 - `braid drain`, unlike SIGTERM, waits for a held or failed source or partial task before it moves the tasks that depend on that one.
+- Planned moves wait if [every coordinator misses a different worker](bugs/one-link-blocks-moves.md).
 - Placement by speed is tested only with reported values, and not on machines with different cores.
 
 ## New workers and restores
@@ -203,11 +207,7 @@ These cases remain after fixes. None has been reproduced, and none has a test.
 - A copy of a job without a sink can [commit the original's group offsets](bugs/copy-commits-group-offsets.md).
 - A cluster that is down for 7 days [loses the reservations](bugs/reservation-expires.md) of its empty topics.
 - A sink's predecessor that was idle for a day can [escape its fence](bugs/transaction-log-loss-blocks-sink.md) after Kafka has lost part of its transaction log.
-- Planned moves wait if [every coordinator misses a different worker](bugs/one-link-blocks-moves.md).
-- Nobody is revoked while [one of three coordinators is dead and the others are cut apart](bugs/worker-without-lease-keeps-tasks.md).
 - A source that [checkpoints under a new leader and restarts](bugs/owner-ignores-partial-task-checkpoints.md#what-remains) no longer makes owners wait for their partial tasks' evidence of a truncation.
-- Stalled Kafka replies can [expire an idle partition's events](bugs/delayed-report-confirms-idle-partition.md) if the workers' clocks differ by over 1 s.
-- `complete_through` can be [null after a move](bugs/complete-through-null-after-move.md) during a long open transaction.
 - A job cannot adopt a [rebuilt Kafka cluster](bugs/rebuilt-kafka-cluster.md) while one of its bootstrap addresses is silent.
 - A list of transactional ids can [miss a reservation](bugs/leaderless-log-hides-reservation.md) whose partition changes its leader during the request.
 

@@ -14,3 +14,4 @@ later, and the owner cached the unknown time for 10 ms.
 **Cost.** Reads of a recovered owner can wait that long, unless a source is down. Result topics do not wait.
 
 The time is still null if a source moves together with an owner while a producer's transaction stays open for longer than that.
+`rowHasACompleteThroughAfterItsSourceAndOwnerMoveDuringAnOpenTransaction` is the expected failure.

@@ -18,3 +18,4 @@ the sources' wall clocks.
 The coordinators [correct a clock that is ahead](wall-clock-ahead.md), but not one that is behind. So the same stalls can still expire old
 events of a replay while the clocks of all busy partitions' sources, and of no idle one, are more than a second behind. Excluding that takes
 a round trip from each owner to each source in every round.
+`InputProgressTest.delayedReportConfirmsNoLaterRoundWhileTheClockOfTheBusySourceIsBehind` is the expected failure.

@@ -16,3 +16,4 @@ and plans the moves.
 
 **What remains:** If every coordinator misses a different worker, the moves that depend on the worker which the first one misses
 still wait.
+`drainFinishesWhileEachCoordinatorMissesADifferentWorker` is the expected failure.

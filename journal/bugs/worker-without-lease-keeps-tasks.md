@@ -22,3 +22,4 @@ all tasks publish, a drain ends and a lost worker is replaced.
 
 **What remains:** If one of three coordinators is dead and the other two cannot reach each other, leases continue but nobody is
 revoked, since no majority can agree.
+`lostWorkerIsRevokedWhileTheTwoSurvivingCoordinatorsAreCutApart` is the expected failure.

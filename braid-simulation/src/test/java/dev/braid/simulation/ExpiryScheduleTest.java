@@ -127,6 +127,28 @@ class ExpiryScheduleTest {
   /** A corrupt segment would make the next epoch fall back behind all of this one's checkpoints. */
   @Test
   void horizonWaitsUntilTheRestoredSegmentsAreVerified() {
+    var downloads = runPastRetentionWithHeldDownloads();
+
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isFalse();
+    downloads.releaseItems();
+    runUntilExpired(OLD_MILLIS);
+    job.assertConverges();
+  }
+
+  @Test
+  void windowExpiresWhileItsOwnerDownloadsItsState() {
+    var downloads = runPastRetentionWithHeldDownloads();
+    boolean hasExpiredDuringDownload = readWindow(OLD_MILLIS).isExpired();
+    downloads.releaseItems();
+    runUntilExpired(OLD_MILLIS);
+
+    expectFailure(
+        "Expiry waits for a restored task's download",
+        "expired during the download",
+        () -> assertThat(hasExpiredDuringDownload).as("expired during the download").isTrue());
+  }
+
+  private Interceptor<RemoteService.Request>.Hold runPastRetentionWithHeldDownloads() {
     produceEvents(0, 1, OLD_MILLIS);
     for (int count = 0; count < 3; count++) {
       job.produceColdEvents(0, 20);
@@ -139,10 +161,7 @@ class ExpiryScheduleTest {
     runAtTime(NEW_MILLIS, 20 * SECOND, 0, 1);
 
     assertThat(job.getMetric(job.owner, TaskMetric.RESTORE_PENDING_BYTES)).isPositive();
-    assertThat(readWindow(OLD_MILLIS).isExpired()).isFalse();
-    downloads.releaseItems();
-    runUntilExpired(OLD_MILLIS);
-    job.assertConverges();
+    return downloads;
   }
 
   @Test

@@ -2,12 +2,15 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.job.TaskId;
 import dev.braid.simulation.checker.Observation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,13 +22,7 @@ class MovedCompleteThroughTest {
   void everyRowHasACompleteThroughDuringPlannedMoves(boolean isKeyHot) {
     job.produceKeyEvents(isKeyHot ? 3 * ScriptedJob.BLOCK_SIZE : 1);
     job.simulation.runFor(2 * SECOND);
-    Stream.concat(Stream.of(job.owner, ScriptedJob.SOURCE), job.partials.stream())
-        .map(job::getMachine)
-        .distinct()
-        .forEach(
-            machine ->
-                job.faults.drainWorker(
-                    machine, job.simulation.getCluster().listCoordinators().get(0)));
+    drainWorkersOf(Stream.concat(Stream.of(job.owner, ScriptedJob.SOURCE), job.partials.stream()));
 
     List<Observation.Read> reads = new ArrayList<>();
     for (int elapsedMillis = 0; elapsedMillis < 8000; elapsedMillis++) {
@@ -40,5 +37,42 @@ class MovedCompleteThroughTest {
     assertThat(reads.stream().filter(read -> read.result().completeThroughMillis() == 0).limit(3))
         .isEmpty();
     job.assertConverges();
+  }
+
+  @Test
+  void rowHasACompleteThroughAfterItsSourceAndOwnerMoveDuringAnOpenTransaction() {
+    job.produceKeyEvents(1);
+    job.simulation.runFor(2 * SECOND);
+    job.simulation.getProducer().produceEvent(0, List.of(job.key), /* isTransactional= */ true);
+    job.simulation.runFor(2 * SECOND);
+    assertThat(readCompleteThroughMillis()).isPositive();
+
+    drainWorkersOf(Stream.of(job.owner, ScriptedJob.SOURCE));
+    job.runUntilEpoch(ScriptedJob.SOURCE, 2);
+    job.runUntilEpoch(job.owner, 2);
+    job.simulation.runFor(5 * SECOND);
+    long completeThroughMillis = readCompleteThroughMillis();
+    job.simulation.getProducer().endTransaction(0, /* isCommitted= */ true);
+    job.assertConverges();
+    assertThat(readCompleteThroughMillis()).isPositive();
+
+    expectFailure(
+        "`complete_through` is null after a move during an open transaction",
+        "complete_through after the move",
+        () -> assertThat(completeThroughMillis).as("complete_through after the move").isPositive());
+  }
+
+  private long readCompleteThroughMillis() {
+    Observation.Read read = job.readKey(job.getLoop(job.owner));
+    assertThat(read.row().version()).isPositive();
+    return read.result().completeThroughMillis();
+  }
+
+  private void drainWorkersOf(Stream<TaskId> tasks) {
+    var coordinator = job.simulation.getCluster().listCoordinators().get(0);
+    tasks
+        .map(job::getMachine)
+        .distinct()
+        .forEach(machine -> job.faults.drainWorker(machine, coordinator));
   }
 }

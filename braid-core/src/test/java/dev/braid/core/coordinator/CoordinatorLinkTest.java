@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Stream;
@@ -89,6 +90,44 @@ class CoordinatorLinkTest {
     cluster.runFor(10_000);
 
     assertThat(cluster.listEpochs()).containsOnly(1);
+  }
+
+  @Test
+  void lostWorkerIsRevokedWhileTheTwoSurvivingCoordinatorsAreCutApart() {
+    cluster.killProcess(cluster.coordinators.get(2));
+    cutLink(cluster.coordinators.get(0), cluster.coordinators.get(1), Direction.BOTH);
+    cluster.assertHoldsFor(10_000, this::areAllTasksPublishing);
+
+    worker.isAlive = false;
+    cluster.runFor(60_000);
+    boolean hasRecoveredDuringCut = areAllTasksPublishing();
+    cluster.network.healLinks();
+    cluster.runUntil(this::areAllTasksPublishing, 15_000);
+
+    expectFailure(
+        "No worker is revoked while the two surviving coordinators are cut apart",
+        "recovered during the cut",
+        () -> assertThat(hasRecoveredDuringCut).as("recovered during the cut").isTrue());
+  }
+
+  @Test
+  void drainFinishesWhileEachCoordinatorMissesADifferentWorker() {
+    for (int slot = 0; slot < 3; slot++) {
+      cutLink(cluster.coordinators.get(slot), cluster.workers.get(slot), Direction.BOTH);
+    }
+    cluster.assertHoldsFor(10_000, this::areAllTasksPublishing);
+    TestWorker drainingWorker = cluster.workers.get(3);
+
+    cluster.drainWorker("worker-3");
+    cluster.runFor(120_000);
+    boolean hasDrainedDuringCuts = drainingWorker.epochs.isEmpty();
+    cluster.network.healLinks();
+    cluster.runUntil(drainingWorker.epochs::isEmpty, 60_000);
+
+    expectFailure(
+        "Planned moves wait while each coordinator misses a different worker",
+        "drained during the cuts",
+        () -> assertThat(hasDrainedDuringCuts).as("drained during the cuts").isTrue());
   }
 
   private void assertDrainAndRecoveryFinish() {

@@ -177,6 +177,29 @@ class PlannedMoveTest {
   }
 
   @Test
+  void drainFinishesWhileASourceOnAnotherWorkerHasFailed() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    TestWorker worker = cluster.workers.get(0);
+    TestWorker.Epoch source =
+        worker.epochs.stream()
+            .filter(epoch -> epoch.assignment.task().kind() == TaskKind.SOURCE)
+            .findFirst()
+            .orElseThrow();
+    worker.endEpoch(source, TaskState.FAILED, "cause");
+    cluster.runFor(100);
+
+    cluster.drainWorker("worker-1");
+    cluster.runFor(120_000);
+
+    List<TaskId> remainingTasks = listTaskIds(cluster.workers.get(1));
+    assertThat(remainingTasks).noneMatch(task -> task.kind() == TaskKind.SOURCE);
+    ExpectedFailure.expectFailure(
+        "`braid drain` waits for a held or failed task",
+        "remaining tasks",
+        () -> assertThat(remainingTasks).as("remaining tasks").isEmpty());
+  }
+
+  @Test
   void thirdOfTheWorkersReturnsAndEachGetsItsFormerTasks() {
     TestCluster cluster = startCluster(6, 3, CoordinatorSettings.DEFAULT);
     runWithLoad(cluster, 6000, task -> 0.15);

@@ -1,5 +1,6 @@
 package dev.braid.core.edge;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.EventTime;
@@ -31,6 +32,27 @@ class InputProgressTest {
 
     runRounds(23, 24, 0);
     assertThat(progress.getMillis()).isEqualTo(23);
+  }
+
+  @Test
+  void delayedReportConfirmsNoLaterRoundWhileTheClockOfTheBusySourceIsBehind() {
+    long wallErrorMillis = -3000;
+    for (int second = 21; second <= 30; second++) {
+      recordReport(0, new EventTime(second, second), 1000L * second + wallErrorMillis, second);
+      recordReport(1, new EventTime(0, 0), 1000L * second, second);
+    }
+    assertThat(progress.getMillis()).isEqualTo(29);
+
+    recordReport(0, new EventTime(31, 31), 31_000 + wallErrorMillis, 31);
+    recordReport(1, new EventTime(0, 0), 30_250, 31);
+    recordReport(0, new EventTime(32, 32), 32_000 + wallErrorMillis, 32);
+    // Partition 1 may have received an event with the time 30 after this measurement.
+    recordReport(1, new EventTime(0, 0), 30_500, 32);
+
+    expectFailure(
+        "An idle partition's events can expire if the busy sources' clocks are behind",
+        "but was: 31L",
+        () -> assertThat(progress.getMillis()).isEqualTo(30));
   }
 
   @Test
