@@ -100,6 +100,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - `braid cluster up` starts Kafka 4.4.0, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44). The broker shares
   its jars with Braid's client, which needs 4.4, and 4.4.1 is not released.
 - The fetch budget can be exceeded by one Kafka batch for each request in flight, of which a broker has at most twelve.
+- A source that [checkpoints under a new leader and restarts](bugs/owner-ignores-partial-task-checkpoints.md#what-remains) no longer makes owners wait for their partial tasks' evidence of a truncation.
 - The connector alone reads a backlog of 16 partitions from one local broker [about a third slower](shared-fetches.md) than with a
   connection for each partition.
 - A worker with a sink still requests the whole result topic's metadata every 2 s. A worker with a source does so for the input topic while
@@ -207,7 +208,6 @@ These cases remain after fixes. None has been reproduced, and none has a test.
 - A copy of a job without a sink can [commit the original's group offsets](bugs/copy-commits-group-offsets.md).
 - A cluster that is down for 7 days [loses the reservations](bugs/reservation-expires.md) of its empty topics.
 - A sink's predecessor that was idle for a day can [escape its fence](bugs/transaction-log-loss-blocks-sink.md) after Kafka has lost part of its transaction log.
-- A source that [checkpoints under a new leader and restarts](bugs/owner-ignores-partial-task-checkpoints.md#what-remains) no longer makes owners wait for their partial tasks' evidence of a truncation.
 - A job cannot adopt a [rebuilt Kafka cluster](bugs/rebuilt-kafka-cluster.md) while one of its bootstrap addresses is silent.
 - A list of transactional ids can [miss a reservation](bugs/leaderless-log-hides-reservation.md) whose partition changes its leader during the request.
 

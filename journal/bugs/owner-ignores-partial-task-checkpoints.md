@@ -24,3 +24,4 @@ would make the whole job unavailable after an ordinary restart of Braid and Kafk
 `ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` is the expected failure.
 
 A source that checkpoints records of the new leader and restarts once more no longer sees the leader change.
+`ownerWaitsForItsPartialTasksAfterTheSecondRestartOfItsSource` is the expected failure.

@@ -127,6 +127,14 @@ class TopicChangeTest {
       Function<ScriptedJob, List<TaskId>> selector) {
     ScriptedJob job = new ScriptedJob();
     List<TaskId> tasks = selector.apply(job);
+    truncateWhileAllTasksAreHeld(job, tasks);
+    tasks.forEach(job::restartTasks);
+    job.simulation.runFor(5 * SECOND);
+    return job;
+  }
+
+  /** No checkpoint of {@code tasks} covers the lost records. */
+  private static void truncateWhileAllTasksAreHeld(ScriptedJob job, List<TaskId> tasks) {
     var puts = tasks.stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
     job.produceKeyEvents(5);
     job.readUntilKeyIsCurrent();
@@ -135,9 +143,6 @@ class TopicChangeTest {
     puts.forEach(held -> held.dropItems());
     job.getInputLog().truncateAt(2);
     job.produceKeyEvents(4);
-    tasks.forEach(job::restartTasks);
-    job.simulation.runFor(5 * SECOND);
-    return job;
   }
 
   @Test
@@ -147,6 +152,24 @@ class TopicChangeTest {
         "Rows can cover less after Kafka loses input while the tasks fail too",
         "lacks 3 events",
         () -> truncateWithoutCheckpointsOf(TopicChangeTest::listTasksOfKey));
+  }
+
+  @Test
+  void ownerWaitsForItsPartialTasksAfterTheSecondRestartOfItsSource() {
+    ScriptedJob job = new ScriptedJob();
+    truncateWhileAllTasksAreHeld(job, List.of(SOURCE, job.owner));
+    job.restartTasks(SOURCE);
+    job.simulation.runFor(5 * SECOND);
+
+    // The checkers assert each read of the simulation's clients.
+    expectFailure(
+        "Rows can lack truncated input after their source's second restart",
+        "lacks 3 events",
+        () -> {
+          job.restartTasks(SOURCE, job.owner);
+          job.simulation.runFor(5 * SECOND);
+          job.readKey(job.getLoop(job.owner));
+        });
   }
 
   private static List<TaskId> listTasksOfKey(ScriptedJob job) {
