@@ -7,7 +7,9 @@ import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.TaskId;
@@ -23,6 +25,7 @@ import dev.braid.state.format.CheckpointObject;
 import dev.braid.state.format.Manifest;
 import dev.braid.state.format.ObjectName;
 import dev.braid.state.store.StoreSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
@@ -320,6 +323,39 @@ class BackupScheduleTest {
 
     job.runUntilEpoch(job.owner, 3);
     job.assertConverges();
+  }
+
+  @Test
+  void cancellationDoesNotWaitForTheDownloadOfARestore() {
+    job =
+        new ScriptedJob(
+            options -> {
+              options.store = new StoreSettings(64 << 20, 256, 64, SECOND);
+              // The delivery of changed rows would need the held segments.
+              options.startsWithoutSink = true;
+            });
+    job.produceColdEvents(1, 200);
+    job.simulation.runFor(5 * SECOND);
+    job.getLoop(job.owner).getWorker().getDisk().eraseFiles();
+    var downloads = job.holdStoreRequests(job.owner, "getRange", "");
+    job.restartTasks(job.owner);
+    job.runUntilHeld(downloads);
+    job.runWithLoad(SECOND);
+    List<Object> outcomes = new ArrayList<>();
+
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(
+            coordinator ->
+                coordinator.cancelJob(
+                    job.simulation.getTopology().name(),
+                    CancelMode.CHECKPOINT,
+                    Callback.of(outcomes::add, outcomes::add)));
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(outcomes).containsExactly(true);
   }
 
   @Test

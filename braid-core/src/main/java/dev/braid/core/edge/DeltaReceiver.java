@@ -92,6 +92,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   /**
    * Until then the task acknowledges nothing, since it may fall back behind its checkpoints (R11).
+   * Final checkpoints are the exception, because a stop must not wait for the download.
    */
   private boolean isRestoreVerified;
 
@@ -338,7 +339,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         cursors.get(partition),
         cursors.getLeaderEpoch(partition),
         creditBytes[partition],
-        isRestoreVerified ? cursors.getRetained(partition) : 0,
+        isRestoreVerified || isStopping ? cursors.getRetained(partition) : 0,
         isRecovering(partition));
   }
 
