@@ -59,3 +59,10 @@ and say nothing about brokers on disks. The earlier runs still count as failed. 
 **`ProbeReader` polls all pending probes in turn,** in pages of 2,000. Before, it polled only the oldest 2,000, so probes on a failed path hid the arrival
 of all later ones. This is as strict: a probe arrives only when a response holds its row, at the time of that response, so no delay can be
 measured too low. With several pages, a delay can be too high by about 25 ms for each page.
+
+## A corrupt checkpoint that an early load has read
+
+Seed 427 failed on f8671a28, because a task stopped after one corruption. A successor had loaded the checkpoint early, before it was corrupted, and then built two
+checkpoints on it. The check already permitted a failure if a running epoch does that, but it assumed that every later epoch reads the checkpoint
+after the corruption. It now also permits one if the checkpoint was read before its corruption, and not since. A second reader (a model) confirmed
+that the earlier check was wrong, and asked for the first of those two conditions. The stop itself is a [known issue](bugs/corrupt-run-goes-unnoticed.md).

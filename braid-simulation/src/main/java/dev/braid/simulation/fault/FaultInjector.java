@@ -21,6 +21,7 @@ import dev.braid.state.object.ObjectStore;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Injects faults, and records in the {@link FaultScope} which tasks each of them hits. */
@@ -201,12 +202,14 @@ public final class FaultInjector {
             tasks.getEpoch(task) + 1);
     List<RemoteService.Request> requests = infrastructure.bucket().getRequestLog();
     int earlierRequestCount = requests.size();
-    BooleanSupplier isUnread =
+    Predicate<RemoteService.Request> isLoad =
+        request -> request.operation().equals("get") && request.target().equals(corruptName);
+    boolean wasLoaded = requests.stream().anyMatch(isLoad);
+    BooleanSupplier isLoadedOnlyEarlier =
         () ->
-            requests.subList(earlierRequestCount, requests.size()).stream()
-                .noneMatch(
-                    request ->
-                        request.operation().equals("get") && request.target().equals(corruptName));
+            wasLoaded
+                && requests.subList(earlierRequestCount, requests.size()).stream()
+                    .noneMatch(isLoad);
     infrastructure
         .bucket()
         .addPutListener(
@@ -214,7 +217,7 @@ public final class FaultInjector {
               if (name.endsWith(".checkpoint")
                   && name.compareTo(corruptName) > 0
                   && name.startsWith(topology.get().getStoragePrefix(task))
-                  && (name.compareTo(nextEpochName) < 0 || isUnread.getAsBoolean())) {
+                  && (name.compareTo(nextEpochName) < 0 || isLoadedOnlyEarlier.getAsBoolean())) {
                 checker.permitFailures(task::equals);
               }
             });
