@@ -112,6 +112,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - With more active keys than fit one batch, an event of a hopping view still costs nearly one delta for each window ([panes](panes.md)).
 - No account covers [free rows in pages](store-overhead.md). A table's first page, of up to 128 KiB, is freed only when it is empty.
 - [Hot-key samples](bugs/hopping-samples-exhaust-heap.md) take up to 102 KB for each hopping view and partition, outside the budget.
+- [Sink tasks](bugs/many-sink-tasks-exhaust-heap.md#what-remains) encode without a reservation, so many of them exceed their area.
 - An [upgrade](bugs/upgrade-exhausts-first-worker.md) loads small resident tables without a limit, and a large one after 30 s even without room.
 - Segment metadata cannot be evicted, and nothing refuses the state that makes it fill a heap. By calculation, that takes over 600 GB on a worker of 512 MiB.
 

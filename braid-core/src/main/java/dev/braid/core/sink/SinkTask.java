@@ -51,8 +51,11 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   /** The size at which a transaction ends, as a multiple of the size limit of a frame. */
   private static final int TRANSACTION_SIZE_FACTOR = 16;
 
-  /** A frame whose JSON has up to this multiple of its size limit takes only one transaction. */
+  /** If memory permits, JSON of up to this multiple of a frame's size limit is not split. */
   private static final int ORDINARY_EXPANSION_FACTOR = 8;
+
+  /** A small share of the memory area does not lower the split size below this. */
+  private static final int MIN_SPLIT_BYTES = 64 << 10;
 
   private record CommittedFrame(SinkFrame frame, long confirmationNanos) {}
 
@@ -335,7 +338,8 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     long maxBytes = computeMaxTransactionBytes();
     long maxBytesPerFrame =
         Math.max(
-            maxBytes, (long) ORDINARY_EXPANSION_FACTOR * context.getSettings().maxFrameBytes());
+            maxBytes,
+            computeSplitBytes(context.getSettings().maxFrameBytes(), memory.getShareBytes()));
     openFrames = frames;
     transitionTo(SinkState.ENCODING);
     context
@@ -353,6 +357,15 @@ public final class SinkTask implements Task, RowReceiver.Listener {
                       .removeIf(ready -> !ready.hasUnencodedRows());
                 }));
     return Clock.NEVER;
+  }
+
+  /**
+   * Returns the size of JSON at which a frame continues in the next transaction. {@code shareBytes}
+   * is the share of one of the task's two memory accounts.
+   */
+  static long computeSplitBytes(long maxFrameBytes, long shareBytes) {
+    long limitBytes = ORDINARY_EXPANSION_FACTOR * maxFrameBytes;
+    return Math.min(limitBytes, Math.max(MIN_SPLIT_BYTES, 2 * Math.min(limitBytes, shareBytes)));
   }
 
   /** A transaction counts only once it is encoded, and all sink tasks may encode at once. */
