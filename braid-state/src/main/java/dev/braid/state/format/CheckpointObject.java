@@ -43,11 +43,10 @@ public final class CheckpointObject {
   }
 
   public byte[] encodeObject(Manifest manifest) {
-    ByteWriter encodedManifest = new ByteWriter();
-    manifest.writeTo(encodedManifest);
-    ByteWriter writer = new ByteWriter(sectionBytes + encodedManifest.size() + TRAILER_BYTES);
+    ByteWriter writer =
+        new ByteWriter(sectionBytes + manifest.computeEncodedBytes() + TRAILER_BYTES);
     sections.forEach(section -> writer.writeBytes(section, 0, section.length));
-    writer.writeBytes(encodedManifest.getArray(), 0, encodedManifest.size());
+    manifest.writeTo(writer);
     writer.writeInt(sectionBytes);
     writer.writeByte(manifest.stateName() == null ? OLDEST_FORMAT_VERSION : FORMAT_VERSION);
     writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.size()));

@@ -40,6 +40,21 @@ public record Manifest(
   }
 
   void writeTo(ByteWriter writer) {
+    writeReferences(writer);
+    writer.writeSizedBytes(metadata, 0, metadata.length);
+    writeStateName(writer);
+  }
+
+  /** Returns the size of what {@link #writeTo} writes, without copying the metadata. */
+  int computeEncodedBytes() {
+    ByteWriter otherFields = new ByteWriter();
+    writeReferences(otherFields);
+    otherFields.writeVarLong(metadata.length);
+    writeStateName(otherFields);
+    return otherFields.size() + metadata.length;
+  }
+
+  private void writeReferences(ByteWriter writer) {
     writer.writeVarLong(id.epoch());
     writer.writeVarLong(id.sequence());
     writer.writeVarLong(lazyWidth);
@@ -51,7 +66,9 @@ public record Manifest(
     }
     writer.writeVarLong(residentSections.size());
     residentSections.forEach(section -> section.writeTo(writer));
-    writer.writeSizedBytes(metadata, 0, metadata.length);
+  }
+
+  private void writeStateName(ByteWriter writer) {
     if (stateName != null) {
       writer.writeString(stateName);
     }
