@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  * </pre>
  */
 public final class PacketFormat {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
   private static final int ENTRY_TAG = 0;
 
   private PacketFormat() {}
