@@ -25,14 +25,22 @@ final class GarbageCollector {
 
   private final StoreContext context;
   private final Set<ObjectName> knownObjects = new TreeSet<>();
+  private final Set<ObjectName> unreferencedObjects = new TreeSet<>();
   private final Set<ObjectName> doomedObjects = new HashSet<>();
   private final ArrayDeque<ObjectName> dueObjects = new ArrayDeque<>(0);
   private @Nullable Set<ObjectName> confirmedObjects;
   private long nextListingNanos;
   private int runningDeleteCount;
 
-  GarbageCollector(StoreContext context) {
+  /** The restored manifest, until the restore is verified or its fallback objects are known. */
+  private @Nullable Manifest unverifiedManifest;
+
+  /** What an unverified restore must keep. Null while that is unknown, and nothing is deleted. */
+  private @Nullable Set<ObjectName> fallbackObjects;
+
+  GarbageCollector(StoreContext context, @Nullable Manifest restoredManifest) {
     this.context = context;
+    this.unverifiedManifest = restoredManifest;
   }
 
   /**
@@ -43,7 +51,7 @@ final class GarbageCollector {
    *
    * @param liveObjects the objects that a future manifest may reference
    * @param isRestoreVerified false while the download may still find the restored checkpoint
-   *     corrupt, so that older ones have to stay
+   *     corrupt, so that the result of a {@link FallbackSearch} has to stay
    */
   void handleConfirmation(
       Manifest manifest, Set<ObjectName> liveObjects, boolean isRestoreVerified) {
@@ -54,18 +62,25 @@ final class GarbageCollector {
     knownObjects.addAll(liveObjects);
     long nowNanos = context.getNanos();
     long graceNanos = context.settings.deletionGraceNanos();
+    if (isRestoreVerified) {
+      unverifiedManifest = null;
+      fallbackObjects = Set.of();
+    }
     if (nowNanos >= nextListingNanos) {
       nextListingNanos = Clock.NEVER;
       context.listObjects(
           listing -> {
             knownObjects.addAll(listing.sizes().keySet());
             nextListingNanos = context.getNanos() + GRACE_PERIODS_PER_LISTING * graceNanos;
+            if (unverifiedManifest != null) {
+              context.scheduleAction(
+                  context.getNanos() + graceNanos, () -> searchFallbackObjects(listing));
+            }
           });
     }
-    if (previousObjects == null || !isRestoreVerified) {
+    if (previousObjects == null) {
       return;
     }
-    List<ObjectName> garbage = new ArrayList<>();
     for (Iterator<ObjectName> names = knownObjects.iterator(); names.hasNext(); ) {
       ObjectName name = names.next();
       if (name.getCheckpointId().compareTo(manifest.id()) <= 0
@@ -73,13 +88,43 @@ final class GarbageCollector {
           && !previousObjects.contains(name)
           && !liveObjects.contains(name)) {
         names.remove();
-        if (doomedObjects.add(name)) {
-          garbage.add(name);
-        }
+        unreferencedObjects.add(name);
       }
     }
+    scheduleDeletes();
+  }
+
+  private void scheduleDeletes() {
+    if (fallbackObjects == null) {
+      return;
+    }
+    List<ObjectName> garbage = new ArrayList<>();
+    for (ObjectName name : unreferencedObjects) {
+      if (!fallbackObjects.contains(name) && doomedObjects.add(name)) {
+        garbage.add(name);
+      }
+    }
+    unreferencedObjects.retainAll(fallbackObjects);
     if (!garbage.isEmpty()) {
-      context.scheduleAction(nowNanos + graceNanos, () -> dueObjects.addAll(garbage));
+      context.scheduleAction(
+          context.getNanos() + context.settings.deletionGraceNanos(),
+          () -> dueObjects.addAll(garbage));
+    }
+  }
+
+  /** Most downloads end within the grace period, and so need no request for older checkpoints. */
+  private void searchFallbackObjects(ObjectListing listing) {
+    if (unverifiedManifest != null && context.getPendingBytes() > 0) {
+      new FallbackSearch(
+              context,
+              listing,
+              unverifiedManifest,
+              objects -> {
+                unverifiedManifest = null;
+                fallbackObjects = objects;
+                scheduleDeletes();
+              })
+          .readNextCheckpoint();
     }
   }
 

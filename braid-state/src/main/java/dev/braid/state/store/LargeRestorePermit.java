@@ -26,7 +26,7 @@ final class LargeRestorePermit {
 
   /** Runs {@code load}, which reads {@code byteCount} bytes, now or from a later step. */
   void admitLoad(long byteCount, Runnable load) {
-    if (isHeld || byteCount <= context.settings.segmentBytes() + MAX_ORDINARY_EXTRA_BYTES) {
+    if (isHeld || !isNeededFor(byteCount)) {
       load.run();
     } else if (context.resources.largeRestores.tryAcquirePermit()) {
       isHeld = true;
@@ -35,6 +35,22 @@ final class LargeRestorePermit {
       context.scheduleAction(
           context.getNanos() + POLL_INTERVAL_NANOS, () -> admitLoad(byteCount, load));
     }
+  }
+
+  boolean isNeededFor(long byteCount) {
+    return byteCount > context.settings.segmentBytes() + MAX_ORDINARY_EXTRA_BYTES;
+  }
+
+  /**
+   * Releases a held permit, so that a failing request delays no other store. Returns an action that
+   * acquires it again before it runs {@code retry}.
+   */
+  Runnable releaseUntilRetry(Runnable retry) {
+    if (!isHeld) {
+      return retry;
+    }
+    releasePermit();
+    return () -> admitLoad(Long.MAX_VALUE, retry);
   }
 
   /** Must be called once the store has reported the loaded rows' memory, or has closed. */

@@ -74,7 +74,8 @@ final class RestoredStore {
     this.compactor = new Compactor(context, runSet, uploader, segments, blocks);
     this.scrubber = new RunScrubber(context, runSet, compactor);
     this.expirer = new RowExpirer(table);
-    this.collector = new GarbageCollector(context);
+    this.collector =
+        new GarbageCollector(context, checkpoint == null ? null : checkpoint.manifest());
     if (!runs.isEmpty()) {
       cache.probeSegments(runs.stream().flatMap(run -> run.segments.stream()).toList());
     }

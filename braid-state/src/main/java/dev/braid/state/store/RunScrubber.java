@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 final class RunScrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunScrubber.class);
   private static final long PASS_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
+  private static final long FIRST_PASS_DELAY_NANOS = TimeUnit.MINUTES.toNanos(2);
   private static final long SEGMENT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private record Entry(Run run, Segment segment) {}
@@ -22,6 +23,7 @@ final class RunScrubber {
   private final StoreContext context;
   private final RunSet runSet;
   private final Compactor compactor;
+  private final long epochHash;
 
   /** The segments that the current pass has yet to verify. */
   private final ArrayDeque<Entry> queue = new ArrayDeque<>(0);
@@ -34,9 +36,14 @@ final class RunScrubber {
     this.runSet = runSet;
     this.compactor = compactor;
     // The hash spreads the first passes of tasks that start together.
-    long hash = HashCommon.mix((long) context.specification.prefix().hashCode());
+    this.epochHash =
+        HashCommon.murmurHash3(
+            ((long) context.specification.prefix().hashCode() << Integer.SIZE)
+                + context.specification.epoch());
     this.nextPassNanos =
-        context.getNanos() + PASS_INTERVAL_NANOS - Math.floorMod(hash, PASS_INTERVAL_NANOS / 2);
+        context.getNanos()
+            + FIRST_PASS_DELAY_NANOS
+            - Math.floorMod(epochHash, FIRST_PASS_DELAY_NANOS / 2);
     this.nextSegmentNanos = nextPassNanos;
   }
 
@@ -47,9 +54,14 @@ final class RunScrubber {
     }
     if (queue.isEmpty() && nowNanos >= nextPassNanos) {
       nextPassNanos = nowNanos + PASS_INTERVAL_NANOS;
-      // The oldest runs come first, because compactions replace them last.
       for (Run run : runSet.getRuns()) {
         run.segments.forEach(segment -> queue.addFirst(new Entry(run, segment)));
+      }
+      // Epochs that are shorter than a pass must not all verify the same segments.
+      for (int count = Math.floorMod(epochHash >> Integer.SIZE, Math.max(1, queue.size()));
+          count > 0;
+          count--) {
+        queue.addLast(queue.removeFirst());
       }
     }
     queue.removeIf(entry -> entry.segment().isRetired || entry.segment().isUploadPending);

@@ -212,7 +212,8 @@ final class StoreContext {
           long limitNanos = MIN_BACKOFF_NANOS << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS);
           scheduleAction(
               getNanos() + environment.random().nextLong(limitNanos / 2, limitNanos),
-              () -> sendRequest(description, request, onResult, failureCount + 1));
+              restorePermit.releaseUntilRetry(
+                  () -> sendRequest(description, request, onResult, failureCount + 1)));
         };
     request.accept(guardCallback(onResult, onFailure));
   }

@@ -122,6 +122,50 @@ class CorruptionTest {
   }
 
   @Test
+  void theFallbackCheckpointSurvivesManyEpochsThatVerifyNothing() {
+    objects.corruptObject(newestSegment, 3);
+    objects.holdCondition = request -> request.name().equals(newestSegment);
+    for (int restart = 0; restart < 5; restart++) {
+      TestTask task = worker.restoreTask();
+      for (int checkpoint = 0; checkpoint < 4; checkpoint++) {
+        task.repeatCheckpoints(1, 2000, 2010);
+        loop.runFor(15 * TestLoop.SECOND);
+      }
+      task.close();
+      worker.replaceMachine(TestWorker.SMALL_SEGMENTS);
+    }
+
+    objects.releaseRequests();
+    TestTask failedTask = openFailingTask();
+    loop.runUntil("the task has failed", () -> failedTask.failure != null);
+
+    verifyFallback(worker.restoreTask());
+  }
+
+  @Test
+  void aTaskThatRestartsEveryTenMinutesRewritesACorruptRun() {
+    TestTask task = worker.restoreTask();
+    loop.runFor(TestLoop.SECOND);
+    task.completeCheckpoint();
+    task.completeCheckpoint();
+    loop.runFor(TestLoop.SECOND);
+    objects.listNames(".run").forEach(name -> objects.corruptObject(name, 3));
+
+    for (int minute = 0; minute < 120; minute++) {
+      if (minute % 10 == 0) {
+        task.close();
+        task = worker.restoreTask();
+      }
+      task.completeCheckpoint();
+      loop.runFor(60 * TestLoop.SECOND);
+    }
+
+    task.close();
+    worker.replaceMachine(TestWorker.SMALL_SEGMENTS);
+    worker.restoreTask().verifyAllRows();
+  }
+
+  @Test
   void aCorruptRunThatBothCheckpointsReferenceLosesNoRow() {
     TestTask task = worker.restoreTask();
     loop.runFor(TestLoop.SECOND);

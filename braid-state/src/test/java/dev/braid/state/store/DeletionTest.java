@@ -1,10 +1,10 @@
 package dev.braid.state.store;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.state.format.CheckpointObject;
 import dev.braid.state.format.ObjectName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -158,10 +158,31 @@ class DeletionTest {
     worker.resources.setRestoreBudget(1 << 30, 100_000);
     loop.runFor(60 * TestLoop.SECOND);
     verifyNoGarbageRemains(task);
-    expectFailure(
-        "Frequent restarts can fill the object store",
-        "deletions during the restore",
-        () -> assertThat(deletionCount).as("deletions during the restore").isPositive());
+    assertThat(deletionCount).as("deletions during the restore").isPositive();
+  }
+
+  @Test
+  void restartsDuringRestoresKeepABoundedSetOfObjects() {
+    worker.storeKeys(40_000);
+    List<Integer> objectCounts = new ArrayList<>();
+    for (int restart = 0; restart < 12; restart++) {
+      worker.replaceMachine(TestWorker.SMALL_SEGMENTS);
+      worker.resources.setRestoreBudget(1, 100);
+      // The output of a compaction that its epoch has abandoned.
+      String abandoned = TestWorker.PREFIX + new ObjectName(1, 1, 1_000_000 + restart);
+      objects.objects.put(abandoned, new byte[100]);
+      TestTask task = worker.restoreTask();
+      for (int checkpoint = 0; checkpoint < 3; checkpoint++) {
+        task.completeCheckpoint();
+        loop.runFor(15 * TestLoop.SECOND);
+      }
+      assertThat(worker.resources.pendingRestoreBytes.get()).isPositive();
+      task.close();
+      assertThat(objects.objects.keySet()).doesNotContain(abandoned);
+      objectCounts.add(objects.objects.size());
+    }
+
+    assertThat(objectCounts.get(11)).isEqualTo(objectCounts.get(3));
   }
 
   private void verifyNoGarbageRemains(TestTask task) {

@@ -281,13 +281,7 @@ class MemoryBudgetTest {
   @Test
   void largeResidentTableIsRestoredOnlyOnceThePreviousOneHasLeftMemory() {
     List<String> prefixes = List.of("first/", "second/");
-    for (String prefix : prefixes) {
-      TestTask writer = worker.openTask(prefix);
-      writer.awaitRestore();
-      IntStream.range(0, 200_000).forEach(writer::writeResidentKey);
-      writer.completeCheckpoint();
-      writer.close();
-    }
+    prefixes.forEach(this::storeLargeResidentTable);
 
     List<TestTask> tasks = prefixes.stream().map(worker::openTask).toList();
     loop.runFor(10 * TestLoop.SECOND);
@@ -297,6 +291,35 @@ class MemoryBudgetTest {
     restoredTasks.get(0).store.getResidentTable().removeRows(row -> true);
     loop.runFor(5 * TestLoop.SECOND);
     assertThat(tasks).allMatch(task -> task.store.isRestored());
+  }
+
+  @Test
+  void largeRestoreWhoseRequestsFailDelaysNoOther() {
+    List.of("first/", "second/").forEach(this::storeLargeResidentTable);
+    worker.objects.failureCondition =
+        request -> request.method().equals("GET") && request.name().startsWith("first/");
+
+    TestTask failing = worker.openTask("first/");
+    loop.runFor(TestLoop.SECOND);
+    TestTask healthy = worker.openTask("second/");
+    loop.runFor(5 * TestLoop.SECOND);
+    assertThat(failing.store.isRestored()).isFalse();
+    assertThat(healthy.store.isRestored()).isTrue();
+
+    worker.objects.failureCondition = request -> false;
+    loop.runFor(10 * TestLoop.SECOND);
+    assertThat(failing.store.isRestored()).as("restored while the pool is full").isFalse();
+    healthy.close();
+    loop.runFor(5 * TestLoop.SECOND);
+    assertThat(failing.store.isRestored()).isTrue();
+  }
+
+  private void storeLargeResidentTable(String prefix) {
+    TestTask writer = worker.openTask(prefix);
+    writer.awaitRestore();
+    IntStream.range(0, 200_000).forEach(writer::writeResidentKey);
+    writer.completeCheckpoint();
+    writer.close();
   }
 
   /** Feeds input as a task does: it pauses while the store is full, and checkpoints when asked. */

@@ -29,6 +29,7 @@ final class TestObjectStore implements ObjectStore {
   /** Matching requests are held until {@link #releaseRequests}. */
   Predicate<Request> holdCondition = request -> false;
 
+  Predicate<Request> failureCondition = request -> false;
   UnaryOperator<byte[]> readFilter = UnaryOperator.identity();
   private final TestLoop loop;
   private final Map<String, Integer> contentHashes = new HashMap<>();
@@ -157,7 +158,7 @@ final class TestObjectStore implements ObjectStore {
     requests.add(request);
     Runnable execution =
         () -> {
-          if (loop.drawChance(failureProbability)) {
+          if (loop.drawChance(failureProbability) || failureCondition.test(request)) {
             if (request.isWrite() && loop.drawChance(0.5)) {
               loop.scheduleAction(loop.random.nextLong(maxLateWriteNanos), effect::apply);
             }
