@@ -138,6 +138,8 @@ launch_module() {
     # A command that starts a local cluster passes this on to its nodes.
     jvm_options+=("-Dbraid.classCacheOption=$cache_read_flag=$cache_file")
   fi
+  # The JVM's own warnings would otherwise be part of a command's output.
+  [[ $is_node == true ]] || jvm_options+=(-Xlog:all=off:stdout -Xlog:all=warning:stderr -XX:+DisplayVMOutputToStderr)
   # The JVM decodes arguments and file names by the locale, and the default locale has only ASCII.
   case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in
     C | POSIX) export LC_ALL=C.UTF-8 ;;

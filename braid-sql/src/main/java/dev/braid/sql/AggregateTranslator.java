@@ -24,9 +24,14 @@ final class AggregateTranslator {
   private final ExpressionTranslator records;
   private final RowBuilder row;
   private final Map<String, DeclaredFunction> functions;
+  private final Dialect dialect;
 
   AggregateTranslator(
-      ExpressionTranslator records, RowBuilder row, Map<String, DeclaredFunction> functions) {
+      ExpressionTranslator records,
+      RowBuilder row,
+      Map<String, DeclaredFunction> functions,
+      Dialect dialect) {
+    this.dialect = dialect;
     this.functions = functions;
     this.records = records;
     this.row = row;
@@ -115,7 +120,7 @@ final class AggregateTranslator {
         argument.resolveType() == VARCHAR ? Operation.SKETCH_TEXT : Operation.SKETCH_NUMBER;
     Expression estimate =
         row.addBlob(
-            new DistinctSketch(),
+            new DistinctSketch(dialect.hasMonotonicDistinctCounts()),
             Expression.Call.of(operation, argument.expression()),
             filter,
             BIGINT);

@@ -16,11 +16,16 @@ record Dialect(
     int languageVersion, @Nullable TimestampUnit timestampUnit, List<PostgresType> columnTypes) {
   static final int INITIAL_VERSION = 0;
   static final int POSTGRES_CONVERSIONS_VERSION = 1;
-  static final int CURRENT_VERSION = POSTGRES_CONVERSIONS_VERSION;
+  static final int MONOTONIC_DISTINCT_VERSION = 2;
+  static final int CURRENT_VERSION = MONOTONIC_DISTINCT_VERSION;
 
   /** Returns whether quotients and conversions to and from text follow PostgreSQL. */
   boolean hasPostgresConversions() {
     return languageVersion >= POSTGRES_CONVERSIONS_VERSION;
+  }
+
+  boolean hasMonotonicDistinctCounts() {
+    return languageVersion >= MONOTONIC_DISTINCT_VERSION;
   }
 
   /** Returns whether a CAST from BIGINT to TIMESTAMP detects the unit, as a column does. */

@@ -64,7 +64,7 @@ final class ViewPlanner {
             parameters,
             functions,
             repetitions,
-            new AggregateTranslator(translator, row, functions));
+            new AggregateTranslator(translator, row, functions, dialect));
   }
 
   static ViewPlan planView(

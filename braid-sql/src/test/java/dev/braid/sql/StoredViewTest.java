@@ -12,9 +12,11 @@ import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.record.RowFormatter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,6 +108,43 @@ class StoredViewTest {
     assertThat(formatRow(plan)).startsWith("\"t\":1799238000000");
     assertThat(formatRow(upgraded)).startsWith("\"t\":null");
     assertThat(compileUpdate(text, upgraded)).isEqualTo(upgraded);
+  }
+
+  @Test
+  void storedViewKeepsItsDistinctEstimatorAndItsReadingOfCompactDates() throws Exception {
+    String text =
+        """
+        CREATE SOURCE s (k VARCHAR, t TIMESTAMP)
+        WITH (bootstrap_servers = 'h:1', topic = 't', timestamp_unit = 'milliseconds');
+        CREATE MATERIALIZED VIEW v AS SELECT APPROX_COUNT_DISTINCT(t) AS n FROM s
+        WHERE t = TIMESTAMP '2027-01-06 12:20:00' GROUP BY k
+        """;
+    JobPlan current = JobCompiler.compileJob(text, Map.of());
+    ViewPlan storedView = current.views().get(0).withLanguageVersion(1);
+    JobPlan stored =
+        compileUpdate(text, new JobPlan(current.source(), List.of(storedView), List.of()));
+
+    assertThat(MAPPER.writeValueAsString(stored)).contains("{\"kind\":\"distinct\"}");
+    assertThat(MAPPER.writeValueAsString(current)).contains("\"monotonic\":true");
+    for (JobPlan plan : List.of(stored, current)) {
+      assertThat(MAPPER.readValue(MAPPER.writeValueAsBytes(plan), JobPlan.class)).isEqualTo(plan);
+    }
+    assertThat(countDeltasOfCompactDate(stored)).isZero();
+    assertThat(countDeltasOfCompactDate(current)).isOne();
+  }
+
+  private static int countDeltasOfCompactDate(JobPlan plan) {
+    byte[] record = "{\"k\":\"a\",\"t\":\"20270106122000\"}".getBytes(UTF_8);
+    List<Integer> views = new ArrayList<>();
+    String rejection =
+        new RecordEvaluator(plan, InputRules.V2)
+            .evaluateRecord(
+                record,
+                0,
+                record.length,
+                (view, key, offset, length, delta, blobs) -> views.add(view));
+    assertThat(rejection).isNull();
+    return views.size();
   }
 
   private static String formatRow(JobPlan plan) {

@@ -1,5 +1,6 @@
 package dev.braid.core.accumulator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.base.bytes.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -15,8 +16,12 @@ import java.util.Arrays;
  * sparse  fewer than 1,024 distinct coupons, as ascending little-endian ints
  * dense   4,096 registers of one byte
  * </pre>
+ *
+ * @param monotonic false in the views of earlier releases, whose published rows must keep their
+ *     values
  */
-public record DistinctSketch() implements Accumulator {
+public record DistinctSketch(@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean monotonic)
+    implements Accumulator {
   private static final int DENSE_BYTES = HllCoupons.REGISTER_COUNT;
   private static final long HIGH_BITS = 0x8080808080808080L;
   private static final VarHandle INT =
@@ -47,10 +52,16 @@ public record DistinctSketch() implements Accumulator {
   @Override
   public byte[] computeResult(byte[] blob) {
     byte[] result = new byte[Long.BYTES];
-    long count =
-        blob.length == DENSE_BYTES ? HllCoupons.estimateCount(blob) : blob.length / Integer.BYTES;
+    long count = blob.length == DENSE_BYTES ? estimateCount(blob) : blob.length / Integer.BYTES;
     LONG.set(result, 0, count);
     return result;
+  }
+
+  /** A dense blob covers more coupons than any sparse one. */
+  private long estimateCount(byte[] registers) {
+    return monotonic
+        ? Math.max(DENSE_BYTES / Integer.BYTES, HllCoupons.estimateMonotonicCount(registers))
+        : HllCoupons.estimateCount(registers);
   }
 
   private static byte[] mergeCoupons(byte[] larger, byte[] smaller) {

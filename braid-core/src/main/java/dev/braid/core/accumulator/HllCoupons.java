@@ -20,6 +20,7 @@ final class HllCoupons {
 
   private static final int ADDRESS_BITS = 26;
   private static final int MAX_RANK = 63;
+  private static final double ALPHA = 0.5 / StrictMath.log(2);
 
   /** The hash function refuses an empty array, but not an empty range. */
   private static final byte[] PLACEHOLDER = new byte[1];
@@ -81,22 +82,50 @@ final class HllCoupons {
     return (byte) (coupon >>> ADDRESS_BITS);
   }
 
+  /**
+   * Uses Ertl's improved raw estimator (arXiv:1702.01284). No higher register raises its
+   * denominator: one that leaves zero adds at most 1/2, and takes at least 1 from the zeros'
+   * weight.
+   */
+  static long estimateMonotonicCount(byte[] registers) {
+    long sums = sumRegisters(registers);
+    double denominator = getInversePowerSum(sums);
+    double power = (double) getZeroCount(sums) / REGISTER_COUNT;
+    for (double factor = REGISTER_COUNT; power > 0 && power < 1; factor *= 2) {
+      power *= power;
+      denominator += factor * power;
+    }
+    return Math.round(ALPHA * REGISTER_COUNT * REGISTER_COUNT / denominator);
+  }
+
   /** Uses the composite estimator, which depends only on two sums over the registers. */
   static long estimateCount(byte[] registers) {
-    long sums = 0;
-    for (byte rank : registers) {
-      sums += SUMMANDS[rank];
-    }
+    long sums = sumRegisters(registers);
     try {
       Object array = CREATE_ARRAY.invoke(LOG_REGISTER_COUNT);
-      SET_INVERSE_POWER_SUM.invoke(
-          array, Math.scalb((double) (sums >>> ZERO_COUNT_BITS), -FRACTION_BITS));
-      SET_ZERO_COUNT.invoke(array, (int) sums & ((1 << ZERO_COUNT_BITS) - 1));
+      SET_INVERSE_POWER_SUM.invoke(array, getInversePowerSum(sums));
+      SET_ZERO_COUNT.invoke(array, getZeroCount(sums));
       return Math.round((double) GET_ESTIMATE.invoke(array));
     } catch (Error failure) {
       throw failure;
     } catch (Throwable failure) {
       throw new IllegalStateException("the estimator of DataSketches has failed", failure);
     }
+  }
+
+  private static long sumRegisters(byte[] registers) {
+    long sums = 0;
+    for (byte rank : registers) {
+      sums += SUMMANDS[rank];
+    }
+    return sums;
+  }
+
+  private static double getInversePowerSum(long sums) {
+    return Math.scalb((double) (sums >>> ZERO_COUNT_BITS), -FRACTION_BITS);
+  }
+
+  private static int getZeroCount(long sums) {
+    return (int) sums & ((1 << ZERO_COUNT_BITS) - 1);
   }
 }

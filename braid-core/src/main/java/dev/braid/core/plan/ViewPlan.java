@@ -30,6 +30,9 @@ public record ViewPlan(
   /** The language version of a view that was created under {@link InputRules#V1}. */
   public static final int V1_RULES_LANGUAGE_VERSION = -1;
 
+  /** From this language version on, a stated timestamp unit does not apply to a compact date. */
+  public static final int COMPACT_DATE_LANGUAGE_VERSION = 2;
+
   public ViewPlan {
     keyColumns = List.copyOf(keyColumns);
     aggregates = List.copyOf(aggregates);

@@ -1,7 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.core.plan.InputRules;
-import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.state.Horizon;
 
@@ -11,8 +11,8 @@ public final class EventTimeDecoder {
   private final ExpressionProgram program;
   private final Value time;
 
-  public EventTimeDecoder(SourcePlan source, WindowPlan window, InputRules rules) {
-    decoder = new RecordDecoder(source, rules);
+  public EventTimeDecoder(JobPlan plan, WindowPlan window, InputRules rules) {
+    decoder = new RecordDecoder(plan, rules);
     program = new ExpressionProgram(decoder);
     time = program.addStoredValue(window.time()).value;
   }

@@ -9,14 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the JSON value of a scanned field to the type of its column. */
 final class FieldConverter {
+  private static final int COMPACT_DATE_BYTES = "20270106122000".length();
+
   private final boolean strictTypes;
   private final boolean isVersion1;
   private final @Nullable TimestampUnit timestampUnit;
 
-  FieldConverter(SourcePlan source, InputRules rules) {
+  /** As seconds or milliseconds, the 14 digits of a date and time lie after the year 2570. */
+  private final boolean prefersCompactDates;
+
+  FieldConverter(SourcePlan source, InputRules rules, boolean prefersCompactDates) {
     strictTypes = source.strictTypes();
     isVersion1 = rules == InputRules.V1;
     timestampUnit = source.timestampUnit();
+    this.prefersCompactDates =
+        prefersCompactDates && timestampUnit != null && timestampUnit.getMillisExponent() >= 0;
   }
 
   /** Sets the field's value. Returns null, or the reason why the column does not accept it. */
@@ -107,6 +114,9 @@ final class FieldConverter {
   private @Nullable String convertTimestampText(Field field) {
     Value value = field.value;
     if (TimestampParser.parseTimestamp(value)
+        || (prefersCompactDates
+            && value.length >= COMPACT_DATE_BYTES
+            && TimestampSpellings.parseOtherSpelling(value))
         || (!strictTypes && parseEpochText(value))
         || TimestampSpellings.parseOtherSpelling(value)) {
       return null;

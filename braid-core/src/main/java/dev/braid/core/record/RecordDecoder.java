@@ -1,6 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.core.plan.InputRules;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import java.nio.charset.StandardCharsets;
@@ -28,7 +29,8 @@ final class RecordDecoder {
   private boolean hasInvalidValue;
   private boolean isUnmatched;
 
-  RecordDecoder(SourcePlan source, InputRules rules) {
+  RecordDecoder(JobPlan plan, InputRules rules) {
+    SourcePlan source = plan.source();
     boolean isLenient = rules != InputRules.V1 && !source.strictTypes();
     this.rules = rules;
     rejectsPerView = isLenient;
@@ -38,7 +40,7 @@ final class RecordDecoder {
     hasRequiredColumn = !source.columns().stream().allMatch(SourceColumn::nullable);
     neededFields = selectNeededFields();
     scanner = new JsonScanner(topLevelFields);
-    converter = new FieldConverter(source, rules);
+    converter = new FieldConverter(source, rules, plan.prefersCompactDates());
     envelope = rules == InputRules.V1 ? null : new ConnectEnvelope(scanner, topLevelFields);
   }
 

@@ -26,7 +26,7 @@ public final class RecordEvaluator {
   private long rejectingViews;
 
   public RecordEvaluator(JobPlan plan, InputRules rules) {
-    decoder = new RecordDecoder(plan.source(), rules);
+    decoder = new RecordDecoder(plan, rules);
     program = new ExpressionProgram(decoder);
     views = new ViewEvaluator[plan.views().size()];
     allViews = -1L >>> (Long.SIZE - views.length);

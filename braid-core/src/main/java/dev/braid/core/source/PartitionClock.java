@@ -6,7 +6,7 @@ import dev.braid.core.channel.EventTime;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.PartitionRules;
 import dev.braid.core.plan.InputRules;
-import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.EventTimeDecoder;
 import dev.braid.state.Horizon;
@@ -33,9 +33,9 @@ final class PartitionClock {
   private long timeMillis;
   private long lastOffset = EventTime.NO_OFFSET;
 
-  PartitionClock(SourcePlan source, WindowPlan window, Optional<ByteReader> metadata) {
+  PartitionClock(JobPlan plan, WindowPlan window, Optional<ByteReader> metadata) {
     for (InputRules rules : InputRules.values()) {
-      decoders.put(rules, new EventTimeDecoder(source, window, rules));
+      decoders.put(rules, new EventTimeDecoder(plan, window, rules));
     }
     timeMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
     sample = new LongArrayList(metadata.map(ByteReader::readSizedWords).orElse(new long[0]));

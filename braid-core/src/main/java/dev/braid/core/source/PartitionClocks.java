@@ -29,7 +29,7 @@ final class PartitionClocks {
           .ifPresent(
               window -> {
                 viewNames.add(view.name());
-                clocks.add(new PartitionClock(plan.source(), window, metadata));
+                clocks.add(new PartitionClock(plan, window, metadata));
               });
     }
   }

@@ -16,10 +16,12 @@ import java.util.stream.IntStream;
 import org.apache.datasketches.hll.HllSketch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DistinctSketchTest {
-  private final DistinctSketch sketch = new DistinctSketch();
+  private final DistinctSketch sketch = new DistinctSketch(false);
+  private final DistinctSketch monotonicSketch = new DistinctSketch(true);
   private final Random random = new Random(1);
 
   @ParameterizedTest
@@ -59,10 +61,29 @@ class DistinctSketchTest {
   void storedFormatAndEstimateAreStable() {
     assertThat(HexFormat.of().formatHex(mergeTree(createBlobs(2)))).isEqualTo("76422c064bbb4c0a");
     assertThat(countValues(100_000)).isEqualTo(100_365);
+    assertThat(
+            new ByteReader(monotonicSketch.computeResult(mergeTree(createBlobs(5000)))).readLong())
+        .isEqualTo(4937);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 1500", "1, 200000"})
+  void estimateIsCloseAndDoesNotFallWhenAValueIsAdded(int setCount, int valueCount) {
+    List<byte[]> blobs = createBlobs(setCount * valueCount);
+    for (int start = 0; start < blobs.size(); start += valueCount) {
+      byte[] union = blobs.get(start);
+      long[] counts = new long[valueCount];
+      for (int index = 0; index < valueCount; index++) {
+        union = monotonicSketch.mergeBlobs(union, blobs.get(start + index));
+        counts[index] = new ByteReader(monotonicSketch.computeResult(union)).readLong();
+        assertThat(counts[index]).isCloseTo(index + 1, withinPercentage(5));
+      }
+      assertThat(counts).isSorted();
+    }
   }
 
   @Test
-  void estimateDoesNotFallWhenAValueIsAdded() {
+  void estimateOfAnEarlierReleaseDoesNotFallWhenAValueIsAdded() {
     List<byte[]> blobs = createBlobs(10 * 1024);
     List<Long> increases =
         IntStream.range(0, 10)
@@ -71,7 +92,7 @@ class DistinctSketchTest {
             .toList();
 
     expectFailure(
-        "APPROX_COUNT_DISTINCT can fall slightly",
+        "APPROX_COUNT_DISTINCT can fall slightly in a view of an earlier release",
         "Expecting all elements",
         () -> assertThat(increases).allMatch(increase -> increase >= 0));
   }

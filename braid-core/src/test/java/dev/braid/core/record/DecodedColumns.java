@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.InputRules;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.TimestampUnit;
@@ -27,7 +28,11 @@ final class DecodedColumns {
     this.columns = List.of(columns);
     decoder =
         new RecordDecoder(
-            new SourcePlan("s", "k", "t", this.columns, strictTypes, 0, unit), InputRules.V2);
+            new JobPlan(
+                new SourcePlan("s", "k", "t", this.columns, strictTypes, 0, unit),
+                List.of(),
+                List.of()),
+            InputRules.V2);
     values = IntStream.range(0, columns.length).mapToObj(decoder::getColumnValue).toList();
   }
 

@@ -16,7 +16,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class PaneTableTest {
-  private static final RowLayout LAYOUT = new RowLayout(1, 1, 1, 0, List.of(new DistinctSketch()));
+  private static final RowLayout LAYOUT =
+      new RowLayout(1, 1, 1, 0, List.of(new DistinctSketch(true)));
   private static final long SLIDE_MILLIS = 1000;
 
   private record Row(long[] words, byte[][] blobs) {}

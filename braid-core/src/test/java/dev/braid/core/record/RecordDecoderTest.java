@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.InputRules;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import java.math.BigInteger;
@@ -188,7 +189,9 @@ class RecordDecoderTest {
                     new SourceColumn(String.join(".", path), ColumnType.VARCHAR, true, path, 0, 0))
             .toList();
     RecordDecoder decoder =
-        new RecordDecoder(new SourcePlan("s", "k", "t", columns, false), InputRules.V1);
+        new RecordDecoder(
+            new JobPlan(new SourcePlan("s", "k", "t", columns, false), List.of(), List.of()),
+            InputRules.V1);
     List<Value> values = List.of(decoder.getColumnValue(0), decoder.getColumnValue(1));
     byte[] bytes = (record + " ".repeat(32)).getBytes(UTF_8);
 
@@ -224,7 +227,9 @@ class RecordDecoderTest {
       ColumnType type, boolean nullable, boolean strictTypes, byte[] record, InputRules rules) {
     List<SourceColumn> columns = List.of(new SourceColumn("c", type, nullable));
     RecordDecoder decoder =
-        new RecordDecoder(new SourcePlan("s", "k", "t", columns, strictTypes), rules);
+        new RecordDecoder(
+            new JobPlan(new SourcePlan("s", "k", "t", columns, strictTypes), List.of(), List.of()),
+            rules);
     Value value = decoder.getColumnValue(0);
     String reason = decoder.decodeRecord(record, 0, record.length);
     if (reason != null || value.isNull) {

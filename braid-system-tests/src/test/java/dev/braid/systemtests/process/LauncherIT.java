@@ -42,6 +42,14 @@ class LauncherIT {
   }
 
   @Test
+  void jvmWarningIsNotPartOfTheStandardOutput() {
+    BraidScript braid =
+        new BraidScript(directory).withVariable("BRAID_JAVA_OPTIONS", "-Xmx64m -Xmn128m");
+
+    assertThat(braid.runCommand("--version").expectSuccess()).startsWith("braid ").hasLineCount(1);
+  }
+
+  @Test
   void wrongJavaHomeIsNamed() {
     BraidScript braid = new BraidScript(directory).withVariable("JAVA_HOME", directory.toString());
 

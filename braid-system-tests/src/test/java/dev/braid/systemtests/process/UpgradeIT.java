@@ -27,7 +27,7 @@ class UpgradeIT {
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster(
-          () -> Path.of(System.getenv(RELEASE_VARIABLE), "bin/braid"),
+          UpgradeIT::getReleaseScript,
           () -> "--workers 3 --partitions 4 --worker-memory 512m --worker-threads 1");
 
   /** Versions that refuse each other pause the job meanwhile, but no result may be wrong. */
@@ -55,6 +55,10 @@ class UpgradeIT {
         .startsWith("braid-" + NAME);
   }
 
+  private static Path getReleaseScript() {
+    return Path.of(System.getenv(RELEASE_VARIABLE), "bin/braid");
+  }
+
   private static void assertSecondClusterIsRefused() throws Exception {
     BraidScript braid = new BraidScript(CLUSTER.getScript().directory());
     Path storage = CLUSTER.getDirectory().resolve("storage");
@@ -73,6 +77,12 @@ class UpgradeIT {
   private static void assertCopyOfIdleClusterStops(MainJob job) throws Exception {
     BraidScript braid = new BraidScript(CLUSTER.getScript().directory());
     Path copiedStore = braid.directory().resolve("copied-storage");
+    // From release 0.3 on, a result topic names its store, so the sinks fail before any row.
+    boolean namesStore =
+        !new BraidScript(getReleaseScript(), braid.directory(), braid.environment())
+            .runCommand("--version")
+            .expectSuccess()
+            .startsWith("braid 0.1.");
     job.assertExactTotals();
     CLUSTER.runClusterCommand("down").expectSuccess();
     TestCluster.copyDirectory(CLUSTER.getDirectory().resolve("storage"), copiedStore);
@@ -87,12 +97,12 @@ class UpgradeIT {
                       + copiedStore.toUri())
               .openClient();
       Polling.waitUntilAsserted(
-          () -> assertThat(copy.getJob(NAME).path("state").asText()).isIn("running", "failed"));
-      // From release 0.3 on, a result topic names its store, so the sinks fail before any row.
-      boolean hasFailed = copy.getJob(NAME).path("state").asText().equals("failed");
+          () ->
+              assertThat(copy.getJob(NAME).path("state").asText())
+                  .isEqualTo(namesStore ? "failed" : "running"));
       job.sendEvents(3, 10_000, KafkaEventWriter.Partitioning.ROUND_ROBIN);
       MainJob.assertSinksNeedTakeover(
-          copy, hasFailed ? "runs on a copy at" : "is writing to this sink's partitions");
+          copy, namesStore ? "runs on a copy at" : "is writing to this sink's partitions");
     } finally {
       braid.runCommand("cluster", "down", "--dir", "copy");
     }
