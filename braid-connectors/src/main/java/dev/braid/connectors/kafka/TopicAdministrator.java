@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka;
 
+import dev.braid.base.runtime.LogPosition;
 import dev.braid.connectors.kafka.claim.ReservationIds;
 import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.connectors.kafka.topic.TopicSettings;
@@ -167,6 +168,12 @@ public final class TopicAdministrator {
           session.listLeaderEpochs(topic),
           newResultTopicIds);
     }
+  }
+
+  /** Returns whether the input partition has all records up to {@code position}. */
+  public boolean hasInputPosition(JobTopology job, int partition, LogPosition position)
+      throws TopicException {
+    return InputPositionCheck.hasPosition(clientSettings, job, partition, position);
   }
 
   /**

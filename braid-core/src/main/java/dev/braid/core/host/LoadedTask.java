@@ -34,6 +34,7 @@ final class LoadedTask {
   private final @Nullable TaskStore store;
   private final Map<TaskId, Message> earlyMessages = new LinkedHashMap<>();
   private @Nullable Task task;
+  private @Nullable KeyOwnershipCheck ownershipCheck;
 
   LoadedTask(HostEnvironment environment, TaskContext context) {
     this.environment = environment;
@@ -75,7 +76,7 @@ final class LoadedTask {
   /** Steps the store, and creates the task once it can. Returns the time of the next call. */
   long stepStore(long nowNanos) {
     long deadline = stepStoreWithoutTask(nowNanos);
-    if (task == null && (store == null || store.isRestored())) {
+    if (task == null && (store == null || (store.isRestored() && pollOwnershipCheck(store)))) {
       task =
           store == null
               ? new SinkTask(context, environment.stores().getDiskCache())
@@ -130,6 +131,13 @@ final class LoadedTask {
     if (store != null) {
       store.close();
     }
+  }
+
+  private boolean pollOwnershipCheck(TaskStore restoredStore) {
+    if (ownershipCheck == null) {
+      ownershipCheck = new KeyOwnershipCheck(context, restoredStore);
+    }
+    return ownershipCheck.pollCompletion();
   }
 
   private Task createStatefulTask(TaskStore restoredStore) {

@@ -5,8 +5,10 @@ import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.AcceptedGap;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.core.repair.RepairPlanner;
@@ -14,6 +16,7 @@ import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -103,9 +106,36 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
     return takeover.assignOwners(
         RepairPlanner.planRepair(
             job,
-            failures,
+            clearRevertedTruncations(job, failures),
             topics.captureTopics(job.plan().source(), newTopicIds),
             System.currentTimeMillis()));
+  }
+
+  /**
+   * A source needs only a restart if a replica with its truncated records has been elected since.
+   */
+  private List<TaskReport> clearRevertedTruncations(JobTopology job, List<TaskReport> failures)
+      throws TopicException {
+    List<TaskReport> reports = new ArrayList<>();
+    for (TaskReport failure : failures) {
+      Diagnosis diagnosis = failure.diagnosis();
+      boolean isReverted =
+          failure.task().kind() == TaskKind.SOURCE
+              && diagnosis.kind() == Diagnosis.Kind.TRUNCATED
+              && JobOffsets.toKafkaOffset(diagnosis.toOffset()) < diagnosis.lastRead().offset()
+              && topics.hasInputPosition(job, failure.task().index(), diagnosis.lastRead());
+      reports.add(
+          isReverted
+              ? new TaskReport(
+                  failure.jobId(),
+                  failure.task(),
+                  failure.epoch(),
+                  failure.state(),
+                  failure.restoredBytes(),
+                  failure.cause())
+              : failure);
+    }
+    return reports;
   }
 
   /** Returns the id of an empty topic with the deleted one's name and partition count. */
