@@ -87,6 +87,15 @@ class BraidTest {
   }
 
   @Test
+  void cancellationWithUndeliveredRowsPrintsTheLastProblems() {
+    node.addResponse(200, "{'problems':[{'message':'topic results is blocked'}]}");
+    node.addResponse(200, "{'has_final_checkpoint':true,'has_delivered_rows':false}");
+
+    assertThat(executeBraid("cancel job --url " + node.getUrl())).isEqualTo(1);
+    assertThat(errors.toString()).contains("topic results is blocked");
+  }
+
+  @Test
   void errorOfANodeIsOneEscapedLineOnStandardError() {
     node.addResponse(404, "{'error':'no job \\u001b[2J'}");
 

@@ -202,6 +202,23 @@ class CancelScheduleTest {
     assertResumes();
   }
 
+  @Test
+  void cancellationEndsWithoutTheRowsOfABlockedSink() {
+    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    job.produceKeyEvents(1);
+    simulation.runFor(200 * MILLISECOND);
+
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(40 * SECOND);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CHECKPOINTING);
+    simulation.runFor(10 * SECOND);
+
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
+    frames.dropItems();
+    deletePublishedInput();
+    assertResumes();
+  }
+
   private JobDefinition.Phase getPhase() {
     return observer.getClusterState().findJob(name).getDefinition().phase();
   }

@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
@@ -45,6 +46,52 @@ class ClaimScheduleTest {
     rows.releaseItems();
 
     assertKeyIsWrittenOnce();
+  }
+
+  @Test
+  void rowsDoNotWaitForAPartialTaskWhoseMarkersAreCovered() {
+    job.produceKeyEvents(2 * ScriptedJob.BLOCK_SIZE + 1);
+    job.simulation.runFor(2 * SECOND);
+    var earlyNotices = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    job.produceColdEvents(0, 2 * ScriptedJob.BLOCK_SIZE);
+    job.simulation.runFor(2 * SECOND);
+    earlyNotices.stopMatching();
+    var laterNotices = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    job.produceColdEvents(0, ScriptedJob.BLOCK_SIZE);
+    acquireClaim();
+    job.simulation.runFor(SECOND);
+
+    // These cover all markers, but not the claim's required offsets.
+    earlyNotices.releaseItems();
+    job.simulation.runFor(5 * SECOND);
+    laterNotices.dropItems();
+    long rowCount = job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN);
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN)).isEqualTo(rowCount + 1);
+    job.assertConverges();
+  }
+
+  @Test
+  void rowsOfOtherPartitionsAreWrittenWhileASourceIsDown() {
+    job.faults.restartTask(ScriptedJob.SOURCE, 60 * SECOND);
+    job.simulation.runFor(SECOND);
+    job.produceColdEvents(0, 1);
+    acquireClaim();
+    job.simulation.runFor(SECOND);
+
+    job.simulation.getProducer().produceEvent(1, List.of(job.key), false);
+    job.readUntilKeyIsCurrent();
+    job.simulation.runFor(5 * SECOND);
+
+    expectFailure(
+        "A source that is down delays all result rows after a claim's acquisition",
+        "written rows",
+        () ->
+            assertThat(job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN))
+                .as("written rows")
+                .isPositive());
   }
 
   private void assertKeyIsWrittenOnce() {

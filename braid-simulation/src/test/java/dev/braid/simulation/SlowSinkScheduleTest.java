@@ -18,6 +18,7 @@ import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.simulation.workload.WindowShape;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** What a sink delays, and what it must not delay. */
@@ -42,6 +43,20 @@ class SlowSinkScheduleTest {
     ScriptedJob job = createJob(10_000);
     job.faults.restartTask(job.sink, SECOND);
     job.runWithLoad(5 * SECOND);
+
+    assertThat(job.getEpoch(job.sink)).isEqualTo(2);
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
+  void restartedSinkRunsWhileALaterFrameWaitsForTheCommitInterval() {
+    ScriptedJob job = createJob(60_000, options -> options.maxFrameBytes = 200);
+    job.faults.restartTask(job.sink, 2 * SECOND);
+    job.simulation.runFor(SECOND);
+
+    // The snapshot has several frames, and the last one waits for the commit interval.
+    job.produceColdEvents(1, 200);
+    job.runWithLoad(10 * SECOND);
 
     assertThat(job.getEpoch(job.sink)).isEqualTo(2);
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.RUNNING);
@@ -123,16 +138,22 @@ class SlowSinkScheduleTest {
   }
 
   private static ScriptedJob createJob(int commitIntervalMillis) {
+    return createJob(commitIntervalMillis, options -> {});
+  }
+
+  private static ScriptedJob createJob(
+      int commitIntervalMillis, Consumer<ScriptedJob.Options> configuration) {
     return new ScriptedJob(
-        options ->
-            options.sinkEditor =
-                sink ->
-                    new SinkPlan(
-                        sink.name(),
-                        sink.view(),
-                        sink.bootstrapServers(),
-                        sink.topic(),
-                        commitIntervalMillis));
+        configuration.andThen(
+            options ->
+                options.sinkEditor =
+                    sink ->
+                        new SinkPlan(
+                            sink.name(),
+                            sink.view(),
+                            sink.bootstrapServers(),
+                            sink.topic(),
+                            commitIntervalMillis)));
   }
 
   /** Returns the time at which the sink has committed the row. */

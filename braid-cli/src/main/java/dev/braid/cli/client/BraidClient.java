@@ -187,7 +187,11 @@ public final class BraidClient {
 
   /** Returns what tells the job from others with its name. Nodes before 0.4.0 do not report it. */
   public Optional<String> findInstance(String job) {
-    return Optional.ofNullable(getJob(job).path("instance").textValue());
+    return findInstance(getJob(job));
+  }
+
+  public static Optional<String> findInstance(JsonNode status) {
+    return Optional.ofNullable(status.path("instance").textValue());
   }
 
   /** Returns the response that {@link #listTasks} parses, with all of its fields. */

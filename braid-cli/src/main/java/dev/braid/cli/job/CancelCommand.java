@@ -46,6 +46,9 @@ public final class CancelCommand implements Runnable {
   @Mixin private ClientOptions clientOptions;
   @Mixin private OutputOptions outputOptions;
 
+  /** The last problems that the job has reported. A cancelled job reports none. */
+  private List<String> problemMessages = List.of();
+
   @Override
   public void run() {
     JsonNode response = cancelJob(clientOptions.openClient());
@@ -62,6 +65,7 @@ public final class CancelCommand implements Runnable {
     } else if (!response.has("has_delivered_rows")) {
       printWarning("Nodes before 0.4.0 do not report whether the result topics have all rows.");
     } else if (!response.path("has_delivered_rows").asBoolean()) {
+      problemMessages.forEach(this::printWarning);
       reportIncompleteStop(
           "may have rows that its result topics lack. Resuming the job writes them.");
     }
@@ -77,7 +81,7 @@ public final class CancelCommand implements Runnable {
   /** A request times out long before {@link #timeout}, while the cancellation continues. */
   private JsonNode cancelJob(BraidClient client) {
     Deadline deadline = new Deadline(timeout);
-    Optional<String> instance = client.findInstance(job);
+    Optional<String> instance = BraidClient.findInstance(requestStatus(client));
     while (true) {
       try {
         return client.cancelJob(job, instance, deleteState, isForced);
@@ -93,7 +97,16 @@ public final class CancelCommand implements Runnable {
   }
 
   private boolean isCancelling(BraidClient client) {
-    return List.of("cancelling", "cancelled").contains(client.getJob(job).path("state").asText());
+    return List.of("cancelling", "cancelled")
+        .contains(requestStatus(client).path("state").asText());
+  }
+
+  private JsonNode requestStatus(BraidClient client) {
+    JsonNode status = client.getJob(job);
+    if (!status.path("problems").isEmpty()) {
+      problemMessages = status.path("problems").findValuesAsText("message");
+    }
+    return status;
   }
 
   private void printWarning(String message) {

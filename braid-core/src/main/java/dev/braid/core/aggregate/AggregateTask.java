@@ -56,6 +56,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   /** When this epoch learned of a sink that only its successor can feed. */
   private long sinkAdditionNanos = Clock.NEVER;
 
+  /** Since when this task has been publishing while its job stops. */
+  private long stopNanos = Clock.NEVER;
+
   /** Whether slots were frozen since the last capture. No replay can restore their events. */
   private boolean hasUncapturedReset;
 
@@ -204,15 +207,20 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public FinalCheckpoint prepareFinalCheckpoint() {
     FinalCheckpoint progress = deltas.prepareFinalCheckpoint();
-    boolean isDelivered =
-        progress == FinalCheckpoint.COMPLETE
-            && !lacksSinkOutput()
-            && (outputs.length == 0 || hasDeliveredAllRows());
-    return isDelivered ? FinalCheckpoint.DELIVERED : progress;
+    stopNanos = isPublishingAllKeys() ? Math.min(stopNanos, context.getNanos()) : Clock.NEVER;
+    if (progress != FinalCheckpoint.COMPLETE
+        || lacksSinkOutput()
+        || (outputs.length > 0 && isDeliveringRows())) {
+      return progress;
+    }
+    return Arrays.stream(outputs).anyMatch(SinkOutput::hasUnconfirmedRows)
+        ? FinalCheckpoint.DELIVERY_BLOCKED
+        : FinalCheckpoint.DELIVERED;
   }
 
   @Override
   public void abandonFinalCheckpoint() {
+    stopNanos = Clock.NEVER;
     deltas.abandonFinalCheckpoint();
   }
 
@@ -319,10 +327,10 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     }
   }
 
-  private boolean hasDeliveredAllRows() {
-    return isPublishingAllKeys()
-        && partialInput.hasAllSplitEvents()
-        && Arrays.stream(outputs).noneMatch(SinkOutput::hasUnconfirmedRows);
+  private boolean isDeliveringRows() {
+    return !isPublishingAllKeys()
+        || !partialInput.hasAllSplitEvents()
+        || Arrays.stream(outputs).anyMatch(output -> output.isDelivering(stopNanos));
   }
 
   /**

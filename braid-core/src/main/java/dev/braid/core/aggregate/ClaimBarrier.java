@@ -55,6 +55,9 @@ final class ClaimBarrier {
   boolean checkProgress() {
     if (areDeltasPending && coversRequiredOffsets(deltas.copyCursors())) {
       areDeltasPending = false;
+    }
+    // Without markers the slots have all events, and the edge closes, so no later cursors arrive.
+    if (!areDeltasPending && !pendingCandidates.isEmpty()) {
       for (int candidate : pendingCandidates.stream().toArray()) {
         pendingCandidates.set(candidate, markers.hasMarkers(candidate));
       }

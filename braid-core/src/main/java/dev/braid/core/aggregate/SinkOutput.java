@@ -6,6 +6,7 @@ import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
+import dev.braid.core.channel.RejectedRow;
 import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.edge.RowSender;
@@ -24,9 +25,11 @@ import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An owner's edges to the tasks of one sink, and their part of its checkpoint (R10). */
@@ -48,6 +51,15 @@ final class SinkOutput implements UnconfirmedRows.Table {
   /** A round of a scan or fill costs lookups and a transaction, so it has at least this many. */
   private static final int MIN_ROUND_ROW_COUNT = 32;
 
+  /**
+   * A stop waits this long for a sink task that confirms nothing. It outlasts a transaction's
+   * timeout.
+   */
+  private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(45);
+
+  /** A recovering sink waits for a commit interval up to this one before it counts as running. */
+  private static final int MAX_SHORT_COMMIT_INTERVAL_MILLIS = 1000;
+
   private final TaskContext context;
   private final TaskStore store;
   private final LazyTable table;
@@ -57,6 +69,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private final RowSender sender;
   private final UnconfirmedRows rows;
   private final SpilledRows spilledRows;
+  private final RejectedRows rejectedRows = new RejectedRows();
   private final SettledRanges[] settledRanges;
   private final SinkProgress progress;
   private final @Nullable SinkFill fill;
@@ -118,6 +131,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
             store, ownedRows, mark, sender, this::findEdgeIfReached, context.getServices().clock());
     int commitIntervalMillis =
         context.getTopology().plan().sinks().get(sink).commitIntervalMillis();
+    sender.setLongCommitInterval(commitIntervalMillis > MAX_SHORT_COMMIT_INTERVAL_MILLIS);
     this.stallTimeoutNanos =
         2
             * (context.getSettings().statusIntervalNanos()
@@ -190,6 +204,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
     if (isCurrent) {
       sender.markCurrent();
     }
+    for (byte[] key : rejectedRows.pollRetries(nowNanos)) {
+      rows.addRow(findEdge(key, 0, key.length), table.acquireRow(key, 0, key.length));
+    }
     int keyWeight = SpilledRows.computeKeyWeight(recentKeyBytes / KEY_SAMPLE_COUNT);
     int rowLimit = computeRowLimit();
     spillRowCount = Math.max(1, rowLimit / keyWeight);
@@ -237,9 +254,16 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   boolean hasUnconfirmedRows() {
-    return countRows() > 0
-        || !rows.getSpilledEdges().isEmpty()
-        || (fill != null && !fill.isFinished());
+    return !rejectedRows.isEmpty() || streamPendingEdges().findAny().isPresent();
+  }
+
+  /** Returns whether a stop that began at {@code stopNanos} should still wait for a sink task. */
+  boolean isDelivering(long stopNanos) {
+    return streamPendingEdges()
+        .anyMatch(
+            edge ->
+                context.getNanos() - Math.max(stopNanos, sender.getProgressNanos(edge))
+                    < DELIVERY_TIMEOUT_NANOS);
   }
 
   boolean needsFillLimit() {
@@ -262,11 +286,17 @@ final class SinkOutput implements UnconfirmedRows.Table {
             times.accept(keyTime.getTime(key.getArray(), 0, key.size()));
           });
     }
+    rejectedRows
+        .listKeys()
+        .forEach(rejected -> times.accept(keyTime.getTime(rejected, 0, rejected.length)));
     return fill == null ? times.getMin() : Math.min(times.getMin(), fill.getFirstPendingMillis());
   }
 
   void collectStatistics(TaskStatistics statistics) {
     progress.collectStatistics(statistics);
+    rejectedRows
+        .findProblem(context.getTopology().plan().sinks().get(sink).topic(), context.getNanos())
+        .ifPresent(statistics.problems()::add);
     statistics
         .values()
         .merge(TaskMetric.FILLING_SINKS, fill == null || fill.isFinished() ? 0L : 1L, Long::sum);
@@ -286,7 +316,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
       spilledRows
           .describeEdge(edge, settledRanges[edge].captureRanges(rows.computeScanOffsets(edge)))
           .writeTo(metadata);
-      metadata.writeVarLong(rows.countRows(edge));
+      List<byte[]> rejectedKeys = listRejectedKeys(edge);
+      metadata.writeVarLong((long) rows.countRows(edge) + rejectedKeys.size());
+      rejectedKeys.forEach(rejected -> metadata.writeSizedBytes(rejected, 0, rejected.length));
       rows.visitRows(
           edge,
           row -> {
@@ -316,11 +348,17 @@ final class SinkOutput implements UnconfirmedRows.Table {
     if (expiry != null && entries.size() > previousSize) {
       firstSentEndMillis[edge] = Math.min(firstSentEndMillis[edge], ownedRows.findEndMillis(row));
     }
+    if (isTaken && !rejectedRows.isEmpty()) {
+      ByteWriter key = new ByteWriter();
+      table.copyKey(row, key);
+      rejectedRows.recordSentRow(edge, key.toByteArray());
+    }
     return isTaken;
   }
 
   @Override
-  public void handleConfirmedFrame(int edge) {
+  public void handleConfirmedFrame(int edge, List<RejectedRow> rejected) {
+    rejectedRows.recordConfirmation(edge, rejected, context.getNanos());
     if (expiry != null && firstSentEndMillis[edge] != Long.MAX_VALUE) {
       recordConfirmedWindows(expiry, edge, firstSentEndMillis[edge]);
       firstSentEndMillis[edge] = Long.MAX_VALUE;
@@ -404,6 +442,22 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private void markAllRows(int edge, long[] resultOffsets) {
     spilledRows.spillAllRows(edge, JobOffsets.getGeneration(resultOffsets[0]));
     settledRanges[edge] = new SettledRanges(OffsetRanges.NONE);
+  }
+
+  /** Returns the edges that have rows to deliver, apart from the rejected ones. */
+  private IntStream streamPendingEdges() {
+    return IntStream.range(0, sender.getEdgeCount())
+        .filter(
+            edge ->
+                rows.countRows(edge) > 0
+                    || rows.getSpilledEdges().get(edge)
+                    || (fill != null && !fill.isFinished()));
+  }
+
+  private List<byte[]> listRejectedKeys(int edge) {
+    return rejectedRows.listKeys().stream()
+        .filter(key -> findEdge(key, 0, key.length) == edge)
+        .toList();
   }
 
   private long countRows() {

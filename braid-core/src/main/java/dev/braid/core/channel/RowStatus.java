@@ -4,6 +4,8 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.state.Horizon;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param retainedPosition {@link ResultPosition#NONE}, unless the result partitions lack the {@link
  *     RowFrame#confirmedPosition} of the previous subscription. They have then lost the records
  *     above these offsets and those of higher leader epochs, and this subscription needs every row.
+ * @param rejectedRows from a sink: the rows of the confirmed frame that it has not written
  * @param horizonMillis from an owner: its horizon (R13), or {@link Horizon#NO_TIME}
  * @param expiryBackup from an owner: what its partial task is to store. Without it, {@code
  *     horizonMillis} is not sent.
@@ -33,6 +36,7 @@ public record RowStatus(
     boolean isLagging,
     ResultPosition resultPosition,
     ResultPosition retainedPosition,
+    List<RejectedRow> rejectedRows,
     long horizonMillis,
     @Nullable ExpiryBackup expiryBackup,
     boolean isBackupUrgent)
@@ -46,6 +50,7 @@ public record RowStatus(
         reader.readBoolean(),
         ResultPosition.readFrom(reader),
         ResultPosition.readFrom(reader),
+        Stream.generate(() -> RejectedRow.readFrom(reader)).limit(reader.readCount()).toList(),
         reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME,
         reader.hasRemaining() ? ExpiryBackup.readNullable(reader) : null,
         reader.hasRemaining() && reader.readBoolean());
@@ -60,6 +65,8 @@ public record RowStatus(
     writer.writeBoolean(isLagging);
     resultPosition.writeTo(writer);
     retainedPosition.writeTo(writer);
+    writer.writeVarLong(rejectedRows.size());
+    rejectedRows.forEach(row -> row.writeTo(writer));
     if (expiryBackup != null) {
       writer.writeSignedVarLong(horizonMillis);
       ExpiryBackup.writeNullable(expiryBackup, writer);

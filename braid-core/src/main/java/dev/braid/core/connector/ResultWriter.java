@@ -51,6 +51,11 @@ public interface ResultWriter {
    */
   void findEpochEnds(int[] leaderEpochs, Callback<ResultPosition> callback);
 
+  /** Returns the last known limit. A batch with a record above it cannot be committed. */
+  default RecordSizeLimit getSizeLimit() {
+    return RecordSizeLimit.NONE;
+  }
+
   /** Returns why the writer has been unable to commit for some time, if that is so. */
   default Optional<DeliveryProblem> findProblem() {
     return Optional.empty();

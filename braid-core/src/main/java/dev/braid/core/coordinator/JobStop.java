@@ -56,7 +56,7 @@ final class JobStop {
     if (hasLostState || findUnsavedTask().isPresent()) {
       return StopOutcome.INCOMPLETE_CHECKPOINTS;
     }
-    return tasks.stream().anyMatch(this::hasUndeliveredRows)
+    return tasks.stream().anyMatch(task -> isOwnerBefore(task, FinalCheckpoint.DELIVERED))
         ? StopOutcome.UNDELIVERED_ROWS
         : StopOutcome.COMPLETE;
   }
@@ -96,12 +96,14 @@ final class JobStop {
         ? Optional.empty()
         : tasks.stream()
             .filter(
-                task -> hasUndeliveredRows(task) && !viewsWithFailedSink.get(task.task().stage()))
+                task ->
+                    isOwnerBefore(task, FinalCheckpoint.DELIVERY_BLOCKED)
+                        && !viewsWithFailedSink.get(task.task().stage()))
             .findFirst();
   }
 
   /** An owner's report can be older than its sources' last deltas, which its offsets reveal. */
-  private boolean hasUndeliveredRows(TaskPlacement task) {
+  private boolean isOwnerBefore(TaskPlacement task, FinalCheckpoint stage) {
     if (task.task().kind() != TaskKind.AGGREGATE) {
       return false;
     }
@@ -109,8 +111,7 @@ final class JobStop {
     long sourceOffsetSum =
         sourceOffsetSumsByGroup[job.getTopology().findGroup(task.task().stage())];
     // The sums can overflow, so only their difference has a meaning.
-    return progress.checkpoint() != FinalCheckpoint.DELIVERED
-        || progress.offsetSum() - sourceOffsetSum < 0;
+    return progress.checkpoint().compareTo(stage) < 0 || progress.offsetSum() - sourceOffsetSum < 0;
   }
 
   private boolean hasFailed(TaskPlacement task) {

@@ -5,6 +5,7 @@ import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Payload;
+import dev.braid.core.channel.RejectedRow;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.RowStatus;
 import dev.braid.core.channel.Subscription;
@@ -65,6 +66,9 @@ public final class RowReceiver implements Subscriptions.Receiver {
 
   /** {@link RowStatus#retainedPosition} of each edge whose subscription asks for every row. */
   private final Map<Integer, ResultPosition> retainedPositions = new HashMap<>();
+
+  /** {@link RowStatus#rejectedRows} of each edge that has any. */
+  private final Map<Integer, List<RejectedRow>> rejectedRowsByEdge = new HashMap<>();
 
   private boolean isOpen;
 
@@ -163,7 +167,17 @@ public final class RowReceiver implements Subscriptions.Receiver {
 
   /** Lets the sender forget the frame's rows and send the next frame. */
   public void confirmFrame(int edge, RowFrame frame) {
+    confirmFrame(edge, frame, List.of());
+  }
+
+  /** Like {@link #confirmFrame(int, RowFrame)}, but the sender keeps {@code rejectedRows}. */
+  public void confirmFrame(int edge, RowFrame frame, List<RejectedRow> rejectedRows) {
     if (isCurrent(edge, frame)) {
+      if (rejectedRows.isEmpty()) {
+        rejectedRowsByEdge.remove(edge);
+      } else {
+        rejectedRowsByEdge.put(edge, rejectedRows);
+      }
       confirmedSequences[edge] = frame.sequence();
       subscriptions.sendStatus(edge);
     }
@@ -197,6 +211,7 @@ public final class RowReceiver implements Subscriptions.Receiver {
     receivedSequences[edge] = 0;
     confirmedSequences[edge] = 0;
     retainedPositions.remove(edge);
+    rejectedRowsByEdge.remove(edge);
   }
 
   @Override
@@ -209,6 +224,7 @@ public final class RowReceiver implements Subscriptions.Receiver {
         laggingEdges.get(edge),
         listener.getResultPosition(),
         retainedPositions.getOrDefault(edge, ResultPosition.NONE),
+        rejectedRowsByEdge.getOrDefault(edge, List.of()),
         listener.getHorizonMillis(),
         listener.getExpiryBackup(),
         listener.isBackupUrgent());

@@ -65,6 +65,11 @@ public final class RowSender {
   private final BitSet edgesAwaitingConfirmation = new BitSet();
   private final BitSet edgesWithLaggingReceiver = new BitSet();
   private final BitSet unannouncedEdges = new BitSet();
+
+  /** The edges whose last frame the receiver confirms only after its commit interval. */
+  private final BitSet edgesAwaitingInterval = new BitSet();
+
+  private boolean hasLongCommitInterval;
   private int maxFrameBytes;
   private boolean isCurrent;
   private boolean isFilling;
@@ -92,6 +97,11 @@ public final class RowSender {
 
   public void setMaxFrameBytes(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
+  }
+
+  /** With a long commit interval, a receiver becomes current without waiting for its end. */
+  public void setLongCommitInterval(boolean hasLongCommitInterval) {
+    this.hasLongCommitInterval = hasLongCommitInterval;
   }
 
   public UnconfirmedRows getRows() {
@@ -168,7 +178,7 @@ public final class RowSender {
           && status.confirmedSequence() == sentSequences[edge]) {
         edgesAwaitingConfirmation.clear(edge);
         rows.confirmInFlightRows(edge);
-        table.handleConfirmedFrame(edge);
+        table.handleConfirmedFrame(edge, status.rejectedRows());
         progressNanos[edge] = context.getNanos();
       }
       if (status.confirmedSequence() == sentSequences[edge]) {
@@ -337,6 +347,7 @@ public final class RowSender {
             : 0;
     boolean isRoundOpen = isFilling || roundRowCounts[edge] > 0;
     boolean hasMoreRows = isRoundOpen || table.hasSpilledRows(edge);
+    edgesAwaitingInterval.set(edge, !isFirstFrame && !hasMoreRows);
     send(
         edge,
         false,
@@ -349,7 +360,10 @@ public final class RowSender {
   }
 
   private void sendNotice(int edge, long completeThroughMillis) {
-    boolean isDrained = !edgesAwaitingConfirmation.get(edge) && isSnapshotSent(edge);
+    boolean isDrained =
+        isSnapshotSent(edge)
+            && (!edgesAwaitingConfirmation.get(edge)
+                || (hasLongCommitInterval && edgesAwaitingInterval.get(edge)));
     send(edge, true, false, isDrained, completeThroughMillis, NO_OFFSETS, new ByteWriter(0));
   }
 

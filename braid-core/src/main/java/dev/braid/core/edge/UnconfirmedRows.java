@@ -3,6 +3,7 @@ package dev.braid.core.edge;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
+import dev.braid.core.channel.RejectedRow;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.RowStatus;
 import dev.braid.core.connector.OffsetRanges;
@@ -79,8 +80,11 @@ public final class UnconfirmedRows {
      */
     default void handleLostRows(int edge, ResultPosition retainedPosition) {}
 
-    /** Learns that the receiver has confirmed the rows that {@link #writeRow} has last written. */
-    default void handleConfirmedFrame(int edge) {}
+    /**
+     * Learns that the receiver has confirmed the rows that {@link #writeRow} has last written,
+     * except {@code rejectedRows}.
+     */
+    default void handleConfirmedFrame(int edge, List<RejectedRow> rejectedRows) {}
 
     /** Returns {@link RowFrame#confirmedPosition}. */
     default ResultPosition getRequiredPosition(int edge) {

@@ -2,6 +2,7 @@ package dev.braid.core.sink;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.connector.Connectors;
+import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
@@ -57,6 +58,11 @@ record RepairedResultWriter(ResultWriter writer, long baseOffset) implements Res
                     new ResultPosition(
                         shiftOffsets(ends.offsets(), baseOffset), ends.leaderEpochs())),
             callback::handleFailure));
+  }
+
+  @Override
+  public RecordSizeLimit getSizeLimit() {
+    return writer.getSizeLimit();
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.braid.core.sink;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.RejectedRow;
+import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -11,7 +13,9 @@ import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.state.table.KeyHash;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * Turns frames into the records of one transaction. It runs off the event loop, one call at a time.
@@ -56,7 +60,8 @@ final class ResultEncoder {
    * frame, so it also stops inside a frame whose own records have {@code maxBytesPerFrame}. The
    * next call continues that frame. {@code maxBytesPerFrame} must be at least {@code maxBytes}.
    */
-  Transaction encodeFrames(List<SinkFrame> frames, long maxBytes, long maxBytesPerFrame) {
+  Transaction encodeFrames(
+      List<SinkFrame> frames, long maxBytes, long maxBytesPerFrame, RecordSizeLimit sizeLimit) {
     ResultBatch batch = new ResultBatch();
     List<byte[]> frameEntries = new ArrayList<>();
     ByteWriter entries = new ByteWriter();
@@ -80,6 +85,16 @@ final class ResultEncoder {
             lowersVersion |= written != null && version < written.version();
             // After an accepted loss, a new row may have a version that the topic already has.
             if (written == null || written.valueHash() != valueHash) {
+              OptionalInt requiredBytes = sizeLimit.findRequiredBytes(length, json.size());
+              if (requiredBytes.isPresent()) {
+                sinkFrame
+                    .rejectedRows()
+                    .add(
+                        new RejectedRow(
+                            Arrays.copyOfRange(key, offset, offset + length),
+                            requiredBytes.getAsInt()));
+                return;
+              }
               int partition =
                   partitions.length == 1
                       ? partitions[0]

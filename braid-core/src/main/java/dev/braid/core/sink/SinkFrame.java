@@ -1,6 +1,8 @@
 package dev.braid.core.sink;
 
+import dev.braid.core.channel.RejectedRow;
 import dev.braid.core.channel.RowFrame;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scans for a frame of a snapshot, the scans with the versions to leave out. The one with
  *     the later offsets is first.
+ * @param rejectedRows collects the rows that the encoding leaves out because of their size
  */
-record SinkFrame(int edge, RowFrame frame, List<TopicScan> scans) {
+record SinkFrame(int edge, RowFrame frame, List<TopicScan> scans, List<RejectedRow> rejectedRows) {
+  SinkFrame(int edge, RowFrame frame, List<TopicScan> scans) {
+    this(edge, frame, scans, new ArrayList<>());
+  }
+
   /** Returns whether the frame needs another transaction. No encoding may be running. */
   boolean hasUnencodedRows() {
     return frame.rows().hasRemaining();

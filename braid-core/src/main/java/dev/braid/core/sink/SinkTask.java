@@ -10,6 +10,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.RowFrame;
+import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
@@ -62,6 +63,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private final TaskContext context;
   private final ResultWriter writer;
   private final ResultEncoder encoder;
+  private final RejectedKeyLimit rejectedKeyLimit;
   private final RowReceiver owners;
   private final SnapshotFilter filter;
   private final PoolAccount memory;
@@ -102,6 +104,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     this.memory = context.openMemoryAccount(MemoryArea.SINKS);
     VersionHasher hasher = new VersionHasher(context.getServices().random().nextLong());
     this.encoder = new ResultEncoder(topology, context.getId(), hasher);
+    this.rejectedKeyLimit = new RejectedKeyLimit(plan.topic());
     this.owners =
         new RowReceiver(
             context, context.getRouter().listSinkSenders(plan.view(), context.getId()), this);
@@ -340,13 +343,14 @@ public final class SinkTask implements Task, RowReceiver.Listener {
         Math.max(
             maxBytes,
             computeSplitBytes(context.getSettings().maxFrameBytes(), memory.getShareBytes()));
+    RecordSizeLimit sizeLimit = writer.getSizeLimit();
     openFrames = frames;
     transitionTo(SinkState.ENCODING);
     context
         .getServices()
         .background()
         .submit(
-            () -> encoder.encodeFrames(frames, maxBytes, maxBytesPerFrame),
+            () -> encoder.encodeFrames(frames, maxBytes, maxBytesPerFrame, sizeLimit),
             createWriteCallback(
                 transaction -> {
                   transitionTo(SinkState.ENCODED);
@@ -386,7 +390,13 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     }
     ResultBatch batch = transaction.batch();
     if (batch.getRecordCount() == 0) {
-      openFrames.forEach(this::confirmFrame);
+      for (SinkFrame open : openFrames) {
+        if (open.rejectedRows().isEmpty()) {
+          confirmFrame(open);
+        } else {
+          scheduleConfirmation(open);
+        }
+      }
       transitionTo(SinkState.IDLE);
       context.requestStep();
       return;
@@ -403,19 +413,21 @@ public final class SinkTask implements Task, RowReceiver.Listener {
               Iterator<byte[]> entries = transaction.frameEntries().iterator();
               for (SinkFrame open : openFrames) {
                 filter.recordCommit(open.edge(), startOffsets, position.offsets(), entries.next());
-                if (open.hasUnencodedRows()) {
-                  continue;
-                }
-                // A recovery ends only with the frame after the first.
-                if (open.frame().needsImmediateConfirmation() || open.frame().sequence() == 1) {
-                  confirmFrame(open);
-                } else {
-                  committedFrames.add(
-                      new CommittedFrame(open, context.getNanos() + commitIntervalNanos));
+                if (!open.hasUnencodedRows()) {
+                  scheduleConfirmation(open);
                 }
               }
               transitionTo(SinkState.IDLE);
             }));
+  }
+
+  private void scheduleConfirmation(SinkFrame written) {
+    // A recovery ends only with the frame after the first.
+    if (written.frame().needsImmediateConfirmation() || written.frame().sequence() == 1) {
+      confirmFrame(written);
+    } else {
+      committedFrames.add(new CommittedFrame(written, context.getNanos() + commitIntervalNanos));
+    }
   }
 
   private long maybeConfirmFrames(long nowNanos) {
@@ -523,7 +535,8 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private void confirmFrame(SinkFrame written) {
     if (owners.isCurrent(written.edge(), written.frame())) {
       unconfirmedFrameBytes[written.edge()] = 0;
-      owners.confirmFrame(written.edge(), written.frame());
+      written.rejectedRows().forEach(row -> rejectedKeyLimit.checkRow(row, context.getNanos()));
+      owners.confirmFrame(written.edge(), written.frame(), written.rejectedRows());
     }
   }
 

@@ -8,6 +8,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.connector.OffsetRanges;
+import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobTopology;
@@ -35,7 +36,7 @@ class ResultEncoderTest {
 
     ResultEncoder.Transaction transaction =
         new ResultEncoder(TOPOLOGY, new TaskId(TaskKind.SINK, 0, 0), new VersionHasher(1))
-            .encodeFrames(frames, maxBytes, maxBytes);
+            .encodeFrames(frames, maxBytes, maxBytes, RecordSizeLimit.NONE);
 
     int frameCount = transaction.frameCount();
     int sizeBytes = transaction.batch().getSizeBytes();
@@ -54,7 +55,8 @@ class ResultEncoderTest {
     List<String> keys = new ArrayList<>();
 
     while (frame.frame().rows().hasRemaining()) {
-      ResultBatch batch = encoder.encodeFrames(List.of(frame), maxBytes, maxBytes).batch();
+      ResultBatch batch =
+          encoder.encodeFrames(List.of(frame), maxBytes, maxBytes, RecordSizeLimit.NONE).batch();
       assertThat(batch.getSizeBytes()).isBetween(1, maxBytes + 100);
       batch.readRecords(
           (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->

@@ -7,6 +7,7 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobTopology;
@@ -64,6 +65,7 @@ public final class SimulatedKafka {
 
   private @Nullable String newResultTopicId;
   private int recreationCount;
+  private RecordSizeLimit sizeLimit = RecordSizeLimit.NONE;
 
   public SimulatedKafka(
       SimulationContext context, int maxFetchOffsetCount, ResultListener resultListener) {
@@ -125,6 +127,14 @@ public final class SimulatedKafka {
   /** Replaces all result topics with empty ones. */
   public void recreateResultTopics() {
     newResultTopicId = "recreated-" + ++recreationCount;
+  }
+
+  public void setSizeLimit(RecordSizeLimit sizeLimit) {
+    this.sizeLimit = sizeLimit;
+  }
+
+  RecordSizeLimit getSizeLimit() {
+    return sizeLimit;
   }
 
   public ResultLogs getResultLogs(JobTopology job, TaskId sinkTask) {

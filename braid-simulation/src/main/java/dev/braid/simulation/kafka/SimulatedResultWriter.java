@@ -1,6 +1,7 @@
 package dev.braid.simulation.kafka;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
@@ -112,6 +113,11 @@ final class SimulatedResultWriter implements ResultWriter {
           return logs.findEpochEnds(leaderEpochs);
         };
     kafka.getService().sendRequest(thread, "findEpochEnds", taskName, lookup, callback);
+  }
+
+  @Override
+  public RecordSizeLimit getSizeLimit() {
+    return kafka.getSizeLimit();
   }
 
   /** Requests that are under way continue, as those that a producer has already sent do. */

@@ -192,14 +192,17 @@ class RepairIT extends CountingJobFixture {
   }
 
   @Test
-  void rowAboveTheMessageSizeStopsItsSinkUntilTheLimitIsRaised() throws Exception {
+  void rowAboveTheMessageSizeIsReportedUntilTheLimitIsRaised() throws Exception {
     String key = "x".repeat(1000);
     topics.setTopicSetting(resultTopic, "max.message.bytes", "1000");
     sendKeys(List.of(key));
-    waitForFailure("The row of key 'xxx", "set its max.message.bytes to at least 2");
-    topics.setTopicSetting(resultTopic, "max.message.bytes", "3000");
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.getJob(job).path("problems").toString())
+                .contains("The row of key 'xxx", "set its max.message.bytes to at least 2"));
+    assertThat(client.getJob(job).path("failures")).isEmpty();
 
-    braid.runCommand("repair", job).expectSuccess();
+    topics.setTopicSetting(resultTopic, "max.message.bytes", "3000");
 
     waitForCount(key, 1);
   }

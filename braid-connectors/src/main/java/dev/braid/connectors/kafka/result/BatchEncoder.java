@@ -1,12 +1,14 @@
 package dev.braid.connectors.kafka.result;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.connector.RecordSizeLimit;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.record.TimestampType;
@@ -89,6 +91,24 @@ final class BatchEncoder {
     return batchesByPartition;
   }
 
+  /** Returns the limit of a topic whose {@code max.message.bytes} is {@code topicBatchBytes}. */
+  static RecordSizeLimit createSizeLimit(int topicBatchBytes) {
+    return (keyLength, valueLength) -> {
+      int recordLength = computeRecordLength(0, keyLength, valueLength);
+      int batchBytes = EMPTY_HEADER.length + ByteUtils.sizeOfVarint(recordLength) + recordLength;
+      return batchBytes > topicBatchBytes ? OptionalInt.of(batchBytes) : OptionalInt.empty();
+    };
+  }
+
+  private static int computeRecordLength(int offsetDelta, int keyLength, int valueLength) {
+    return ZERO_FIELD_BYTES
+        + ByteUtils.sizeOfVarint(offsetDelta)
+        + ByteUtils.sizeOfVarint(keyLength)
+        + keyLength
+        + ByteUtils.sizeOfVarint(valueLength)
+        + valueLength;
+  }
+
   private void appendRecord(
       byte[] bytes, int keyOffset, int keyLength, int valueOffset, int valueLength) {
     if (batchRecordCount > 0
@@ -100,13 +120,7 @@ final class BatchEncoder {
       batch = new ByteWriter((int) Math.min(maxBatchBytes, capacityBytes));
       batch.writeBytes(EMPTY_HEADER, 0, EMPTY_HEADER.length);
     }
-    batch.writeSignedVarLong(
-        (long) ZERO_FIELD_BYTES
-            + ByteUtils.sizeOfVarint(batchRecordCount)
-            + ByteUtils.sizeOfVarint(keyLength)
-            + keyLength
-            + ByteUtils.sizeOfVarint(valueLength)
-            + valueLength);
+    batch.writeSignedVarLong(computeRecordLength(batchRecordCount, keyLength, valueLength));
     batch.writePrefix(0, 2);
     batch.writeSignedVarLong(batchRecordCount++);
     batch.writeSignedVarLong(keyLength);

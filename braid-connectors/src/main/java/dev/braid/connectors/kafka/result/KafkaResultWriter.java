@@ -14,6 +14,7 @@ import dev.braid.connectors.kafka.topic.EpochEndLookup;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
@@ -74,6 +75,7 @@ public final class KafkaResultWriter implements ResultWriter {
   private @Nullable ProducerIdAndEpoch producer;
 
   private volatile boolean isClosed;
+  private volatile RecordSizeLimit sizeLimit = RecordSizeLimit.NONE;
 
   public KafkaResultWriter(
       TopicClient client,
@@ -150,7 +152,19 @@ public final class KafkaResultWriter implements ResultWriter {
   @Override
   public void findEpochEnds(int[] leaderEpochs, Callback<ResultPosition> callback) {
     EpochEndLookup lookup = new EpochEndLookup(client, partitions, leaderEpochs);
-    startRequest(() -> repeatWhileOpen(lookup::findEpochEnds), callback);
+    startRequest(
+        () -> {
+          // A sink whose only rows are too large commits nothing, but still makes these lookups.
+          Futures.ignoreOutcome(
+              client.metadata().requestSettings().thenAccept(this::recordSettings));
+          return repeatWhileOpen(lookup::findEpochEnds);
+        },
+        callback);
+  }
+
+  @Override
+  public RecordSizeLimit getSizeLimit() {
+    return sizeLimit;
   }
 
   @Override
@@ -406,9 +420,14 @@ public final class KafkaResultWriter implements ResultWriter {
     return repeatWhileOpen(client.metadata()::refreshLeadersAndSettings)
         .thenApply(
             settings -> {
+              recordSettings(settings);
               checkPartitionCount();
               return settings;
             });
+  }
+
+  private void recordSettings(TopicSettings settings) {
+    sizeLimit = BatchEncoder.createSizeLimit(settings.maxBatchBytes());
   }
 
   private void checkPartitionCount() {

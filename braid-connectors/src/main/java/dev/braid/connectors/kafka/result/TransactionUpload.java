@@ -3,12 +3,11 @@ package dev.braid.connectors.kafka.result;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.connectors.kafka.topic.LeaderRequests;
 import dev.braid.connectors.kafka.topic.TopicClient;
-import java.nio.charset.StandardCharsets;
+import dev.braid.core.channel.RejectedRow;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -27,6 +27,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Appends the batches of one transaction. A partition has one batch in flight, and its leader
@@ -162,18 +163,16 @@ final class TransactionUpload {
     return requireNonNull(unacknowledgedBatches.get(partition));
   }
 
-  /** A batch of several rows is refused only until the writer learns of a lowered limit. */
+  /** Names a row that is refused because the writer has yet to learn of a lowered limit. */
   private void checkRowSize(PartitionProduceResponse result) {
     if (result.errorCode() != Errors.MESSAGE_TOO_LARGE.code()) {
       return;
     }
     MemoryRecords batch = getBatches(result.index()).element();
     if (batch.firstBatch().countOrNull() == 1) {
-      String key =
-          StandardCharsets.UTF_8.decode(batch.records().iterator().next().key()).toString();
-      throw new PermanentFailureException(
-          "The row of key '%.200s' is too large for %s: set its max.message.bytes to at least %d"
-              .formatted(key, client.getTopic(), batch.sizeInBytes()));
+      byte[] key = Utils.toArray(batch.records().iterator().next().key());
+      throw new RecordTooLargeException(
+          new RejectedRow(key, batch.sizeInBytes()).describeRejection(client.getTopic().name(), 1));
     }
   }
 }
