@@ -19,12 +19,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Changes to the topics are handled exactly or stop the tasks concerned, and never skip a record.
  */
 class TopicChangeTest {
   private static final TaskId SOURCE = ScriptedJob.SOURCE;
+
+  /** This exceeds the bounded waits for the cursors of other owners and for the sinks. */
+  private static final long EVIDENCE_TIMEOUTS_NANOS = 17 * SECOND;
 
   @Test
   void addedAndIdlePartitionsKeepCompleteThroughTrueAndCurrent() {
@@ -127,22 +131,23 @@ class TopicChangeTest {
       Function<ScriptedJob, List<TaskId>> selector) {
     ScriptedJob job = new ScriptedJob();
     List<TaskId> tasks = selector.apply(job);
-    truncateWhileAllTasksAreHeld(job, tasks);
+    truncateWhileAllTasksAreHeld(job, tasks, 4);
     tasks.forEach(job::restartTasks);
-    job.simulation.runFor(5 * SECOND);
+    job.simulation.runFor(EVIDENCE_TIMEOUTS_NANOS);
     return job;
   }
 
   /** No checkpoint of {@code tasks} covers the lost records. */
-  private static void truncateWhileAllTasksAreHeld(ScriptedJob job, List<TaskId> tasks) {
+  private static void truncateWhileAllTasksAreHeld(
+      ScriptedJob job, List<TaskId> tasks, int replacementCount) {
     var puts = tasks.stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
     job.produceKeyEvents(5);
     job.readUntilKeyIsCurrent();
     job.simulation.runFor(3 * SECOND);
-    holdTasks(job, job.simulation.getTopology().listTasks(), 20 * SECOND);
+    holdTasks(job, job.simulation.getTopology().listTasks(), 40 * SECOND);
     puts.forEach(held -> held.dropItems());
     job.getInputLog().truncateAt(2);
-    job.produceKeyEvents(4);
+    job.produceKeyEvents(replacementCount);
   }
 
   @Test
@@ -157,19 +162,95 @@ class TopicChangeTest {
   @Test
   void ownerWaitsForItsPartialTasksAfterTheSecondRestartOfItsSource() {
     ScriptedJob job = new ScriptedJob();
-    truncateWhileAllTasksAreHeld(job, List.of(SOURCE, job.owner));
+    truncateWhileAllTasksAreHeld(job, List.of(SOURCE, job.owner), 4);
     job.restartTasks(SOURCE);
     job.simulation.runFor(5 * SECOND);
 
-    // The checkers assert each read of the simulation's clients.
-    expectFailure(
-        "Rows can lack truncated input after their source's second restart",
-        "lacks 3 events",
-        () -> {
-          job.restartTasks(SOURCE, job.owner);
-          job.simulation.runFor(5 * SECOND);
-          job.readKey(job.getLoop(job.owner));
-        });
+    job.restartTasks(SOURCE, job.owner);
+
+    assertKeyStaysUnavailable(job, EVIDENCE_TIMEOUTS_NANOS);
+  }
+
+  @Test
+  void ownerThatWaitsForItsPartialTasksExcludesNoTruncationForARestartedSource() {
+    ScriptedJob job = truncateWithoutCheckpointsOf(scripted -> List.of(SOURCE, scripted.owner));
+    job.restartTasks(SOURCE);
+    job.simulation.runFor(SECOND);
+
+    job.restartTasks(job.owner);
+
+    assertKeyStaysUnavailable(job, EVIDENCE_TIMEOUTS_NANOS);
+  }
+
+  /** With fewer than 4 replacements, the partial tasks' cursors have reached the head. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 4})
+  void ownerPublishesNothingWhenItsPartialTasksReturnWithTheLostRecords(int replacementCount) {
+    ScriptedJob job = new ScriptedJob();
+    truncateWhileAllTasksAreHeld(job, List.of(SOURCE, job.owner), replacementCount);
+
+    listTasksOfKey(job).forEach(job::restartTasks);
+
+    job.simulation.getCheckers().getTaskFailure().permitFailures(SOURCE::equals);
+    assertKeyStaysUnavailable(job, EVIDENCE_TIMEOUTS_NANOS);
+    assertThat(job.getState(SOURCE)).isEqualTo(TaskState.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void ownerPublishesNothingWhenAnotherOwnerSoonReturnsWithTheLostRecords(int replacementCount) {
+    ScriptedJob job = new ScriptedJob();
+    truncateWhileAllTasksAreHeld(job, listTasksOfKey(job), replacementCount);
+    listTasksOfKey(job).forEach(job::restartTasks);
+    job.restartTasks(job.sink);
+    assertKeyStaysUnavailable(job, 3 * SECOND);
+
+    job.simulation.getCheckers().getTaskFailure().permitFailures(SOURCE::equals);
+    job.restartTasks(new TaskId(job.owner.kind(), 0, 1 - job.owner.index()));
+
+    assertKeyStaysUnavailable(job, EVIDENCE_TIMEOUTS_NANOS);
+    assertThat(job.getState(SOURCE)).isEqualTo(TaskState.FAILED);
+  }
+
+  /** Partition 0 has no record of its current leader, and partition 1 has no record at all. */
+  @Test
+  void leaderChangeThatTheSourceHasCheckedMakesNoKeyWaitForAPartialTask() {
+    ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+    job.produceKeyEvents(3);
+    job.readUntilKeyIsCurrent();
+    job.simulation.getKafka().getInputLogs().forEach(log -> log.electLeader());
+    job.simulation.runFor(3 * SECOND);
+    holdTasks(job, job.simulation.getTopology().listTasks(), 60 * SECOND);
+
+    job.restartTasks(SOURCE, TaskId.ofSource(1), job.owner);
+    job.simulation.runFor(SECOND);
+
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(3);
+  }
+
+  @Test
+  void cleanElectionWhileAllTasksAreDownDelaysNoRecovery() {
+    ScriptedJob job = new ScriptedJob();
+    job.produceKeyEvents(3);
+    job.simulation.runFor(3 * SECOND);
+    List<TaskId> tasks = job.simulation.getTopology().listTasks();
+    holdTasks(job, tasks, 60 * SECOND);
+    job.getInputLog().electLeader();
+    job.produceKeyEvents(1);
+
+    job.restartTasks(tasks.toArray(TaskId[]::new));
+    job.simulation.runFor(SECOND);
+
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(4);
+    job.assertConverges();
+  }
+
+  private static void assertKeyStaysUnavailable(ScriptedJob job, long durationNanos) {
+    for (long endNanos = job.getNanos() + durationNanos; job.getNanos() < endNanos; ) {
+      job.simulation.runFor(100 * MILLISECOND);
+      assertThat(job.readKey(job.getLoop(job.owner)).result().status())
+          .isEqualTo(ReadResult.Status.UNAVAILABLE);
+    }
   }
 
   private static List<TaskId> listTasksOfKey(ScriptedJob job) {

@@ -17,6 +17,7 @@ final class SnapshotBarrier {
   private final BitSet candidatesWithoutSnapshot = new BitSet();
   private final Map<Integer, LongSet> withheldHashesByCandidate = new TreeMap<>();
   private boolean hasPassedHeads;
+  private boolean mayBeTruncated;
 
   /** The first epoch withholds no key, because nothing has been published before it. */
   SnapshotBarrier(int candidateCount, boolean isFirstEpoch) {
@@ -24,21 +25,18 @@ final class SnapshotBarrier {
   }
 
   /**
-   * Declares that the cursors have reached the heads. Only the first call has an effect. If {@code
-   * mayBeTruncated}, all keys wait for every partial task, whose checkpoint may reveal that.
+   * Declares that the cursors have reached the heads. Only the first call's markers count. While
+   * {@code mayBeTruncated}, all keys wait for every partial task, whose checkpoint may reveal that.
    */
   void passHeads(OutstandingMarkers markers, boolean mayBeTruncated) {
+    this.mayBeTruncated = mayBeTruncated;
     if (!hasPassedHeads) {
       hasPassedHeads = true;
       candidatesWithoutSnapshot.stream()
-          .filter(candidate -> mayBeTruncated || markers.hasMarkers(candidate))
+          .filter(markers::hasMarkers)
           .forEach(
               candidate ->
-                  withheldHashesByCandidate.put(
-                      candidate,
-                      mayBeTruncated
-                          ? LongSet.of(MarkerSet.ALL_KEYS)
-                          : markers.copyKeyHashes(candidate)));
+                  withheldHashesByCandidate.put(candidate, markers.copyKeyHashes(candidate)));
     }
   }
 
@@ -49,11 +47,14 @@ final class SnapshotBarrier {
 
   /** Returns whether the owner may publish each key for which {@link #isWithheld} is false. */
   boolean isPassedForUnmarkedKeys() {
-    return hasPassedHeads && !containsHash(MarkerSet.ALL_KEYS);
+    return hasPassedHeads
+        && !containsHash(MarkerSet.ALL_KEYS)
+        && (!mayBeTruncated || candidatesWithoutSnapshot.isEmpty());
   }
 
   boolean isWaitingFor(int candidate) {
-    return withheldHashesByCandidate.containsKey(candidate);
+    return withheldHashesByCandidate.containsKey(candidate)
+        || (mayBeTruncated && candidatesWithoutSnapshot.get(candidate));
   }
 
   boolean hasWithheldKeys() {

@@ -12,6 +12,8 @@ import dev.braid.base.bytes.ByteWriter;
  *     subscription; both counts wrap around, so only their difference has a meaning
  * @param retainedCursor no later epoch of the receiver will ask for an earlier offset (R3, R11)
  * @param isRecovering whether the receiver has yet to reach a head of this partition (R7)
+ * @param mayBeTruncated whether no source has reported {@link TruncationStatus#EXCLUDED} to the
+ *     receiver since that head
  */
 public record DeltaStatus(
     Subscription subscription,
@@ -19,7 +21,8 @@ public record DeltaStatus(
     int leaderEpoch,
     int creditBytes,
     long retainedCursor,
-    boolean isRecovering)
+    boolean isRecovering,
+    boolean mayBeTruncated)
     implements Payload {
   public static DeltaStatus readFrom(ByteReader reader) {
     return new DeltaStatus(
@@ -28,6 +31,7 @@ public record DeltaStatus(
         (int) reader.readSignedVarLong(),
         (int) reader.readVarLong(),
         reader.readVarLong(),
+        reader.readBoolean(),
         reader.readBoolean());
   }
 
@@ -39,5 +43,6 @@ public record DeltaStatus(
     writer.writeVarLong(Integer.toUnsignedLong(creditBytes));
     writer.writeVarLong(retainedCursor);
     writer.writeBoolean(isRecovering);
+    writer.writeBoolean(mayBeTruncated);
   }
 }

@@ -2,6 +2,7 @@ package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.placement.FieldCodec;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,8 +18,6 @@ import java.util.Map;
  *     knows fewer can rely on neither of the other two claims
  * @param isCurrent whether the source has worked off the input that accumulated during its restart
  * @param hasBacklog whether the source lags by more than the backlog threshold
- * @param mayBeTruncated whether the partition's leader has changed since the source's checkpoint,
- *     and a receiver that is down may have the only checkpoint that reveals a truncation
  * @param replayNumber zero from the source task, and otherwise the number of the replay task within
  *     the source's epoch
  * @param eventTimes by name of each view with a retention, as of {@code completeThroughOffset}
@@ -30,7 +29,7 @@ public record SourceProgress(
     int sourceCount,
     boolean isCurrent,
     boolean hasBacklog,
-    boolean mayBeTruncated,
+    TruncationStatus truncation,
     int replayNumber,
     Map<String, EventTime> eventTimes) {
   public static final long UNKNOWN_HEAD = -1;
@@ -44,9 +43,14 @@ public record SourceProgress(
         reader.readVarInt(),
         reader.readBoolean(),
         reader.readBoolean(),
-        reader.readBoolean(),
+        FieldCodec.readEnum(reader, TruncationStatus.class),
         reader.readVarInt(),
         readEventTimes(reader));
+  }
+
+  /** Returns the head at which a recovering receiver may publish, or {@link #UNKNOWN_HEAD}. */
+  public long getBarrierHead() {
+    return truncation == TruncationStatus.CHECKING ? UNKNOWN_HEAD : head;
   }
 
   public byte[] encode() {
@@ -57,7 +61,7 @@ public record SourceProgress(
     writer.writeVarLong(sourceCount);
     writer.writeBoolean(isCurrent);
     writer.writeBoolean(hasBacklog);
-    writer.writeBoolean(mayBeTruncated);
+    FieldCodec.writeEnum(writer, truncation);
     writer.writeVarLong(replayNumber);
     eventTimes.forEach(
         (view, time) -> {

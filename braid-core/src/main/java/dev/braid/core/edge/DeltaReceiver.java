@@ -16,6 +16,7 @@ import dev.braid.core.channel.Payload;
 import dev.braid.core.channel.ReplayRefusal;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.channel.Subscription;
+import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
@@ -153,7 +154,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     return backupCheck.hasReachedResetSinceCapture();
   }
 
-  /** Returns whether a source reports {@link SourceProgress#mayBeTruncated}. */
+  /** Returns whether a truncation before this epoch's barrier has yet to be excluded. */
   public boolean mayInputBeTruncated() {
     return !uncheckedPartitions.isEmpty();
   }
@@ -340,7 +341,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         cursors.getLeaderEpoch(partition),
         creditBytes[partition],
         isRestoreVerified || isStopping ? cursors.getRetained(partition) : 0,
-        isRecovering(partition));
+        isRecovering(partition),
+        uncheckedPartitions.get(partition));
   }
 
   private boolean isRecovering(int partition) {
@@ -411,11 +413,14 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       return;
     }
     long cursor = cursors.get(partition);
+    boolean isTruncationExcluded = progress.truncation() == TruncationStatus.EXCLUDED;
+    if (isTruncationExcluded || isRecovering(partition)) {
+      uncheckedPartitions.set(partition, !isTruncationExcluded);
+    }
     if (barrier != null) {
-      barrier.recordProgress(partition, progress.head(), cursor);
+      barrier.recordProgress(partition, progress.getBarrierHead(), cursor);
     }
     backlogPartitions.set(partition, progress.hasBacklog());
-    uncheckedPartitions.set(partition, progress.mayBeTruncated());
     if (progress.isCurrent() && cursor >= progress.head()) {
       laggingPartitions.clear(partition);
     }

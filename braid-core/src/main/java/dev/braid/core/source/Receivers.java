@@ -48,14 +48,6 @@ final class Receivers {
   private int subscribedAggregateCount;
   private long sentOffset;
 
-  /** The receivers that have sent a status, and those that have passed their barrier. */
-  private final BitSet knownReceivers = new BitSet();
-
-  private final BitSet recoveredReceivers = new BitSet();
-
-  /** Whether an owner has outlived the source's previous epoch, and so knows what that had sent. */
-  private boolean hasSurvivingOwner;
-
   Receivers(TaskContext context, LeaderEpochHistory leaderEpochs) {
     this.context = context;
     this.index = ReceiverIndex.of(context.getTopology(), context.getFirstView());
@@ -96,18 +88,17 @@ final class Receivers {
       creditBytes[receiver] = status.creditBytes();
     }
     retainedCursors[receiver] = Math.max(retainedCursors[receiver], status.retainedCursor());
-    if (!status.isRecovering()) {
-      hasSurvivingOwner |= index.isAggregate(receiver) && !knownReceivers.get(receiver);
-      recoveredReceivers.set(receiver);
-    }
-    knownReceivers.set(receiver);
     heardMillis[receiver] = toWrappingMillis(context.getNanos());
     return match == Subscribers.Match.NEW ? receiver : -1;
   }
 
-  /** Returns whether a receiver's checkpoint may cover records that no known cursor covers. */
-  boolean mayHaveUncheckedCursors() {
-    return !hasSurvivingOwner && recoveredReceivers.nextClearBit(0) < size();
+  /** Stops the source if a cursor covers another record than the source has read at that offset. */
+  void checkCursors() {
+    for (int receiver = 0; receiver < size(); receiver++) {
+      if (isSubscribed(receiver)) {
+        leaderEpochs.checkCursor(cursors[receiver], cursorLeaderEpochs[receiver]);
+      }
+    }
   }
 
   void unsubscribe(int receiver) {

@@ -1,6 +1,7 @@
 package dev.braid.core.source;
 
 import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.routing.HotSetHistory;
 import dev.braid.core.task.TaskContext;
 import java.util.Map;
@@ -11,22 +12,34 @@ import java.util.Map;
  * @param progress the source's last progress, whose head may be unknown
  * @param trimOffset a receiver with a lower cursor has lost saved state
  * @param hotSets the replay task derives any other hot set from the records of the previous block
+ * @param checkedLeaderEpoch see {@link TruncationEvidence#getCheckedLeaderEpoch}
  */
 public record ReplayBasis(
     SourceProgress progress,
     long trimOffset,
     HotSetHistory hotSets,
-    LeaderEpochHistory leaderEpochs) {
+    LeaderEpochHistory leaderEpochs,
+    int checkedLeaderEpoch) {
   static final long UNKNOWN_TRIM_OFFSET = -1;
 
   /** Returns the basis of an epoch that has not restored its checkpoint. */
   public static ReplayBasis createEmpty(TaskContext context) {
     return new ReplayBasis(
-        new SourceProgress(SourceProgress.UNKNOWN_HEAD, 0, 0, 0, false, false, false, 0, Map.of()),
+        new SourceProgress(
+            SourceProgress.UNKNOWN_HEAD,
+            0,
+            0,
+            0,
+            false,
+            false,
+            TruncationStatus.CHECKING,
+            0,
+            Map.of()),
         UNKNOWN_TRIM_OFFSET,
         HotSetHistory.createEmpty(),
         new LeaderEpochHistory(
-            context.getTopology().plan().source().topic(), context.getId().index()));
+            context.getTopology().plan().source().topic(), context.getId().index()),
+        /* checkedLeaderEpoch= */ 0);
   }
 
   public boolean hasHead() {

@@ -8,6 +8,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
@@ -45,6 +46,7 @@ public final class ReplayTask implements Backfill.Listener {
   private final long startOffset;
   private final PartitionGaps gaps;
   private final Receivers receivers;
+  private final TruncationEvidence evidence;
   private final InputPartition input;
   private final PartitionMonitor monitor;
   private final OutputBuffer buffer;
@@ -70,6 +72,11 @@ public final class ReplayTask implements Backfill.Listener {
     this.startOffset = context.getTopology().input().startOffsets().get(partition);
     this.gaps = new PartitionGaps(context.getTopology(), partition);
     this.receivers = new Receivers(context, basis.leaderEpochs());
+    this.evidence =
+        new TruncationEvidence(
+            context,
+            basis.checkedLeaderEpoch(),
+            basis.progress().truncation() == TruncationStatus.EXCLUDED);
     this.input =
         RepairedPartition.openPartition(
             context.getServices().connectors(), context.getTopology(), partition);
@@ -93,6 +100,8 @@ public final class ReplayTask implements Backfill.Listener {
    */
   public boolean offerStatus(Message message, DeltaStatus status, boolean isSelected) {
     recordCursor(status.cursor(), status.leaderEpoch());
+    evidence.recordStatus(message.header().sender(), status);
+    updateTruncationStatus();
     isTrimOffsetKnown |= provesNothingIsTrimmed(status);
     if (!isSelected || status.cursor() < firstServableOffset) {
       receivers.unsubscribeTask(message.header().sender());
@@ -111,6 +120,7 @@ public final class ReplayTask implements Backfill.Listener {
   /** Does a bounded amount of work, and returns the time of the next call. */
   public long step(long nowNanos) {
     long deadline = monitor.step(nowNanos, highestSeenOffset);
+    updateTruncationStatus();
     if (output != null) {
       deadline = Math.min(deadline, output.sender().step(nowNanos));
       deadline = Math.min(deadline, output.backfill().step(nowNanos));
@@ -195,11 +205,18 @@ public final class ReplayTask implements Backfill.Listener {
     }
   }
 
+  private void updateTruncationStatus() {
+    if (output != null && evidence.updateStatus(monitor::isIntactThrough)) {
+      output.sender().requestNotices();
+    }
+  }
+
   private void handleOffsets(PartitionOffsets offsets) {
     if (output != null) {
       return;
     }
     long head = chooseHead(offsets);
+    evidence.recordHeadLeader(offsets.leaderEpoch());
     highestSeenOffset = Math.max(highestSeenOffset, head);
     DeltaSender sender =
         new DeltaSender(context, receivers, buffer, () -> describeProgress(head), 0, head);
@@ -231,7 +248,7 @@ public final class ReplayTask implements Backfill.Listener {
         context.getTopology().countSources(),
         /* isCurrent= */ true,
         /* hasBacklog= */ false,
-        last.mayBeTruncated(),
+        evidence.getStatus(),
         replayNumber,
         last.eventTimes());
   }

@@ -7,9 +7,11 @@ import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
+import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
@@ -44,6 +46,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
    */
   private static final int MAX_LIVE_BLOCKS_PER_STEP = 8;
 
+  /**
+   * From this metadata version on, a checkpoint has the leader epoch that the source has checked.
+   */
+  private static final int CHECKED_LEADER_VERSION = 5;
+
   private final TaskContext context;
   private final IntConsumer onPartitionsAdded;
   private final PartitionObserver observer;
@@ -63,7 +70,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private final PartitionMonitor monitor;
   private final InputHealth health;
   private final long inheritedLimit;
-  private final int restoredLeaderEpoch;
+  private final TruncationEvidence evidence;
 
   /** At least every offset that an earlier epoch has sent. */
   private long initialHead = SourceProgress.UNKNOWN_HEAD;
@@ -71,7 +78,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   /** How far a {@link ReplayTask} of this epoch has sent before this task's start. */
   private long replayedOffset;
 
-  private boolean hasLeaderChanged;
+  private int capturedLeaderEpoch;
   private boolean isCurrent;
   private boolean isStopping;
 
@@ -124,7 +131,6 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     gaps.findOmittedStart(position).ifPresent(leaderEpochs::discardFrom);
     gaps.findOmittedStart(lastCheckedOffset).ifPresent(leaderEpochs::discardFrom);
 
-    this.restoredLeaderEpoch = Math.max(0, leaderEpochs.createCheck().leaderEpoch());
     this.emitLimit = new EmitLimit(context.getSettings(), position, context.getNanos());
     this.ruleSwitch = new RuleSwitch(context, onSwitchProposal);
     this.checkpointer = new Checkpointer(context, store, this);
@@ -156,6 +162,12 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     this.retained =
         new Coverage(
             fallbackPosition, version2Fields.map(ByteReader::readVarLong).orElse(getTrimBlock()));
+    this.capturedLeaderEpoch =
+        metadata
+            .filter(unused -> Checkpointer.getMetadataVersion(store) >= CHECKED_LEADER_VERSION)
+            .map(ByteReader::readVarInt)
+            .orElse(Math.max(0, leaderEpochs.createCheck().leaderEpoch()));
+    this.evidence = new TruncationEvidence(context, capturedLeaderEpoch, /* isExcluded= */ false);
   }
 
   @Override
@@ -171,6 +183,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   public void handleMessage(Message message) {
     if (message.header().type() != MessageType.DELTA_STATUS) {
       throw new FormatException("a source task got a message of type " + message.header().type());
+    }
+    if (!evidence.isExcluded()) {
+      evidence.recordStatus(
+          message.header().sender(), DeltaStatus.readFrom(message.copyPayload().payload()));
+      updateTruncationStatus();
     }
     sender.handleStatus(message);
   }
@@ -192,6 +209,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       isCurrent = true;
       sender.requestNotices();
     }
+    updateTruncationStatus();
     boolean wasPaced = receivers.isMajorityBehind(nowNanos);
     deadline = Math.min(deadline, sender.step(nowNanos));
     if (wasPaced && !receivers.isMajorityBehind(nowNanos)) {
@@ -311,6 +329,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     if (position - captured.position() > context.getCadence().getReplayBudget()) {
       return Urgency.BY_VOLUME;
     }
+    if (evidence.getCheckedLeaderEpoch() != capturedLeaderEpoch) {
+      return Urgency.BY_VOLUME;
+    }
     return isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;
   }
 
@@ -329,6 +350,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     leaderEpochs.writeTo(metadata);
     clocks.captureMetadata(metadata);
     metadata.writeVarLong(confirmed.trimBlock());
+    capturedLeaderEpoch = evidence.getCheckedLeaderEpoch();
+    metadata.writeVarLong(capturedLeaderEpoch);
   }
 
   @Override
@@ -368,7 +391,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         describeProgress(),
         sender.getTrimOffset(),
         observer.getHistory().copyThrough(lastBlock),
-        leaderEpochs.copyHistory());
+        leaderEpochs.copyHistory(),
+        evidence.getCheckedLeaderEpoch());
   }
 
   private boolean isAheadOfRetained() {
@@ -433,8 +457,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       initialHead = Math.min(offsets.stableOffset(), inheritedLimit);
       initialHead = Math.max(initialHead, replayedOffset);
       initialHead = gaps.skipOmitted(initialHead);
-      hasLeaderChanged = offsets.leaderEpoch() > restoredLeaderEpoch;
+      evidence.recordHeadLeader(offsets.leaderEpoch());
       sender.requestNotices();
+    }
+    if (isPublishing() && monitor.isIntactThrough(initialHead)) {
+      evidence.recordCheckedLeader(offsets.leaderEpoch());
     }
     ruleSwitch.maybeProposeSwitch(offsets.endOffset(), reader.getPosition());
     health.recordOffsets(offsets, reader.getPosition());
@@ -452,6 +479,21 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     }
   }
 
+  private void updateTruncationStatus() {
+    if (!evidence.isExcluded() && evidence.updateStatus(this::checkCursorsThrough)) {
+      sender.requestNotices();
+    }
+  }
+
+  /** Once the checking has ended, a new cursor is checked by the notice that answers it. */
+  private boolean checkCursorsThrough(long offset) {
+    boolean hasRecords = offset <= sender.getEndOffset();
+    if (hasRecords && evidence.getStatus() == TruncationStatus.CHECKING) {
+      receivers.checkCursors();
+    }
+    return hasRecords;
+  }
+
   private SourceProgress describeProgress() {
     PartitionMonitor.TimeMark mark = monitor.findReachedMark(sender.getEndOffset());
     return new SourceProgress(
@@ -461,7 +503,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         context.getTopology().countSources(),
         isCurrent,
         getStableOffset() - reader.getPosition() > context.getSettings().backlogThresholdOffsets(),
-        hasLeaderChanged && receivers.mayHaveUncheckedCursors(),
+        evidence.getStatus(),
         /* replayNumber= */ 0,
         clocks.describeTimes(mark));
   }

@@ -37,7 +37,8 @@ class PacketFormatTest {
     assertThat(messages).extracting(Message::target).containsExactly(FIRST_TARGET, SECOND_TARGET);
     assertThat(messages).extracting(Message::origin).containsOnly(ORIGIN);
     assertThat(SourceProgress.decode(messages.get(1).header().fields()))
-        .isEqualTo(new SourceProgress(20, 5, 18, 4, true, false, true, 2, Map.of()));
+        .isEqualTo(
+            new SourceProgress(20, 5, 18, 4, true, false, TruncationStatus.POSSIBLE, 2, Map.of()));
     assertThat(DeltaFrame.readFrom(messages.get(1).payload()).toOffset()).isEqualTo(20);
   }
 
@@ -99,7 +100,8 @@ class PacketFormatTest {
             MessageType.DELTA_FRAME,
             7,
             TaskId.ofSource(3),
-            new SourceProgress(20, 5, 18, 4, true, false, true, 2, Map.of()).encode());
+            new SourceProgress(20, 5, 18, 4, true, false, TruncationStatus.POSSIBLE, 2, Map.of())
+                .encode());
     Outbox outbox = new Outbox(ORIGIN);
     outbox.addMessage(
         DESTINATION,

@@ -1,0 +1,117 @@
+package dev.braid.core.source;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.DeltaStatus;
+import dev.braid.core.channel.TruncationStatus;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.task.TaskContext;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+
+/**
+ * Derives a restarted source's {@link TruncationStatus} from its receivers' statuses (R7). Their
+ * cursors can cover records that the source's checkpoint does not. See journal/input-truncation.md.
+ */
+final class TruncationEvidence {
+  /** Without this limit, one failed owner would keep all other owners from recovering. */
+  private static final long CURSOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final TaskContext context;
+  private final ReceiverIndex index;
+
+  /** The receivers that have sent a status, and those that have passed their barrier. */
+  private final BitSet knownReceivers = new BitSet(0);
+
+  private final BitSet recoveredReceivers = new BitSet(0);
+
+  /** Whether an owner has outlived the source's previous epoch, and so knows what that had sent. */
+  private boolean hasSurvivingOwner;
+
+  private long highestCursor;
+  private long cursorDeadlineNanos = Clock.NEVER;
+  private int checkedLeaderEpoch;
+  private TruncationStatus status;
+
+  TruncationEvidence(TaskContext context, int checkedLeaderEpoch, boolean isExcluded) {
+    this.context = context;
+    this.index = ReceiverIndex.of(context.getTopology(), context.getFirstView());
+    this.checkedLeaderEpoch = checkedLeaderEpoch;
+    this.status =
+        isExcluded || context.isFirstEpoch()
+            ? TruncationStatus.EXCLUDED
+            : TruncationStatus.CHECKING;
+  }
+
+  TruncationStatus getStatus() {
+    return status;
+  }
+
+  boolean isExcluded() {
+    return status == TruncationStatus.EXCLUDED;
+  }
+
+  /** Returns the last leader epoch that is known to hold all records that were sent before it. */
+  int getCheckedLeaderEpoch() {
+    return checkedLeaderEpoch;
+  }
+
+  /** Declares that the leader of {@code leaderEpoch} holds all records that the source has read. */
+  void recordCheckedLeader(int leaderEpoch) {
+    if (isExcluded()) {
+      checkedLeaderEpoch = Math.max(0, leaderEpoch);
+    }
+  }
+
+  /** Takes the epoch of the leader that has reported the head. */
+  void recordHeadLeader(int leaderEpoch) {
+    cursorDeadlineNanos = context.getNanos() + CURSOR_TIMEOUT_NANOS;
+    if (leaderEpoch <= checkedLeaderEpoch) {
+      status = TruncationStatus.EXCLUDED;
+    }
+  }
+
+  void recordStatus(TaskId receiver, DeltaStatus report) {
+    if (report.subscription().senderEpoch() != context.getEpoch()) {
+      return;
+    }
+    knownReceivers.set(index.getReceiver(receiver));
+    if (!report.isRecovering()) {
+      recoveredReceivers.set(index.getReceiver(receiver));
+      hasSurvivingOwner |= receiver.kind() == TaskKind.AGGREGATE && !report.mayBeTruncated();
+    }
+    if (report.leaderEpoch() != RecordBatch.UNKNOWN_LEADER_EPOCH) {
+      highestCursor = Math.max(highestCursor, report.cursor());
+    }
+  }
+
+  /**
+   * Returns whether the status has changed.
+   *
+   * @param isCheckedThrough whether all cursors up to its argument match the partition's records
+   */
+  boolean updateStatus(LongPredicate isCheckedThrough) {
+    if (isExcluded() || cursorDeadlineNanos == Clock.NEVER) {
+      return false;
+    }
+    TruncationStatus previous = status;
+    boolean hasEnoughCursors =
+        hasSurvivingOwner
+            || containsAll(knownReceivers)
+            || context.getNanos() >= cursorDeadlineNanos;
+    if (!hasEnoughCursors || !isCheckedThrough.test(highestCursor)) {
+      status = TruncationStatus.CHECKING;
+    } else if (hasSurvivingOwner || containsAll(recoveredReceivers)) {
+      status = TruncationStatus.EXCLUDED;
+    } else {
+      status = TruncationStatus.POSSIBLE;
+    }
+    return status != previous;
+  }
+
+  private boolean containsAll(BitSet receivers) {
+    return receivers.nextClearBit(0) >= index.size();
+  }
+}
