@@ -3,10 +3,9 @@
  * nothing while its own checkpoint or that of its partial task covers a record that Kafka has lost.
  * And it waits for no partial task after a leader change that its source has checked and stored.
  *
- * The partition gets a new leader ELECTION_COUNT times while the source and the owner are down, and
+ * The partition gets a new leader ELECTION_COUNT times while all three tasks are down, and
  * that leader may lack any tail of the log. Each task restarts from its last checkpoint any number
- * of times. A partial task that outlives the election is assumed to reach the next source within the
- * timeout of TruncationEvidence. Fencing and heads are left to barrier.pml.
+ * of times. Fencing and heads are left to barrier.pml.
  *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
  * CHECK ELECTION_COUNT=2 NO_WAIT_FOR_PARTIAL_TASK LEADER_OF_LAST_RECORD LEADER_NOT_STORED
@@ -113,8 +112,7 @@ end:
   :: d_step { endOffset < LOG_SIZE; logEpoch[endOffset] = leaderEpoch; endOffset++ }
   :: d_step { isRunning[SOURCE]; cursor[SOURCE] = endOffset; cursorEpoch[SOURCE] = epochBefore(endOffset) }
   :: d_step {
-       !isRunning[SOURCE] && isContained(cursor[SOURCE], cursorEpoch[SOURCE]) &&
-           (!isRunning[PARTIAL] || !isRecovered[PARTIAL] || isContained(cursor[PARTIAL], cursorEpoch[PARTIAL]));
+       !isRunning[SOURCE] && isContained(cursor[SOURCE], cursorEpoch[SOURCE]);
        isRunning[SOURCE] = true;
        checkedEpoch = savedCheckedEpoch;
        isExcluded = leaderEpoch <= checkedEpoch;
@@ -124,7 +122,7 @@ end:
      }
   :: d_step { isRunning[OWNER] && isRunning[PARTIAL] && isRecovered[PARTIAL]; hasSnapshot = true }
   :: atomic { /* An election. */
-       leaderEpoch < ELECTION_COUNT && !isRunning[SOURCE] && !isRunning[OWNER];
+       leaderEpoch < ELECTION_COUNT && !isRunning[SOURCE] && !isRunning[OWNER] && !isRunning[PARTIAL];
        select(keptCount : 0 .. endOffset);
        d_step { leaderEpoch++; endOffset = keptCount; keptCount = 0; isElectionSettled = false }
      }
