@@ -84,7 +84,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Dashboard
 
-- The page [omits or misreports](bugs/dashboard-misleads.md) a null key's owner, an absent key's age, and faults around a coordinator's restart or pause.
+- The page [omits or misreports](bugs/dashboard-misleads.md) a null key's owner, and faults around a coordinator's restart or pause.
 - The cluster stores no expected worker count. The header misses a lost worker that ran none of the selected job's tasks, or that was
   lost before the answering coordinator started.
 - The limits of 100 failures and 100 planned moves apply to all jobs together.

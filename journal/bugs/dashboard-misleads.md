@@ -11,7 +11,8 @@ paused.
 **Cause.** The cluster stores neither its expected worker count nor its recoveries. A URL cannot name a null key, and an absent key has no
 `complete_through`. The blamed worker was not analysed.
 
-**State.** These need new stored or API fields, and were not attempted. Two [errors in the table of keys](dashboard-key-table.md) are fixed.
+**State.** An absent key is now marked as stale while any source is not `running`, which costs no request. The others need new stored or API fields, and were not attempted. Two [errors in the table of keys](dashboard-key-table.md) are fixed.
 
-**Test.** `reproductions/http/overview-misses-lost-worker` and two cases of `DashboardKeysIT` are expected to fail. The short recovery and
+**Test.** `DashboardKeysIT.absentKeyIsMarkedAsStaleWhileASourceIsDown` shows the fix.
+`reproductions/http/overview-misses-lost-worker` and `DashboardKeysIT.nullKeyShowsItsOwner` are expected to fail. The short recovery and
 the blamed worker have no test.

@@ -14,7 +14,7 @@ import {
   setOptions,
 } from "./dom.js";
 import { compareNames, formatCount, formatInteger, formatLabel, formatMillis } from "./format.js";
-import { describeTask, getTaskColor } from "./task-map.js";
+import { describeTask, getTaskColor, hasStoppedSource } from "./task-map.js";
 
 const MAX_READ_HOT_KEY_COUNT = 100;
 const MAX_LISTED_HOT_KEY_COUNT = 8;
@@ -91,8 +91,11 @@ function getAgeMillis({ row }) {
     : null;
 }
 
+/** An absent key has no `complete_through`, and its first event may be in the partition of a stopped source. */
 function isStale(entry) {
-  return entry.status === "unavailable" || getAgeMillis(entry) > MAX_FRESH_AGE_MILLIS;
+  return entry.status === "absent"
+    ? hasStoppedSource(overview.task_map)
+    : entry.status === "unavailable" || getAgeMillis(entry) > MAX_FRESH_AGE_MILLIS;
 }
 
 function listVisibleEntries() {

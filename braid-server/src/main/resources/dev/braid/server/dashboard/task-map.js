@@ -49,6 +49,10 @@ export function describeTask(taskMap, taskId) {
   return { id: taskId, worker: worker ?? "no worker", state: taskMap.states[index] ?? "running" };
 }
 
+export function hasStoppedSource(taskMap) {
+  return listTasks(taskMap).some(({ kind, state }) => kind === "source" && state !== "running");
+}
+
 function listTasks({ stages, states }) {
   const tasks = [];
   for (const { prefix, kind, task_count } of stages) {

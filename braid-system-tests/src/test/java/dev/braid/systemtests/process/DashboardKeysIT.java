@@ -89,7 +89,11 @@ class DashboardKeysIT {
     BROWSER.enterText("#lookup-key", "null");
     BROWSER.waitForText(FIRST_ROW + ":has(.activity > :nth-child(4))", "null");
 
-    expectMissingElement("The dashboard shows no owner for a null key", FIRST_ROW + " .task");
+    String selector = FIRST_ROW + " .task";
+    expectFailure(
+        "The dashboard shows no owner for a null key",
+        selector,
+        () -> assertThat(BROWSER.listTexts(selector)).as(selector).isNotEmpty());
   }
 
   @Test
@@ -97,15 +101,7 @@ class DashboardKeysIT {
     readResult = "{\"status\":\"absent\"}";
     BROWSER.waitForText(FIRST_ROW + ":has(.activity > :nth-child(14))", "absent");
 
-    expectMissingElement(
-        "An absent key looks current while a source is down", FIRST_ROW + " .pill.critical");
-  }
-
-  private static void expectMissingElement(String knownIssue, String selector) {
-    expectFailure(
-        knownIssue,
-        selector,
-        () -> assertThat(BROWSER.listTexts(selector)).as(selector).isNotEmpty());
+    assertThat(BROWSER.listTexts(FIRST_ROW + " .pill.critical")).hasSize(1);
   }
 
   private static String formatResult(long version) {
