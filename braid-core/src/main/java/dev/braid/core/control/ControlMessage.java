@@ -118,8 +118,9 @@ public sealed interface ControlMessage {
    * A coordinator tells the others what it observes, periodically and after each change.
    *
    * @param sequence rises with each status of one process
-   * @param unheardSessionCount the active sessions that the sender has not heard for seconds
+   * @param unheardSessions the active sessions that the sender has not heard for seconds
    * @param confirmedSessions revoked sessions whose last grant from the sender's slot has expired
+   * @param exitingSlots the slots, the sender's included, that it knows to be about to exit
    */
   record PeerStatus(
       int slot,
@@ -127,8 +128,24 @@ public sealed interface ControlMessage {
       long sequence,
       long stateVersion,
       boolean isStoreReachable,
-      int unheardSessionCount,
+      List<UnheardSession> unheardSessions,
       List<Integer> suspectedSessions,
-      List<Integer> confirmedSessions)
+      List<Integer> confirmedSessions,
+      List<Integer> exitingSlots)
+      implements ControlMessage {
+    public boolean isExiting() {
+      return exitingSlots.contains(slot);
+    }
+  }
+
+  /** A session of which a coordinator has every task report up to {@code receivedSequence}. */
+  record UnheardSession(int session, long receivedSequence) {}
+
+  /** A coordinator answers a status with the missing reports of each session that is healthy. */
+  record RelayedReports(List<TaskReports> sessions) implements ControlMessage {}
+
+  /** A coordinator's status, which a worker passes on to the peer at {@code targetAddress}. */
+  record RelayedStatus(
+      String originAddress, String targetAddress, PeerStatus status, boolean needsReply)
       implements ControlMessage {}
 }

@@ -13,6 +13,8 @@ import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PeerStatus;
 import dev.braid.core.control.ControlMessage.PreloadedTasks;
+import dev.braid.core.control.ControlMessage.RelayedReports;
+import dev.braid.core.control.ControlMessage.RelayedStatus;
 import dev.braid.core.control.ControlMessage.RuleSwitchRequest;
 import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlMessage.ShutdownNotice;
@@ -20,6 +22,7 @@ import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.control.ControlMessage.UnheardSession;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.host.StopProgress;
@@ -50,13 +53,17 @@ public final class MessageCodec {
                 heartbeat.health().writeTo(writer);
                 writer.writeBoolean(heartbeat.lease().wasValid());
                 FieldCodec.writeIntegers(writer, heartbeat.lease().generations());
+                writer.writeVarLong(heartbeat.lease().confirmedWallMillis());
                 writeHeartbeat(writer, heartbeat);
               },
               reader ->
                   readHeartbeat(
                       reader,
                       WorkerHealth.readFrom(reader),
-                      new LeaseStatus(reader.readBoolean(), FieldCodec.readIntegers(reader)))),
+                      new LeaseStatus(
+                          reader.readBoolean(),
+                          FieldCodec.readIntegers(reader),
+                          reader.readVarLong()))),
           new Format<>(Grant.class, MessageCodec::writeGrant, MessageCodec::readGrant),
           new Format<>(
               JoinRequest.class,
@@ -150,6 +157,25 @@ public final class MessageCodec {
                       reader.readVarLong(), FieldCodec.readEnum(reader, StopOutcome.class))),
           new Format<>(CrashReport.class, MessageCodec::writeCrash, MessageCodec::readCrash),
           new Format<>(PeerStatus.class, MessageCodec::writeStatus, MessageCodec::readStatus),
+          new Format<>(
+              RelayedStatus.class,
+              (writer, relayed) -> {
+                writer.writeString(relayed.originAddress());
+                writer.writeString(relayed.targetAddress());
+                writeStatus(writer, relayed.status());
+                writer.writeBoolean(relayed.needsReply());
+              },
+              reader ->
+                  new RelayedStatus(
+                      reader.readString(),
+                      reader.readString(),
+                      readStatus(reader),
+                      reader.readBoolean())),
+          new Format<>(
+              RelayedReports.class,
+              (writer, relayed) ->
+                  FieldCodec.writeList(writer, relayed.sessions(), MessageCodec::writeReports),
+              reader -> new RelayedReports(FieldCodec.readList(reader, MessageCodec::readReports))),
           new Format<>(
               PreloadedTasks.class,
               (writer, preloaded) -> {
@@ -327,9 +353,16 @@ public final class MessageCodec {
     writer.writeVarLong(status.sequence());
     writer.writeVarLong(status.stateVersion());
     writer.writeBoolean(status.isStoreReachable());
-    writer.writeVarLong(status.unheardSessionCount());
+    FieldCodec.writeList(
+        writer,
+        status.unheardSessions(),
+        (element, unheard) -> {
+          element.writeVarLong(unheard.session());
+          element.writeVarLong(unheard.receivedSequence());
+        });
     FieldCodec.writeIntegers(writer, status.suspectedSessions());
     FieldCodec.writeIntegers(writer, status.confirmedSessions());
+    FieldCodec.writeIntegers(writer, status.exitingSlots());
   }
 
   private static PeerStatus readStatus(ByteReader reader) {
@@ -339,7 +372,9 @@ public final class MessageCodec {
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readBoolean(),
-        reader.readVarInt(),
+        FieldCodec.readList(
+            reader, element -> new UnheardSession(element.readVarInt(), element.readVarLong())),
+        FieldCodec.readIntegers(reader),
         FieldCodec.readIntegers(reader),
         FieldCodec.readIntegers(reader));
   }

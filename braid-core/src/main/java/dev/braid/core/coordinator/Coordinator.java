@@ -11,6 +11,8 @@ import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PeerStatus;
 import dev.braid.core.control.ControlMessage.PreloadedTasks;
+import dev.braid.core.control.ControlMessage.RelayedReports;
+import dev.braid.core.control.ControlMessage.RelayedStatus;
 import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlMessage.ShutdownNotice;
 import dev.braid.core.control.ControlMessage.StateRequest;
@@ -72,6 +74,9 @@ public final class Coordinator {
   private final FailureDetector detector;
   private final PeerTracker peers;
   private final ReportTable reports;
+  private final StatusRelay statusRelay;
+  private final ReportRelay reportRelay;
+  private final ConfirmedClock confirmedClock;
   private final PreloadTable preloads = new PreloadTable();
   private final RecoveryLog recoveries;
   private final ShutdownTracker shutdown;
@@ -84,6 +89,7 @@ public final class Coordinator {
   private long nextRoundNanos;
 
   private boolean isHalted;
+  private boolean isExiting;
 
   /**
    * Creates a coordinator, which starts with its first step.
@@ -133,6 +139,9 @@ public final class Coordinator {
     pauseGuard = new PauseGuard(clock, settings, replica, peers);
     fenceNotifier = new FenceNotifier(messenger);
     reports = new ReportTable(clock);
+    statusRelay = new StatusRelay(messenger, peers, detector);
+    reportRelay = new ReportRelay(messenger, detector, reports);
+    confirmedClock = new ConfirmedClock(clock);
     recoveries = new RecoveryLog(clock, detector, reports);
     shutdown = new ShutdownTracker(clock, reports);
     planner =
@@ -207,7 +216,15 @@ public final class Coordinator {
       replica.requestRead();
       requestRound();
     } else if (message instanceof PeerStatus status) {
-      handlePeerStatus(status);
+      handlePeerStatus(status, /* isRelayed= */ false);
+      reportRelay.sendReports(sender, status.unheardSessions());
+    } else if (message instanceof RelayedStatus relayed) {
+      handleRelayedStatus(sender, relayed);
+    } else if (message instanceof RelayedReports relayed && listPeerAddresses().contains(sender)) {
+      for (TaskReports taskReports : relayed.sessions()) {
+        detector.recordPeerContact(taskReports.session());
+        handleTaskReports(taskReports);
+      }
     } else if (message instanceof TaskReports taskReports) {
       handleTaskReports(taskReports);
     } else if (message instanceof StoredChange stored) {
@@ -349,6 +366,12 @@ public final class Coordinator {
     addOperation(new DrainOperation(workerId, mayBegin, detector), callback);
   }
 
+  /** Tells the peers that this process is about to exit. Call it again to learn their answer. */
+  public RemainingMajority announceExit() {
+    isExiting = true;
+    return peers.checkRemainingMajority(membership.getSlot(), getClusterState());
+  }
+
   /**
    * Makes all jobs stop reading, and save and deliver their rows. Call it several times a second
    * until the outcome is not {@link StopOutcome#PENDING}. The jobs continue once the calls end.
@@ -405,6 +428,7 @@ public final class Coordinator {
     if (notice != null) {
       messenger.sendMessage(sender, notice);
     }
+    confirmedClock.recordConfirmedTime(heartbeat.lease().confirmedWallMillis());
     grants.recordGrant(sessionId, clock.getNanos());
     if (heartbeat.lease().knowsGeneration(membership.getSlot(), membership.getGeneration())) {
       grants.recordInformedSession(sessionId, clock.getNanos());
@@ -414,7 +438,7 @@ public final class Coordinator {
         new Grant(
             heartbeat,
             membership.getSlot(),
-            clock.getWallMillis(),
+            confirmedClock.getWallMillis(),
             membership.getGenerations(),
             state.getVersion(),
             reports.getReceivedSequence(sessionId),
@@ -452,8 +476,19 @@ public final class Coordinator {
     return !kafkaClusters.isEmpty() && kafkaClusters.stream().allMatch(health::isCutOffFrom);
   }
 
-  private void handlePeerStatus(PeerStatus status) {
-    peers.recordStatus(status, getClusterState());
+  private void handleRelayedStatus(String workerAddress, RelayedStatus relayed) {
+    if (!listPeerAddresses().contains(relayed.originAddress())) {
+      return;
+    }
+
+    handlePeerStatus(relayed.status(), /* isRelayed= */ true);
+    if (relayed.needsReply() && isReady() && lastStatus != null) {
+      statusRelay.sendReply(workerAddress, relayed, lastStatus);
+    }
+  }
+
+  private void handlePeerStatus(PeerStatus status, boolean isRelayed) {
+    peers.recordStatus(status, isRelayed, getClusterState());
     membership.handlePeerStatus(status);
     if (status.stateVersion() > getClusterState().getVersion() && replica.isStoreReachable()) {
       replica.requestRead();
@@ -543,7 +578,8 @@ public final class Coordinator {
   }
 
   private void updateShutdown() {
-    ShutdownNotice notice = shutdown.updateOutcome(getClusterState(), reachesMajority());
+    ShutdownNotice notice =
+        shutdown.updateOutcome(getClusterState(), peers.hasMajorityStatus(getClusterState()));
     if (notice != null) {
       messenger.broadcastMessage(listPeerAddresses(), notice);
     }
@@ -560,16 +596,18 @@ public final class Coordinator {
             previous == null ? 1 : previous.sequence() + 1,
             state.getVersion(),
             replica.isStoreReachable(),
-            detector.countUnheardSessions(),
+            reportRelay.listUnheardSessions(),
             detector.listSuspectedSessions(),
-            grants.listConfirmedSessions(membership.getAdmissionNanos(), clock.getNanos()));
+            grants.listConfirmedSessions(membership.getAdmissionNanos(), clock.getNanos()),
+            peers.listExitingSlots(membership.getSlot(), isExiting));
     lastStatus = status;
-    peers.recordStatus(status, state);
+    peers.recordStatus(status, /* isRelayed= */ false, state);
     if (isTick
         || previous == null
         || !status.suspectedSessions().equals(previous.suspectedSessions())
         || !status.confirmedSessions().equals(previous.confirmedSessions())) {
       messenger.broadcastMessage(listPeerAddresses(), status);
+      statusRelay.sendToUnheardPeers(status, state);
     }
   }
 

@@ -50,6 +50,7 @@ final class FailureDetector {
     long firstHeartbeatNanos = Clock.NEVER;
     long lastHeartbeatNanos = NO_HEARTBEAT;
     long stalledNanosAtHeartbeat;
+    long peerContactNanos = NO_HEARTBEAT;
     boolean isDisconnected;
     boolean hasHadLease;
 
@@ -225,13 +226,13 @@ final class FailureDetector {
         .toList();
   }
 
-  /** Counts the sessions that have been silent for longer than a reconnection takes. */
-  int countUnheardSessions() {
+  /** Returns the sessions that have been silent for longer than a reconnection takes. */
+  List<Integer> listUnheardSessions() {
     long limitNanos = clock.getNanos() - getReconnectTimeoutNanos();
-    return (int)
-        sessions.values().stream()
-            .filter(each -> Math.max(each.joinNanos, each.lastHeartbeatNanos) < limitNanos)
-            .count();
+    return sessions.values().stream()
+        .filter(each -> Math.max(each.joinNanos, each.lastHeartbeatNanos) < limitNanos)
+        .map(liveness -> liveness.session.id())
+        .toList();
   }
 
   /** Returns the sessions that are not suspected yet, but will be unless they are heard in time. */
@@ -270,6 +271,22 @@ final class FailureDetector {
         && now - liveness.lastHeartbeatNanos < settings.leaseNanos()
         && lapses.measureLapseNanos(sessionId) < settings.leaseNanos()
         && !isUnreachable(liveness, now);
+  }
+
+  /** Records that a session which this coordinator does not hear is healthy at a peer. */
+  void recordPeerContact(int sessionId) {
+    Liveness liveness = sessions.get(sessionId);
+    if (liveness != null) {
+      liveness.peerContactNanos = clock.getNanos();
+    }
+  }
+
+  /** Returns whether a peer relays the session's task reports, so that they are current. */
+  boolean isHealthyAtPeer(int sessionId) {
+    Liveness liveness = sessions.get(sessionId);
+    return liveness != null
+        && liveness.peerContactNanos != NO_HEARTBEAT
+        && clock.getNanos() - liveness.peerContactNanos < settings.leaseNanos();
   }
 
   /** Returns whether this process has ever received a heartbeat of the session. */

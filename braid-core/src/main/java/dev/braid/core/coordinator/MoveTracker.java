@@ -100,7 +100,7 @@ final class MoveTracker {
   private boolean hasExcludedTarget(TaskPlacement task, List<WorkerSession> candidates) {
     int targetId = task.getSuccessorSession();
     return targetId != task.session()
-        && detector.isHealthy(targetId)
+        && (detector.isHealthy(targetId) || detector.isHealthyAtPeer(targetId))
         && candidates.stream().noneMatch(candidate -> candidate.id() == targetId);
   }
 }

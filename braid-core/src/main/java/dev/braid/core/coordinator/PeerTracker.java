@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest status of every coordinator, this one included, and what a majority of them says. */
@@ -24,6 +25,9 @@ final class PeerTracker {
   /** The slots that have confirmed each revoked session. A confirmation never expires. */
   private final Map<Integer, BitSet> confirmations = new TreeMap<>();
 
+  /** By slot, when its last status arrived without a relay. */
+  private final Map<Integer, Long> directArrivalNanos = new TreeMap<>();
+
   private record Peer(PeerStatus status, long arrivalNanos) {}
 
   PeerTracker(Clock clock, ControlSettings settings) {
@@ -35,7 +39,7 @@ final class PeerTracker {
     confirmations.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
   }
 
-  void recordStatus(PeerStatus status, ClusterState state) {
+  void recordStatus(PeerStatus status, boolean isRelayed, ClusterState state) {
     List<CoordinatorRecord> records = state.getCoordinators();
     int slot = status.slot();
     if (slot >= records.size() || status.generation() < records.get(slot).generation()) {
@@ -46,6 +50,9 @@ final class PeerTracker {
         confirmations.computeIfAbsent(sessionId, key -> new BitSet()).set(slot);
       }
     }
+    if (!isRelayed) {
+      directArrivalNanos.put(slot, clock.getNanos());
+    }
     PeerStatus previous = findRecentStatus(slot);
     if (previous == null || status.sequence() > previous.sequence()) {
       peers.put(slot, new Peer(status, clock.getNanos()));
@@ -54,7 +61,11 @@ final class PeerTracker {
 
   void recordClosedConnection(String address, ClusterState state) {
     List<CoordinatorRecord> records = state.getCoordinators();
-    peers.keySet().removeIf(slot -> records.get(slot).node().address().equals(address));
+    // A failed attempt to reconnect says nothing about a peer whose statuses are relayed.
+    peers
+        .keySet()
+        .removeIf(slot -> isReachable(slot) && records.get(slot).node().address().equals(address));
+    directArrivalNanos.keySet().retainAll(peers.keySet());
   }
 
   boolean isKnownToMajority(long stateVersion, ClusterState state) {
@@ -64,8 +75,45 @@ final class PeerTracker {
         >= state.getMajorityCount();
   }
 
+  /** Returns whether a recent status of {@code slot} has arrived without a relay. */
   boolean isReachable(int slot) {
-    return findRecentStatus(slot) != null;
+    Long arrivalNanos = directArrivalNanos.get(slot);
+    return arrivalNanos != null && clock.getNanos() - arrivalNanos < timeoutNanos;
+  }
+
+  boolean hasMajorityStatus(ClusterState state) {
+    return streamRecentStatuses().count() >= state.getMajorityCount();
+  }
+
+  /** Returns the {@link PeerStatus#exitingSlots} for the next status of {@code ownSlot}. */
+  List<Integer> listExitingSlots(int ownSlot, boolean isExiting) {
+    return Stream.concat(
+            isExiting ? Stream.of(ownSlot) : Stream.empty(),
+            streamRecentStatuses()
+                .filter(status -> status.isExiting() && status.slot() != ownSlot)
+                .map(PeerStatus::slot))
+        .toList();
+  }
+
+  /**
+   * A peer counts only once it knows of the exit of {@code ownSlot}. So of two coordinators that
+   * exit together, at most one counts on the other.
+   */
+  RemainingMajority checkRemainingMajority(int ownSlot, ClusterState state) {
+    List<PeerStatus> remaining =
+        streamRecentStatuses()
+            .filter(status -> status.slot() != ownSlot && !status.isExiting())
+            .filter(status -> !isCutOffFromWorkers(status.slot(), state))
+            .toList();
+    if (remaining.size() < state.getMajorityCount()) {
+      return RemainingMajority.ABSENT;
+    }
+
+    long informedCount =
+        remaining.stream().filter(status -> status.exitingSlots().contains(ownSlot)).count();
+    return informedCount >= state.getMajorityCount()
+        ? RemainingMajority.CONFIRMED
+        : RemainingMajority.UNCONFIRMED;
   }
 
   /**
@@ -75,15 +123,15 @@ final class PeerTracker {
    */
   int computeWriterRank(int ownSlot) {
     PeerStatus own = findRecentStatus(ownSlot);
-    int ownCount = own == null ? 0 : own.unheardSessionCount();
+    int ownCount = own == null ? 0 : own.unheardSessions().size();
     int rank = 0;
     for (int slot : peers.keySet()) {
       PeerStatus status = findRecentStatus(slot);
       if (status != null
           && status.isStoreReachable()
-          && (status.unheardSessionCount() == ownCount
+          && (status.unheardSessions().size() == ownCount
               ? slot < ownSlot
-              : status.unheardSessionCount() < ownCount)) {
+              : status.unheardSessions().size() < ownCount)) {
         rank++;
       }
     }
@@ -119,9 +167,8 @@ final class PeerTracker {
     PeerStatus status = findRecentStatus(slot);
     return status != null
         && status.suspectedSessions().size() > maxCount
-        && peers.keySet().stream()
-                .map(this::findRecentStatus)
-                .filter(peer -> peer != null && peer.suspectedSessions().size() <= maxCount)
+        && streamRecentStatuses()
+                .filter(peer -> peer.suspectedSessions().size() <= maxCount)
                 .count()
             >= state.getMajorityCount();
   }
@@ -133,6 +180,10 @@ final class PeerTracker {
         .map(Map.Entry::getKey)
         .filter(sessionId -> !state.isSessionActive(sessionId))
         .toList();
+  }
+
+  private Stream<PeerStatus> streamRecentStatuses() {
+    return peers.keySet().stream().flatMap(slot -> Stream.ofNullable(findRecentStatus(slot)));
   }
 
   private @Nullable PeerStatus findRecentStatus(int slot) {

@@ -2,11 +2,13 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.control.ControlMessage.UnheardSession;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TaskPlacement;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +43,11 @@ final class ReportTable {
    * @param stopNanos when the epoch was first reported as held or ended, or {@link Clock#NEVER}
    */
   private record Entry(
-      TaskReport report, long sequence, @Nullable String lastCause, long stopNanos) {}
+      TaskReport report,
+      int sessionId,
+      long sequence,
+      @Nullable String lastCause,
+      long stopNanos) {}
 
   ReportTable(Clock clock) {
     this.clock = clock;
@@ -66,11 +73,39 @@ final class ReportTable {
     boolean hasEndReport = false;
     for (TaskReport report : message.reports()) {
       if (!isJobRemoved(report.jobId(), state)) {
-        recordReport(report, message.lastSequence());
+        recordReport(report, message.session(), message.lastSequence());
         hasEndReport |= isEndReport(report);
       }
     }
     return hasEndReport;
+  }
+
+  /** Returns one message for each of {@code sessions}, with the reports that a peer lacks. */
+  List<TaskReports> collectMissingReports(List<UnheardSession> sessions) {
+    Map<Integer, TaskReports> messages = new LinkedHashMap<>();
+    for (UnheardSession unheard : sessions) {
+      messages.put(
+          unheard.session(),
+          new TaskReports(
+              unheard.session(),
+              unheard.receivedSequence(),
+              getReceivedSequence(unheard.session()),
+              new ArrayList<>()));
+    }
+
+    Predicate<TaskReports> hasNewReports =
+        message -> message.lastSequence() > message.afterSequence();
+    if (messages.values().stream().anyMatch(hasNewReports)) {
+      for (Entry entry : entries.values()) {
+        TaskReports message = messages.get(entry.sessionId());
+        if (message != null
+            && hasNewReports.test(message)
+            && entry.sequence() > message.afterSequence()) {
+          message.reports().add(entry.report());
+        }
+      }
+    }
+    return List.copyOf(messages.values());
   }
 
   /** Returns the last report of the task's current epoch, or null if it has none or no worker. */
@@ -146,7 +181,7 @@ final class ReportTable {
         : null;
   }
 
-  private void recordReport(TaskReport report, long sequence) {
+  private void recordReport(TaskReport report, int sessionId, long sequence) {
     long key = TaskPlacement.packKey(report.jobId(), report.task());
     Entry previous = entries.get(key);
     String cause = report.cause();
@@ -161,7 +196,7 @@ final class ReportTable {
       cause = cause == null ? previous.lastCause() : cause;
       stopNanos = isSameEpoch ? Math.min(stopNanos, previous.stopNanos()) : stopNanos;
     }
-    entries.put(key, new Entry(report, sequence, cause, stopNanos));
+    entries.put(key, new Entry(report, sessionId, sequence, cause, stopNanos));
     if (report.needsHandover()) {
       handoverKeys.add(key);
     } else {

@@ -96,7 +96,10 @@ final class StatusView {
         session == null ? null : session.getNode(),
         placement.loop(),
         placement.epoch(),
-        detector.isUnreachable(placement.session()) ? null : reportedState,
+        detector.isUnreachable(placement.session())
+                && !detector.isHealthyAtPeer(placement.session())
+            ? null
+            : reportedState,
         reports.findLastCause(placement),
         report == null ? 0 : report.restoredBytes(),
         successor == null ? null : successor.getNode(),

@@ -113,7 +113,9 @@ final class TaskDependencies {
       return Availability.DOWN;
     }
     boolean isStopping = task.isHandingOver() || handoverKeys.contains(task.getKey());
-    return report.state().isPublishing() && !isStopping && detector.isHealthy(task.session())
+    return report.state().isPublishing()
+            && !isStopping
+            && (detector.isHealthy(task.session()) || detector.isHealthyAtPeer(task.session()))
         ? Availability.AVAILABLE
         : Availability.PENDING;
   }

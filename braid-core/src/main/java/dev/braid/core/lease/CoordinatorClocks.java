@@ -4,6 +4,7 @@ import dev.braid.base.runtime.Clock;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Checks a worker's wall clock against those of the coordinators, which their grants carry. Between
@@ -51,16 +52,26 @@ final class CoordinatorClocks {
   long getConfirmedWallMillis() {
     long wallMillis = clock.getWallMillis();
     long monotonicMillis = Math.floorDiv(clock.getNanos(), NANOS_PER_MILLI);
-    long[] times =
-        ranges.stream()
-            .mapToLong(
-                range ->
-                    wallMillis <= monotonicMillis + range.maxMillis
-                        ? wallMillis
-                        : monotonicMillis + range.minMillis)
-            .sorted()
-            .toArray();
-    // Only a majority of all slots lowers the time, also while some slots have no reading.
-    return times.length < majorityCount ? 0 : Math.max(0, times[majorityCount - 1]);
+    return selectMajorityMillis(
+        range ->
+            wallMillis <= monotonicMillis + range.maxMillis
+                ? wallMillis
+                : monotonicMillis + range.minMillis);
+  }
+
+  /**
+   * Returns the {@link LeaseStatus#confirmedWallMillis}. Coordinators adopt it, so it makes no
+   * allowance for a round trip, which a clock that is ahead would gain with every heartbeat.
+   */
+  long computeLowerBoundMillis() {
+    long wallMillis = clock.getWallMillis();
+    long monotonicMillis = Math.floorDiv(clock.getNanos(), NANOS_PER_MILLI);
+    return selectMajorityMillis(range -> Math.min(wallMillis, monotonicMillis + range.minMillis));
+  }
+
+  /** Returns the highest time that a majority of all slots, with or without a reading, reaches. */
+  private long selectMajorityMillis(ToLongFunction<OffsetRange> getMillis) {
+    long[] times = ranges.stream().mapToLong(getMillis).sorted().toArray();
+    return times.length < majorityCount ? 0 : Math.max(0, times[times.length - majorityCount]);
   }
 }

@@ -7,9 +7,11 @@ import java.util.List;
  *
  * @param wasValid whether the lease was valid at any time since the previous heartbeat
  * @param generations by coordinator slot, the generation below which no further grant counts
+ * @param confirmedWallMillis a time that both the worker and a majority of the coordinators have
+ *     reached, or 0
  */
-public record LeaseStatus(boolean wasValid, List<Integer> generations) {
-  public static final LeaseStatus UNKNOWN = new LeaseStatus(false, List.of());
+public record LeaseStatus(boolean wasValid, List<Integer> generations, long confirmedWallMillis) {
+  public static final LeaseStatus UNKNOWN = new LeaseStatus(false, List.of(), 0);
 
   public boolean knowsGeneration(int slot, int generation) {
     return slot < generations.size() && generations.get(slot) >= generation;

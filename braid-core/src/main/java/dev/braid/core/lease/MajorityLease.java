@@ -103,7 +103,10 @@ public final class MajorityLease implements Lease {
   /** Returns the status for the next heartbeat. Call it on the thread that records grants. */
   public LeaseStatus pollStatus() {
     LeaseStatus status =
-        new LeaseStatus(wasValid || isValid(), Arrays.stream(generations).boxed().toList());
+        new LeaseStatus(
+            wasValid || isValid(),
+            Arrays.stream(generations).boxed().toList(),
+            coordinatorClocks.computeLowerBoundMillis());
     wasValid = false;
     return status;
   }

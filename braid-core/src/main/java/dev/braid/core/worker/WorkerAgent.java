@@ -144,6 +144,9 @@ public final class WorkerAgent {
       handleEarlySuccessor(request);
     } else if (envelope.message() instanceof ShutdownNotice notice) {
       hasNewAssignments |= shutdown.recordNotice(notice);
+    } else if (envelope.message() instanceof ControlMessage.RelayedStatus relayed
+        && coordinatorAddresses.contains(relayed.targetAddress())) {
+      messenger.sendMessage(relayed.targetAddress(), relayed);
     }
   }
 

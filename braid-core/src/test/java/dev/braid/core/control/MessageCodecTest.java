@@ -94,7 +94,18 @@ class MessageCodecTest {
                     new WorkerHealth.SilentService(ExternalService.OBJECT_STORE, 0),
                     new WorkerHealth.SilentService(
                         new ExternalService(ExternalService.Kind.KAFKA, "k:9092"), 2000))),
-            new LeaseStatus(true, List.of(0, 3, 1)));
+            new LeaseStatus(true, List.of(0, 3, 1), 1_799_238_000_000L));
+    ControlMessage.PeerStatus status =
+        new ControlMessage.PeerStatus(
+            1,
+            2,
+            3,
+            4,
+            true,
+            List.of(new ControlMessage.UnheardSession(8, 9)),
+            List.of(5),
+            List.of(6, 7),
+            List.of(2));
     return List.of(
         heartbeat,
         new ControlMessage.Grant(
@@ -148,7 +159,12 @@ class MessageCodecTest {
         new ControlMessage.PreloadedTasks(9, List.of(1L << 40, 3L)),
         new ControlMessage.CrashReport(9, 1, task, 3, "cause"),
         new ControlMessage.StoredChange(change, "tag"),
-        new ControlMessage.PeerStatus(1, 2, 3, 4, true, 8, List.of(5), List.of(6, 7)));
+        status,
+        new ControlMessage.RelayedStatus("origin:1", "target:1", status, true),
+        new ControlMessage.RelayedReports(
+            List.of(
+                new ControlMessage.TaskReports(
+                    9, 1, 3, List.of(new TaskReport(1, task, 3, TaskState.HELD, 77, "cause"))))));
   }
 
   @ParameterizedTest

@@ -1,12 +1,14 @@
 package dev.braid.core.coordinator;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.host.TaskState;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,10 +106,7 @@ class CoordinatorLinkTest {
     cluster.network.healLinks();
     cluster.runUntil(this::areAllTasksPublishing, 15_000);
 
-    expectFailure(
-        "No worker is revoked while the two surviving coordinators are cut apart",
-        "recovered during the cut",
-        () -> assertThat(hasRecoveredDuringCut).as("recovered during the cut").isTrue());
+    assertThat(hasRecoveredDuringCut).as("recovered during the cut").isTrue();
   }
 
   @Test
@@ -124,10 +123,44 @@ class CoordinatorLinkTest {
     cluster.network.healLinks();
     cluster.runUntil(drainingWorker.epochs::isEmpty, 60_000);
 
-    expectFailure(
-        "Planned moves wait while each coordinator misses a different worker",
-        "drained during the cuts",
-        () -> assertThat(hasDrainedDuringCuts).as("drained during the cuts").isTrue());
+    assertThat(hasDrainedDuringCuts).as("drained during the cuts").isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Direction.class)
+  void exitingCoordinatorCountsOnAPeerThatOnlyWorkersReach(Direction direction) {
+    cutLink(cluster.coordinators.get(0), cluster.coordinators.get(1), direction);
+    cluster.runFor(8000);
+    Coordinator exiting = cluster.coordinators.get(0).coordinator;
+
+    assertThat(exiting.announceExit()).isEqualTo(RemainingMajority.UNCONFIRMED);
+    cluster.runUntil(() -> exiting.announceExit() == RemainingMajority.CONFIRMED, 1000);
+  }
+
+  @Test
+  void coordinatorsThatExitTogetherDoNotCountOnEachOther() {
+    List<TestCoordinator> exiting = cluster.coordinators.subList(0, 2);
+    cutLink(exiting.get(0), exiting.get(1), Direction.BOTH);
+    cluster.runFor(8000);
+
+    cluster.assertHoldsFor(
+        2000,
+        () ->
+            exiting.stream()
+                .noneMatch(each -> each.coordinator.announceExit() == RemainingMajority.CONFIRMED));
+    assertThat(exiting.get(0).coordinator.announceExit()).isEqualTo(RemainingMajority.ABSENT);
+  }
+
+  @Test
+  void coordinatorGetsTheReportsOfAWorkerThatItMisses() {
+    cutLink(cluster.getObserver(), worker, Direction.BOTH);
+    cluster.runFor(6000);
+    cluster.assertHoldsFor(5000, cluster::isJobRunning);
+
+    worker.endEpoch(worker.epochs.get(0), TaskState.FAILED, "cause");
+    cluster.runFor(500);
+
+    assertThat(cluster.getCoordinator().listFailures(TestCluster.JOB_NAME)).hasSize(1);
   }
 
   private void assertDrainAndRecoveryFinish() {

@@ -70,8 +70,9 @@ class LeaseRaceTest {
 
     cluster.network.healLinks();
     cluster.store.isUnreachable = process -> false;
-    cluster.awaitRunningJob(3000);
+    long exitMillis = cluster.runUntil(() -> first.fatalError != null, 500);
     assertThat(first.fatalError).contains("was replaced");
+    cluster.awaitRunningJob(3000 - exitMillis);
   }
 
   /** The uninformed coordinator knows of the replacement, but not of the revocation. */

@@ -28,14 +28,6 @@ class MajorityLeaseTest {
   private final MajorityLease lease = new MajorityLease(clock, TimeUnit.SECONDS.toNanos(1), 3);
 
   @Test
-  void oneClockThatIsBehindLowersNoTimeWhileAnotherCoordinatorIsDown() {
-    wallMillis = 7_200_000;
-    recordCoordinatorTimes(lease, 7_200_000, 3_600_000);
-
-    assertThat(lease.getConfirmedWallMillis()).isEqualTo(wallMillis);
-  }
-
-  @Test
   void majorityLowersTheTimeWhileAnotherCoordinatorIsDown() {
     wallMillis = 7_200_000;
     recordCoordinatorTimes(lease, 3_600_000, 3_600_000);
@@ -48,10 +40,7 @@ class MajorityLeaseTest {
     wallMillis = 7_200_000;
     recordCoordinatorTimes(lease, 7_200_000, 3_600_000);
 
-    expectFailure(
-        "A worker and one coordinator can advance `complete_through`",
-        "to be less than or equal to",
-        () -> assertThat(lease.getConfirmedWallMillis()).isLessThanOrEqualTo(3_600_000));
+    assertThat(lease.getConfirmedWallMillis()).isLessThanOrEqualTo(3_600_000);
   }
 
   @Test
@@ -61,7 +50,7 @@ class MajorityLeaseTest {
     recordCoordinatorTimes(singleLease, 3_600_000);
 
     expectFailure(
-        "The clock of a cluster's only coordinator can set `complete_through` back",
+        "`complete_through` lags if a cluster starts while its coordinators' clocks are behind",
         "to be greater than or equal to",
         () -> assertThat(singleLease.getConfirmedWallMillis()).isGreaterThanOrEqualTo(wallMillis));
   }

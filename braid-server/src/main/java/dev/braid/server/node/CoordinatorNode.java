@@ -3,6 +3,7 @@ package dev.braid.server.node;
 import dev.braid.core.control.StopOutcome;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.coordinator.RemainingMajority;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.server.api.CoordinatorAccess;
 import dev.braid.server.api.CoordinatorRoutes;
@@ -116,20 +117,29 @@ public final class CoordinatorNode {
   }
 
   /**
-   * Fails its own readiness probe before it probes the others. So if several coordinators exit
-   * together, a majority of them stays for the final checkpoints.
+   * Fails its own readiness probe and announces its exit before it asks the others. So if several
+   * coordinators exit together, a majority of them stays for the final checkpoints.
    */
   private Optional<StopOutcome> prepareExit(Duration timeout) {
     isExiting = true;
+    if (!hasBeenReady) {
+      return Optional.empty();
+    }
+
+    announceExit();
     ClusterState state = clusterState;
-    if (!hasBeenReady
-        || NodeRoutes.countReadyNodes(runtime.client, state.listCoordinatorNodes())
-            >= state.getMajorityCount()) {
+    if (NodeRoutes.countReadyNodes(runtime.client, state.listCoordinatorNodes())
+            >= state.getMajorityCount()
+        || NodeExit.waitForRemainingMajority(this::announceExit)) {
       return Optional.empty();
     }
     return Optional.of(
         NodeExit.waitForShutdown(
             () -> loop.submitQuery(coordinator::prepareShutdown).join(), timeout));
+  }
+
+  private RemainingMajority announceExit() {
+    return loop.submitQuery(coordinator::announceExit).join();
   }
 
   private boolean offerMessage(byte[] message) {

@@ -1,6 +1,7 @@
 package dev.braid.server.node;
 
 import dev.braid.core.control.StopOutcome;
+import dev.braid.core.coordinator.RemainingMajority;
 import dev.braid.core.worker.ExitProgress;
 import java.time.Duration;
 import java.util.Optional;
@@ -18,6 +19,8 @@ final class NodeExit {
 
   /** Workers learn a shutdown's outcome with their next grants. */
   private static final Duration NOTICE_DELAY = Duration.ofMillis(600);
+
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
 
   private NodeExit() {}
 
@@ -41,6 +44,19 @@ final class NodeExit {
             workerId,
             timeout.toSeconds());
         return Optional.ofNullable(progress.outcome());
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** Returns whether a majority remains, which may include peers that only workers reach. */
+  static boolean waitForRemainingMajority(Supplier<RemainingMajority> announceExit) {
+    long startNanos = System.nanoTime();
+    while (true) {
+      RemainingMajority majority = announceExit.get();
+      if (majority != RemainingMajority.UNCONFIRMED
+          || System.nanoTime() - startNanos >= PEER_TIMEOUT.toNanos()) {
+        return majority == RemainingMajority.CONFIRMED;
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }

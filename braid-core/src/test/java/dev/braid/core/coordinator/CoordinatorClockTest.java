@@ -1,0 +1,114 @@
+package dev.braid.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The time with which sources stamp their progress, while wall clocks are wrong. */
+class CoordinatorClockTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  /** The clocks of a test's processes drift by 2%, and each starts at the same time of day. */
+  private static final long MAX_ERROR_MILLIS = 10_000;
+
+  private TestCluster cluster;
+  private long startWallMillis;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void coordinatorClocksThatAreSetBackLowerNoTime(int coordinatorCount) {
+    startCluster(coordinatorCount);
+
+    shiftCoordinatorClocks(-HOUR_MILLIS);
+
+    for (int round = 0; round < 400; round++) {
+      long previousMillis = getConfirmedMillis();
+      cluster.runFor(250);
+      assertThat(getConfirmedMillis()).isGreaterThan(previousMillis);
+    }
+    restartWorker();
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void onlyCoordinatorThatRestartsWithAClockThatIsBehindLowersNoTime() {
+    startCluster(1);
+
+    cluster.restartCoordinator(0).wallOffsetMillis -= HOUR_MILLIS;
+    cluster.runFor(20_000);
+
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void oneClockThatIsBehindLowersNoTimeWhileAnotherCoordinatorIsDown() {
+    startCluster(3);
+    cluster.restartCoordinator(1).wallOffsetMillis -= HOUR_MILLIS;
+    cluster.killProcess(cluster.coordinators.get(2));
+    cluster.runFor(5000);
+
+    restartWorker();
+
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void clocksOfAWorkerAndOneCoordinatorAdvanceNoTimeWhileAnotherCoordinatorIsDown() {
+    startCluster(3);
+    cluster.killProcess(cluster.coordinators.get(2));
+    restartWorker();
+
+    cluster.coordinators.get(0).wallOffsetMillis += HOUR_MILLIS;
+    cluster.workers.get(0).wallOffsetMillis += HOUR_MILLIS;
+    cluster.runFor(200_000);
+
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void timeOfClocksThatWereAllAheadIsForgottenAfterTheirCorrection() {
+    startCluster(3);
+    for (long millis : new long[] {HOUR_MILLIS, -HOUR_MILLIS}) {
+      shiftCoordinatorClocks(millis);
+      cluster.workers.get(0).wallOffsetMillis += millis;
+      cluster.runFor(6000);
+    }
+
+    cluster.workers.get(0).wallOffsetMillis += HOUR_MILLIS;
+    cluster.runFor(2000);
+
+    assertTimeIsCorrect();
+  }
+
+  private void startCluster(int coordinatorCount) {
+    cluster = TestCluster.startWithJob(coordinatorCount, 1);
+    startWallMillis = cluster.workers.get(0).wallOffsetMillis;
+  }
+
+  private void shiftCoordinatorClocks(long millis) {
+    cluster.coordinators.forEach(coordinator -> coordinator.wallOffsetMillis += millis);
+  }
+
+  private void restartWorker() {
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runFor(10_000);
+    cluster.startWorker(0).wallOffsetMillis = getTrueMillis();
+    cluster.awaitRunningJob(10_000);
+    cluster.runFor(10_000);
+  }
+
+  private void assertTimeIsCorrect() {
+    assertThat(getConfirmedMillis() - getTrueMillis())
+        .isBetween(-MAX_ERROR_MILLIS, MAX_ERROR_MILLIS);
+  }
+
+  private long getTrueMillis() {
+    return startWallMillis + cluster.scheduler.getNanos() / TestScheduler.toNanos(1);
+  }
+
+  private long getConfirmedMillis() {
+    return cluster.workers.get(0).epochs.get(0).lease.getConfirmedWallMillis();
+  }
+}
