@@ -9,7 +9,11 @@ prolongs the pause by up to 15 s.
 **Cause:** `CoordinatorNode.prepareExit` counts only the peers that answer its own probe, and workers obey any coordinator's
 shutdown notice. The final checkpoints introduced this bug.
 
-**Fix:** None, and no code was tried. Only the workers or the third coordinator can tell a cut link from a dead peer, and no message
-carries that yet. The final checkpoints stay, since a stop without them can lose published counts.
+**Fix:** Coordinators that miss each other exchange their statuses through workers (`StatusRelay`). If the probes find no majority, the exiting
+coordinator also counts the peers whose status says that they know of its exit and are not exiting themselves. That order keeps two coordinators
+that exit together from counting on each other.
 
-**Test:** `reproductions/faults/coordinator-exit-pauses-all-jobs` is expected to fail.
+**Test:** `CoordinatorLinkTest.exitingCoordinatorCountsOnAPeerThatOnlyWorkersReach` and `coordinatorsThatExitTogetherDoNotCountOnEachOther`, and
+`reproductions/faults/coordinator-exit-pauses-all-jobs`.
+
+**Cost:** While a coordinator is down or cut off, each peer sends two more small messages with every status.

@@ -7,16 +7,20 @@ an hour.
 
 **Cause.** [The check of the worker's clock](wall-clock-ahead.md) had two readings, and took the lower one.
 
-**Fix.** Only a majority of all coordinators lowers the worker's time, also while some have given no reading.
+**First attempt.** Only a majority of all coordinators lowered the worker's time. The same readings arise if the worker and one coordinator are ahead,
+so two wrong clocks then advanced `complete_through`. The clock of a cluster's only coordinator still set it back.
 
-**Test.** `MajorityLeaseTest.oneClockThatIsBehindLowersNoTimeWhileAnotherCoordinatorIsDown`. The script is
-`reproductions/known/one-coordinator-clock-behind`.
+**Fix.** The monotonic clocks are a further witness. Each heartbeat carries a time that the worker and a majority have reached, and each coordinator
+reports at least that time plus what has elapsed since (`ConfirmedClock`). The workers keep it across a coordinator's restart, and the coordinators across
+a worker's. A worker therefore takes the lower of two readings again.
 
-**Cost.** The same readings arise if the worker and one coordinator are both ahead. The worker cannot tell the two cases apart, and now
-assumes that one clock is wrong rather than two. So it trusts its own clock there, as earlier releases always did.
+**Test.** `CoordinatorClockTest`. The script is `reproductions/known/one-coordinator-clock-behind`.
+
+**Cost.** A heartbeat has six more bytes. If a worker and a majority were ahead together, correcting only the coordinators no longer corrects
+`complete_through`. `LeakCheck` therefore sends no future events to a worker that is ahead once most coordinators' clocks have been set ahead.
 
 ## What remains
 
-A worker cannot tell either whether its clock is ahead or a majority of the coordinators' clocks is behind. It takes the earlier time, which
-claims no missing event. With a single coordinator, one clock is that majority. `Convergence` must therefore still allow for the
-coordinators' median, though not for a minority. `MajorityLeaseTest` has an expected failure for each of the two ambiguous cases.
+If all nodes start while the coordinators' clocks are an hour behind, they observe exactly what they would an hour earlier with the workers' clocks an hour ahead.
+No rule over these clocks can follow the workers in the first case and the coordinators in the second. Braid takes the earlier time, which claims no missing event.
+`MajorityLeaseTest` has the expected failure. The simulation can also lose the confirmed time, and lets clocks drift, so `Convergence` still allows for the coordinators' median.

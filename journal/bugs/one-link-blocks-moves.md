@@ -14,6 +14,5 @@ and plans the moves.
 
 **Cost:** Moves pause for the first 5 s of such a cut.
 
-**What remains:** If every coordinator misses a different worker, the moves that depend on the worker which the first one misses
-still wait.
-`drainFinishesWhileEachCoordinatorMissesADifferentWorker` is the expected failure.
+**A later fix:** If every coordinator missed a different worker, some moves still waited. Peers now [relay the reports](one-link-blocks-update.md)
+(`drainFinishesWhileEachCoordinatorMissesADifferentWorker`).

@@ -8,7 +8,9 @@ running job `recovering`.
 
 **Cause:** `UpdateOperation.areAddedSinksKnown` and the job's status use only the task reports that this coordinator has received.
 
-**Fix:** None, and no code was tried. Coordinators would have to relay reports, or forward the update to the one that misses the
-fewest workers. Confirming it without the owner's report would break R13.
+**Fix:** A coordinator's status names the sessions that it has not heard for 5 s, each with the number of its last report. A peer that hears them
+answers with the missing reports (`ReportRelay`). Confirming the update without the owner's report would have broken R13.
 
-**Test:** `reproductions/known/one-link-blocks-update` is expected to fail.
+**Test:** `CoordinatorLinkTest.coordinatorGetsTheReportsOfAWorkerThatItMisses`, and `reproductions/known/one-link-blocks-update`.
+
+**Cost:** One more message for each status during such a cut. For its first 5 s, that coordinator still calls the job `recovering`.

@@ -20,6 +20,6 @@ all tasks publish, a drain ends and a lost worker is replaced.
 
 **Cost:** Five bytes in each heartbeat with three coordinators, and one more heartbeat when a session gets its first lease.
 
-**What remains:** If one of three coordinators is dead and the other two cannot reach each other, leases continue but nobody is
-revoked, since no majority can agree.
-`lostWorkerIsRevokedWhileTheTwoSurvivingCoordinatorsAreCutApart` is the expected failure.
+**A later fix:** If one of three coordinators was dead and the other two could not reach each other, nobody was revoked. Workers now
+[relay their statuses](coordinator-exit-pauses-all-jobs.md) (`lostWorkerIsRevokedWhileTheTwoSurvivingCoordinatorsAreCutApart`). R12 is unchanged,
+since it already lets a status be delayed or repeated. A paused coordinator's resumption depends on timing, and counts only direct statuses.

@@ -52,6 +52,10 @@ final class StatusRelay {
   void sendReply(String workerAddress, RelayedStatus request, PeerStatus status) {
     messenger.sendMessage(
         workerAddress,
-        new RelayedStatus(request.targetAddress(), request.originAddress(), status, false));
+        new RelayedStatus(
+            /* originAddress= */ request.targetAddress(),
+            /* targetAddress= */ request.originAddress(),
+            status,
+            false));
   }
 }
