@@ -3,6 +3,7 @@ package dev.braid.connectors.function;
 import dev.braid.api.UserFunction;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.function.ContextClassLoader;
+import dev.braid.core.function.FunctionCallListener;
 import dev.braid.core.function.FunctionLibrary;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,12 +31,18 @@ public final class FunctionDirectory implements FunctionLibrary {
 
   private final @Nullable Path directory;
   private final Map<LoaderKey, JarClassLoader> loaders = new ConcurrentHashMap<>();
+  private volatile FunctionCallListener callListener = FunctionCallListener.NONE;
 
   private record LoaderKey(String sha256, boolean exposesResources) {}
 
   /** Creates a library, which has no jars if {@code directory} is null. */
   public FunctionDirectory(@Nullable Path directory) {
     this.directory = directory;
+  }
+
+  /** Sets the listener of the jars that are loaded from now on. */
+  public void setCallListener(FunctionCallListener callListener) {
+    this.callListener = callListener;
   }
 
   @Override
@@ -84,7 +91,7 @@ public final class FunctionDirectory implements FunctionLibrary {
               .formatted(jarName, directory, actual, sha256));
     }
     try {
-      return new JarClassLoader(jarName, content, exposesResources);
+      return new JarClassLoader(jarName, content, exposesResources, callListener);
     } catch (IOException | IllegalArgumentException failure) {
       throw new PermanentFailureException("cannot unpack " + jarName + ": " + failure, failure);
     }

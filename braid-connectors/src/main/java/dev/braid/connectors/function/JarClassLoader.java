@@ -2,6 +2,7 @@ package dev.braid.connectors.function;
 
 import dev.braid.api.UserFunction;
 import dev.braid.core.function.ContextClassLoader;
+import dev.braid.core.function.FunctionCallListener;
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -32,10 +33,14 @@ final class JarClassLoader extends ClassLoader implements ContextClassLoader.Jar
 
   private final Map<String, byte[]> entries = new HashMap<>();
   private final boolean exposesResources;
+  private final FunctionCallListener callListener;
 
-  JarClassLoader(String jarName, byte[] content, boolean exposesResources) throws IOException {
+  JarClassLoader(
+      String jarName, byte[] content, boolean exposesResources, FunctionCallListener callListener)
+      throws IOException {
     super(jarName, getPlatformClassLoader());
     this.exposesResources = exposesResources;
+    this.callListener = callListener;
     int remainingBytes = FunctionDirectory.MAX_JAR_BYTES;
     try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(content))) {
       for (ZipEntry entry; (entry = input.getNextEntry()) != null; ) {
@@ -53,6 +58,11 @@ final class JarClassLoader extends ClassLoader implements ContextClassLoader.Jar
   @Override
   public boolean exposesResources() {
     return exposesResources;
+  }
+
+  @Override
+  public FunctionCallListener getCallListener() {
+    return callListener;
   }
 
   boolean containsClass(String className) {
@@ -95,7 +105,8 @@ final class JarClassLoader extends ClassLoader implements ContextClassLoader.Jar
     if (bytes == null) {
       throw new ClassNotFoundException(className + " is not in " + getName());
     }
-    return defineClass(className, bytes, 0, bytes.length);
+    byte[] classFile = HaltRewriter.replaceHaltWithExit(bytes);
+    return defineClass(className, classFile, 0, classFile.length);
   }
 
   private static String getEntryName(String className) {

@@ -1,5 +1,6 @@
 package dev.braid.server.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
@@ -13,13 +14,16 @@ import dev.braid.server.http.HttpException;
 import dev.braid.server.http.HttpServer;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
+import dev.braid.server.http.RequestTarget;
 import dev.braid.server.http.Response;
 import dev.braid.server.http.Router;
 import dev.braid.server.runtime.SystemClock;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -267,6 +271,19 @@ final class RowRoutes {
     return request.route().equals(Routes.BATCH_GET)
         ? BatchGet.getTimeoutMillis(Json.parseObject(request.body()))
         : request.getLongParameter("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+  }
+
+  static Request copyWithZeroTimeout(Request request) {
+    RequestTarget target = request.target();
+    byte[] body = request.body();
+    if (request.route().equals(Routes.BATCH_GET)) {
+      body = Json.encodeValue(((ObjectNode) Json.parseObject(body)).put("timeout_ms", 0));
+    } else {
+      Map<String, List<String>> query = new LinkedHashMap<>(target.query());
+      query.put("timeout_ms", List.of("0"));
+      target = new RequestTarget(target.segments(), query);
+    }
+    return new Request(request.route(), target, body, request.loopIndex());
   }
 
   private static Response formatRow(ViewCodec codec, byte[] key, ReadResult result) {

@@ -42,6 +42,13 @@ public final class ExitWatcher implements AutoCloseable {
                     + "\n"));
   }
 
+  /** Adds a message that is sent only after a native crash of a thread with that label. */
+  public void setCrashReport(String taskLabel, byte[] message) {
+    thread.execute(
+        () ->
+            writeToChild(taskLabel + " " + ExitReportDecoder.formatReport(signer, message) + "\n"));
+  }
+
   /** The child still reports an exit that follows within two seconds, and then ends. */
   @Override
   public void close() throws IOException {
@@ -58,10 +65,16 @@ public final class ExitWatcher implements AutoCloseable {
       return;
     }
     lastLine = line;
+    writeToChild(line);
+  }
+
+  private void writeToChild(String line) {
+    Process child = process;
     try {
       if (child == null || !child.isAlive()) {
         child = startProcess();
         process = child;
+        child.getOutputStream().write(lastLine.getBytes(StandardCharsets.UTF_8));
       }
       OutputStream pipe = child.getOutputStream();
       pipe.write(line.getBytes(StandardCharsets.UTF_8));

@@ -68,8 +68,13 @@ public final class HttpServer {
       SocketAcceptor acceptor, NodeTls tls, List<EventLoop> loops, Router router) {
     SecuritySettings settings = tls.getSettings();
     TokenGuard guard = new TokenGuard(settings.adminTokens(), settings.readTokens());
+    HttpServer server = new HttpServer(loops, router, guard, tls);
     acceptor.startAccepting(
-        MAX_CONNECTION_COUNT, new HttpServer(loops, router, guard, tls)::registerConnection);
+        MAX_CONNECTION_COUNT,
+        channel -> {
+          acceptor.markUnauthenticated(channel);
+          server.registerConnection(channel);
+        });
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

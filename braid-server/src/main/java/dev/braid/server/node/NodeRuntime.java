@@ -67,7 +67,7 @@ final class NodeRuntime {
   private final NodeResources resources;
   private final Executor resolver;
   private final @Nullable NodeTls tls;
-  private final Watchdog watchdog;
+  final Watchdog watchdog;
   private final SocketAcceptor httpAcceptor;
   private final String httpAddress;
   private volatile Supplier<ClusterState> knownState = () -> ClusterState.EMPTY;

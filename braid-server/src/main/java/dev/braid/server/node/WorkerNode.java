@@ -10,6 +10,7 @@ import dev.braid.connectors.kafka.KafkaConnectors;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
 import dev.braid.core.host.HostListener;
+import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.Endpoint;
@@ -34,6 +35,7 @@ import dev.braid.server.node.TaskLoops.HostLoop;
 import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.FunctionCallTracker;
 import dev.braid.server.runtime.StolenTimeMeter;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.runtime.TaskAttribution;
@@ -85,6 +87,8 @@ public final class WorkerNode {
 
   private WorkerNode(WorkerOptions options, NodeResources resources) throws IOException {
     runtime = new NodeRuntime(options.node(), options.rack(), resources);
+    runtime.functions.setCallListener(new FunctionCallTracker(attribution, runtime.watchdog));
+    attribution.setStartListener(this::prepareCrashReport);
     exitWatcher = resources.addResource(new ExitWatcher(runtime.info.id(), runtime.createSigner()));
     kafka =
         resources.addResource(
@@ -246,6 +250,17 @@ public final class WorkerNode {
     byte[] report = agent.encodeExitReport();
     if (report != null) {
       exitWatcher.setReport(report, agent.listCoordinatorAddresses());
+    }
+  }
+
+  private void prepareCrashReport(TaskAssignment task) {
+    JobState job = agent.getClusterState().findJob(task.jobId());
+    if (job != null
+        && job.getTopology().plan().views().stream()
+            .anyMatch(view -> !view.listFunctions().isEmpty())) {
+      exitWatcher.setCrashReport(
+          TaskAttribution.formatLabel(task),
+          agent.encodeCrashReport(task, "the JVM crashed while it called a function"));
     }
   }
 

@@ -1,13 +1,11 @@
 package dev.braid.server.runtime;
 
-/** An event loop has stopped running its inbox. The stack trace is that of the loop's thread. */
+/** An event loop or a function is stuck in one call. The stack trace is that of its thread. */
 final class HungLoopException extends IllegalStateException {
   private final long threadId;
 
-  HungLoopException(Thread thread, long durationMillis) {
-    super(
-        "event loop %s has not run its inbox for %d ms"
-            .formatted(thread.getName(), durationMillis));
+  HungLoopException(Thread thread, String symptom, long durationMillis) {
+    super(symptom + " for " + durationMillis + " ms");
     threadId = thread.getId();
     setStackTrace(thread.getStackTrace());
   }

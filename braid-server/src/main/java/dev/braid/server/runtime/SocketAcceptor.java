@@ -6,8 +6,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -25,6 +28,15 @@ public final class SocketAcceptor {
   private static final Logger LOG = LoggerFactory.getLogger(SocketAcceptor.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long ACCEPT_BACKOFF_MILLIS = 100;
+
+  /** How many evicted connections may still be open, because their loops have yet to close them. */
+  private static final int MAX_CLOSING_COUNT = 256;
+
+  private static final AttributeKey<SocketAcceptor> ACCEPTOR =
+      AttributeKey.valueOf(SocketAcceptor.class.getName());
+
+  /** Oldest first. Guarded by {@code this}. */
+  private final Set<Channel> unauthenticatedConnections = new LinkedHashSet<>();
 
   private final ServerSocketChannel channel = new NioServerSocketChannel();
   private final AtomicInteger connectionCount = new AtomicInteger();
@@ -60,11 +72,46 @@ public final class SocketAcceptor {
 
   /**
    * Passes each new connection to {@code onAccept}, which registers it with a loop. While {@code
-   * connectionLimit} are open, a new one is closed at once.
+   * connectionLimit} are open, a new one evicts the oldest unauthenticated one, or else is closed
+   * at once.
    */
   public void startAccepting(int connectionLimit, Consumer<Channel> onAccept) {
     channel.pipeline().addLast(new AcceptHandler(connectionLimit, initializer.andThen(onAccept)));
     channel.eventLoop().execute(() -> channel.config().setAutoRead(true));
+  }
+
+  /** Lets a new connection evict {@code connection}, until {@link #markAuthenticated}. */
+  public synchronized void markUnauthenticated(Channel connection) {
+    connection.attr(ACCEPTOR).set(this);
+    unauthenticatedConnections.add(connection);
+  }
+
+  public static void markAuthenticated(Channel connection) {
+    SocketAcceptor acceptor = connection.attr(ACCEPTOR).getAndSet(null);
+    if (acceptor != null) {
+      acceptor.removeUnauthenticated(connection);
+    }
+  }
+
+  private synchronized void removeUnauthenticated(Channel connection) {
+    unauthenticatedConnections.remove(connection);
+  }
+
+  private boolean tryEvictConnection() {
+    Channel oldest;
+    synchronized (this) {
+      if (unauthenticatedConnections.isEmpty()) {
+        return false;
+      }
+      oldest = unauthenticatedConnections.iterator().next();
+      unauthenticatedConnections.remove(oldest);
+    }
+    // From the first handler, because the TLS handler would wait for a peer that does not read.
+    ChannelHandlerContext firstHandler = oldest.pipeline().firstContext();
+    if (firstHandler != null) {
+      firstHandler.close();
+    }
+    return true;
   }
 
   private final class AcceptHandler extends ChannelInboundHandlerAdapter {
@@ -80,7 +127,8 @@ public final class SocketAcceptor {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel connection = (Channel) message;
-      if (connectionCount.get() >= connectionLimit) {
+      int excessCount = connectionCount.get() - connectionLimit;
+      if (excessCount >= MAX_CLOSING_COUNT || (excessCount >= 0 && !tryEvictConnection())) {
         long nowNanos = SystemClock.INSTANCE.getNanos();
         if (nowNanos >= nextLogNanos) {
           nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
@@ -91,7 +139,13 @@ public final class SocketAcceptor {
       }
       connectionCount.incrementAndGet();
       onAccept.accept(connection);
-      connection.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
+      connection
+          .closeFuture()
+          .addListener(
+              closed -> {
+                connectionCount.decrementAndGet();
+                removeUnauthenticated(connection);
+              });
     }
 
     /** Backs off, since an accept that lacks a file descriptor would fail again at once. */

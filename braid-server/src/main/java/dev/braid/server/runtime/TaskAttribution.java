@@ -7,6 +7,7 @@ import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskExecutors;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.placement.TaskPlacement;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,8 @@ public final class TaskAttribution implements TaskExecutors {
   private Map<Long, Long> allocatedBytesByThreadId = Map.of();
   private long sampledHeapBytes;
 
+  private volatile Consumer<TaskAssignment> startListener = task -> {};
+
   public TaskAttribution(long thresholdBytes) {
     this.thresholdBytes = thresholdBytes;
   }
@@ -58,7 +62,21 @@ public final class TaskAttribution implements TaskExecutors {
   public TaskExecutor createExecutor(TaskAssignment assignment) {
     TrackedTask task = new TrackedTask(assignment);
     tasks.add(task);
+    startListener.accept(assignment);
     return task;
+  }
+
+  /** Makes {@code listener} run on a task's loop before the task does. */
+  public void setStartListener(Consumer<TaskAssignment> listener) {
+    startListener = listener;
+  }
+
+  /**
+   * Appends the running task to the thread's name until that task returns, because the name is all
+   * that the JVM's error file has after a native crash. Returns false if no task is running.
+   */
+  boolean labelCurrentThread() {
+    return ownActivity.get().labelThread();
   }
 
   /** Returns an executor whose work and callbacks count for the task that submits them. */
@@ -78,6 +96,11 @@ public final class TaskAttribution implements TaskExecutors {
                 failure -> task.execute(() -> callback.handleFailure(failure))));
       }
     };
+  }
+
+  /** Returns the task's part of a thread name, which exit-watcher.sh parses. */
+  public static String formatLabel(TaskAssignment task) {
+    return "task=" + TaskPlacement.packKey(task.jobId(), task.task()) + "." + task.epoch();
   }
 
   /** Call it about once a second. */
@@ -175,6 +198,7 @@ public final class TaskAttribution implements TaskExecutors {
 
   private final class TrackedTask implements TaskExecutor {
     final TaskAssignment assignment;
+    final String label;
 
     /** Since the last sample. */
     final AtomicLong allocatedBytes = new AtomicLong();
@@ -189,6 +213,7 @@ public final class TaskAttribution implements TaskExecutors {
 
     TrackedTask(TaskAssignment assignment) {
       this.assignment = assignment;
+      this.label = formatLabel(assignment);
     }
 
     @Override
@@ -244,6 +269,18 @@ public final class TaskAttribution implements TaskExecutors {
     private long callStartBytes;
     private int sampleCount;
 
+    /** Null while the thread's name has no label. */
+    private @Nullable String unlabeledName;
+
+    /** Needs no lock, because only the calling thread changes its task. */
+    boolean labelThread() {
+      if (task != null && unlabeledName == null) {
+        unlabeledName = Thread.currentThread().getName();
+        Thread.currentThread().setName(unlabeledName + " " + task.label);
+      }
+      return task != null;
+    }
+
     synchronized @Nullable TrackedTask getTask() {
       return task;
     }
@@ -251,6 +288,10 @@ public final class TaskAttribution implements TaskExecutors {
     /** Returns the task that the thread has run until now. */
     synchronized @Nullable TrackedTask switchTask(@Nullable TrackedTask next) {
       chargeAllocations(THREADS.getCurrentThreadAllocatedBytes());
+      if (unlabeledName != null) {
+        Thread.currentThread().setName(unlabeledName);
+        unlabeledName = null;
+      }
       TrackedTask previous = task;
       task = next;
       callStartBytes = chargedBytes;

@@ -3,6 +3,7 @@ package dev.braid.server.transport;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.channel.PacketSender;
 import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.security.NodeTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -172,6 +173,7 @@ final class Connection extends ByteToMessageDecoder {
     }
     link.checkPeerAddress(peer.address());
     isEstablished = true;
+    SocketAcceptor.markAuthenticated(channel);
     link.addConnection(this);
   }
 

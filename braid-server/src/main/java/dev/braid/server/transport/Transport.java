@@ -56,7 +56,10 @@ public final class Transport {
   public void acceptConnections(SocketAcceptor acceptor) {
     acceptor.startAccepting(
         SocketAcceptor.MAX_CONNECTION_COUNT,
-        channel -> loop.getIoLoop().register(new Connection(this, channel, null).getChannel()));
+        channel -> {
+          acceptor.markUnauthenticated(channel);
+          loop.getIoLoop().register(new Connection(this, channel, null).getChannel());
+        });
   }
 
   /** Sends {@code packet} from any thread without blocking. The caller does not modify it later. */

@@ -99,7 +99,9 @@ class ForwarderTest {
       TimeUnit.NANOSECONDS.sleep(index == 0 ? 2 * ReadLimiter.MIN_EVICTION_AGE_NANOS : 0);
     }
 
-    assertThat(replies.remove(0).join().status().code()).isEqualTo(503);
+    Response evictedReply = replies.remove(0).join();
+    assertThat(evictedReply.status().code()).isEqualTo(200);
+    assertThat(evictedReply.body()).asString(StandardCharsets.UTF_8).contains("available keys");
     assertThat(replies).noneMatch(CompletableFuture::isDone);
   }
 
@@ -202,6 +204,9 @@ class ForwarderTest {
     router.addRoute(
         Routes.BATCH_GET,
         request -> {
+          if (RowRoutes.getTimeoutMillis(request) == 0) {
+            return CompletableFuture.completedFuture(Response.ofJson("available keys"));
+          }
           receivedReads.release();
           return new CompletableFuture<>();
         });

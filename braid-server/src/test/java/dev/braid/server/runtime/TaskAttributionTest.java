@@ -93,7 +93,7 @@ class TaskAttributionTest {
 
   @Test
   void hungLoopNamesATaskOnlyIfOneCallHasLasted() {
-    HungLoopException hang = new HungLoopException(Thread.currentThread(), 30_000);
+    HungLoopException hang = new HungLoopException(Thread.currentThread(), "it hangs", 30_000);
     first.execute(
         () -> {
           assertThat(attribution.findFailedTask(hang)).isEmpty();
