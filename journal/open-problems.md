@@ -145,7 +145,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A worker without Kafka loses all its tasks, also those that need no Kafka. One that misses only some brokers keeps all, as do all workers if more than half miss Kafka.
 - A coordinator that is cut off from most workers and from its peers reports their tasks as recovering to a client that asks it directly.
 - A worker that goes silent together with most coordinators is fenced only once [all of those are back](bugs/replaced-coordinator-never-confirms.md), if one returns as a replacement.
-- Nobody is revoked while [one of three coordinators is dead and the others are cut apart](bugs/worker-without-lease-keeps-tasks.md).
 - Overload sheds no compactions or buffer refills. Starvation on real processes has been tested only by hand.
 - A recovering task still waits for a source that kept ending workers, and for one without a checkpoint if Kafka has deleted the block before
   the task's cursor ([replay tasks](replay-tasks.md)). It also reads the whole backlog of a source that restarts without an emit limit, as after a long outage.
@@ -171,7 +170,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - While a sink works off a spilled backlog or a fill, a busy key can get rows more often than `commit_interval_ms`.
 - A cluster's shutdown gives up, and reports that, if one checkpoint or one sink's backlog takes over 15 s while no other task advances.
 - `braid drain`, unlike SIGTERM, waits for a held or failed source or partial task before it moves the tasks that depend on that one.
-- Planned moves wait if [every coordinator misses a different worker](bugs/one-link-blocks-moves.md).
 - Placement by speed is tested only with reported values, and not on machines with different cores.
 
 ## New workers and restores
