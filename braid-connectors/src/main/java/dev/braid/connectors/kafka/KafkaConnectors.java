@@ -171,7 +171,7 @@ public final class KafkaConnectors implements AutoCloseable {
                 + Objects.requireNonNullElse(topic.transactionalIdSuffix(), ""),
             topic,
             sinkTask.index(),
-            new WriterClaim(client, job, sinkTask.stage(), claim));
+            new WriterClaim(client, job, sinkTask, claim));
     writer.warmUp();
     return writer;
   }

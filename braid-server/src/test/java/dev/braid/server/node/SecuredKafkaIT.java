@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.connectors.kafka.KafkaSettings;
+import dev.braid.connectors.kafka.TopicAdministrator;
+import dev.braid.core.job.InputTopic;
+import dev.braid.core.plan.SourcePlan;
 import dev.braid.localkafka.BrokerAddress;
 import dev.braid.localkafka.KafkaBroker;
 import dev.braid.localkafka.LocalKafka;
@@ -12,6 +15,7 @@ import dev.braid.server.security.TestSecrets;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -21,6 +25,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -28,6 +35,7 @@ import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -42,6 +50,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The broker has one listener for each case, and the nodes have one settings file for each. */
 class SecuredKafkaIT {
@@ -143,6 +152,44 @@ class SecuredKafkaIT {
       assertThatThrownBy(unlisted::accept).isInstanceOf(SocketTimeoutException.class);
       assertThat(reply.status()).isEqualTo(400);
       assertThat(reply.text()).contains("--kafka-config");
+    }
+  }
+
+  /**
+   * A stored job keeps an address that no settings list, and both kinds of client connect to it.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void serverThatNoSettingsListGetsNoCredentials(boolean isAdminClient) throws Exception {
+    TopicAdministrator administrator =
+        new TopicAdministrator(cluster.kafkaSettings, "file:///store");
+    ExecutorService executor = Executors.newSingleThreadExecutor();
+    try (ServerSocket unlisted = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
+      String servers = "127.0.0.1:" + unlisted.getLocalPort();
+      SourcePlan source = new SourcePlan("events", servers, "events", List.of(), false);
+      Future<?> request =
+          isAdminClient
+              ? executor.submit(() -> administrator.describeInputTopic(source))
+              : executor.submit(
+                  () ->
+                      administrator.sampleInputTopic(
+                          source,
+                          new InputTopic(Uuid.ONE_UUID.toString(), List.of(0L)),
+                          value -> {}));
+
+      unlisted.setSoTimeout(60_000);
+      try (Socket connection = unlisted.accept()) {
+        connection.setSoTimeout(60_000);
+        // Up to the timeout, the client sends one plaintext request, which names it.
+        assertThat(new String(connection.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+            .contains(isAdminClient ? "adminclient" : "braid")
+            .doesNotContain(PASSWORD, WRONG_PASSWORD);
+      }
+      if (isAdminClient) {
+        assertThatThrownBy(request::get).hasMessageContaining("--kafka-config");
+      }
+    } finally {
+      executor.shutdownNow();
     }
   }
 

@@ -360,6 +360,13 @@ public final class KafkaResultWriter implements ResultWriter {
             executors.encoder())
         .thenComposeAsync(this::uploadBatches, client.thread())
         .thenCompose(
+            upload ->
+                upload
+                    .checkTopicId(
+                        partition -> endOffsets[Arrays.binarySearch(partitions, partition)])
+                    .thenCompose(ignored -> createProtocol().checkTimestamp(timestampMillis))
+                    .thenApply(ignored -> upload))
+        .thenCompose(
             upload -> {
               checkFirstRecords(upload);
               records.removeRecords(upload.getRecordCounts());

@@ -3,6 +3,7 @@ package dev.braid.connectors.kafka.result;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 
 /**
@@ -32,6 +33,23 @@ final class RecordClock {
     long brokerMillis = getMonotonicMillis() + brokerOffsetMillis.getAsLong();
     boolean isBehind = brokerMillis - workerMillis > MAX_WALL_CLOCK_LAG_MILLIS;
     return isBehind != usesSecondChoice ? brokerMillis : workerMillis;
+  }
+
+  boolean hasBrokerTime() {
+    return brokerOffsetMillis.isPresent();
+  }
+
+  /**
+   * Takes the broker's time from the start of a transaction, and throws if its records' {@code
+   * timestampMillis} is far behind that.
+   */
+  void checkTimestamp(long timestampMillis, long transactionStartMillis) {
+    recordMarker(transactionStartMillis);
+    if (transactionStartMillis - timestampMillis > MAX_WALL_CLOCK_LAG_MILLIS) {
+      throw new KafkaException(
+          "The worker's clock is %d ms behind that of Kafka, whose time the rows will get"
+              .formatted(transactionStartMillis - timestampMillis));
+    }
   }
 
   void recordMarker(long timestampMillis) {

@@ -126,10 +126,25 @@ final class TransactionCoordinator {
     return describeTransaction().thenApply(Optional::isPresent);
   }
 
+  /**
+   * Like {@link #checkExistence}, for an {@code otherId} with the same hash code. A deposed
+   * coordinator would answer from its memory, so the broker must first register this id, which
+   * takes a replicated write.
+   */
+  CompletableFuture<Boolean> checkExistenceAtLeader(String otherId) {
+    return initializeProducer(ProducerIdAndEpoch.NONE)
+        .thenCompose(ignored -> describeTransaction(otherId))
+        .thenApply(Optional::isPresent);
+  }
+
   /** Returns the state of the id, or nothing if no producer has registered it. */
   CompletableFuture<Optional<TransactionState>> describeTransaction() {
+    return describeTransaction(transactionalId);
+  }
+
+  private CompletableFuture<Optional<TransactionState>> describeTransaction(String id) {
     DescribeTransactionsRequestData request =
-        new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId));
+        new DescribeTransactionsRequestData().setTransactionalIds(List.of(id));
     return sendRequest(
         new DescribeTransactionsRequest.Builder(request),
         DescribeTransactionsResponse.class,

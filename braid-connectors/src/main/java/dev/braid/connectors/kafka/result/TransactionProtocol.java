@@ -7,6 +7,7 @@ import dev.braid.connectors.kafka.topic.TopicClient;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 
 /**
@@ -61,6 +62,23 @@ final class TransactionProtocol {
   /** Returns the identity for a transaction with rows. No transaction may be open. */
   CompletableFuture<ProducerIdAndEpoch> skipReservedEpochs(ProducerIdAndEpoch producer) {
     return skipEpochs(producer, FIRST_RESERVED_EPOCH);
+  }
+
+  /**
+   * Fails if the open transaction's records have a {@code timestampMillis} far behind the broker's
+   * time. Only a writer that has yet to see a marker can make that mistake.
+   */
+  CompletableFuture<?> checkTimestamp(long timestampMillis) {
+    if (clock.hasBrokerTime()) {
+      return completedFuture(null);
+    }
+    return repeatAttempt(coordinator::describeTransaction)
+        .thenAccept(
+            state ->
+                state
+                    .map(TransactionState::transactionStartTimeMs)
+                    .filter(startMillis -> startMillis > 0)
+                    .ifPresent(startMillis -> clock.checkTimestamp(timestampMillis, startMillis)));
   }
 
   /** Commits the open transaction, whose records end at {@code endOffsets}. */

@@ -16,12 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -51,6 +53,7 @@ final class TransactionUpload {
   private final long startNanos = System.nanoTime();
   private long appendedBytes;
   private boolean wasThrottled;
+  private boolean isTopicIdUnchecked;
 
   TransactionUpload(
       TopicClient client, String transactionalId, Map<Integer, Queue<MemoryRecords>> batches) {
@@ -83,6 +86,21 @@ final class TransactionUpload {
         .keySet()
         .removeIf(partition -> client.metadata().getPartition(partition).leaderId() != leaderId);
     return appendFirstBatches();
+  }
+
+  /**
+   * Fails if the records went to a recreated topic. A write to Kafka 4.0 names only the topic, so
+   * this asks for its id unless the records directly follow the writer's earlier ones.
+   */
+  CompletableFuture<?> checkTopicId(IntToLongFunction previousEndOffsets) {
+    return Futures.collectResults(
+        endOffsets.keySet().stream()
+            .filter(
+                partition ->
+                    isTopicIdUnchecked
+                        && !followsRecords(partition, previousEndOffsets.applyAsLong(partition)))
+            .map(client.offsets()::requestOffsets)
+            .toList());
   }
 
   /** Returns the offset after the last appended record of each partition. */
@@ -140,8 +158,9 @@ final class TransactionUpload {
 
   private void handleResponse(ProduceResponse response) {
     wasThrottled |= response.throttleTimeMs() > 0;
-    List<PartitionProduceResponse> results =
-        response.data().responses().iterator().next().partitionResponses();
+    TopicProduceResponse topic = response.data().responses().iterator().next();
+    isTopicIdUnchecked |= !topic.topicId().equals(client.getTopic().id());
+    List<PartitionProduceResponse> results = topic.partitionResponses();
     for (PartitionProduceResponse result : results) {
       if (result.errorCode() == Errors.NONE.code()) {
         Queue<MemoryRecords> batches = getBatches(result.index());
@@ -157,6 +176,12 @@ final class TransactionUpload {
     }
     results.forEach(this::checkRowSize);
     results.forEach(result -> Futures.checkErrorCode(result.errorCode(), client.getTopic()));
+  }
+
+  private boolean followsRecords(int partition, long previousEndOffset) {
+    return previousEndOffset > 0
+        && previousEndOffset + recordCounts.getOrDefault(partition, 0)
+            == endOffsets.getOrDefault(partition, 0L);
   }
 
   private Queue<MemoryRecords> getBatches(int partition) {

@@ -7,6 +7,7 @@ import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.placement.TopicClaim;
 import java.time.Duration;
 import java.util.List;
@@ -33,16 +34,22 @@ public final class WriterClaim {
 
   private final TopicClient client;
   private final ClaimIds ids;
+  private final int taskIndex;
   private final Supplier<TopicClaim> storedClaim;
   private final Duration watchDuration;
   private boolean mayHaveEarlierWriter;
+
+  /** Outlives one check, so that the next avoids a coordinator that may be deposed. */
+  private @Nullable TransactionCoordinator probe;
 
   /** The partitions' bounds at the read-only start. Null unless the task is read-only. */
   private @Nullable List<PartitionOffsets> watchedOffsets;
 
   /** {@code storedClaim} returns the claim in the cluster's current state, on any thread. */
   public WriterClaim(
-      TopicClient client, JobTopology job, int sinkIndex, Supplier<TopicClaim> storedClaim) {
+      TopicClient client, JobTopology job, TaskId sinkTask, Supplier<TopicClaim> storedClaim) {
+    int sinkIndex = sinkTask.stage();
+    this.taskIndex = sinkTask.index();
     this.client = client;
     this.storedClaim = storedClaim;
     ids = ClaimIds.ofSink(job, sinkIndex);
@@ -72,10 +79,7 @@ public final class WriterClaim {
     CompletableFuture<Boolean> contention =
         claim.isHeld()
             ? registerMissingHolder(claim.generation())
-                .thenCompose(
-                    ignored ->
-                        new TransactionCoordinator(client, ids.formatLockId(claim.generation() + 1))
-                            .checkExistence())
+                .thenCompose(ignored -> checkLockExistence(claim.generation() + 1))
             : CompletableFuture.completedFuture(true);
     return contention.thenAccept(
         isContended -> {
@@ -154,6 +158,16 @@ public final class WriterClaim {
     TransactionCoordinator holder =
         new TransactionCoordinator(client, ids.formatHolderId(generation));
     return holder.checkExistence().thenCompose(exists -> exists ? done : registerId(holder));
+  }
+
+  private CompletableFuture<Boolean> checkLockExistence(int generation) {
+    String probeId = ids.formatProbeId(generation, taskIndex);
+    if (probe == null || !probe.getTransactionalId().equals(probeId)) {
+      probe = new TransactionCoordinator(client, probeId);
+    }
+    // The last coordinator's address may have passed to another cluster.
+    probe.invalidateCoordinator();
+    return probe.checkExistenceAtLeader(ids.formatLockId(generation));
   }
 
   private CompletableFuture<Void> registerId(TransactionCoordinator id) {

@@ -1,7 +1,7 @@
 package dev.braid.connectors.kafka.result;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import org.apache.kafka.common.errors.InvalidTimestampException;
@@ -22,15 +22,13 @@ class RecordClockTest {
   }
 
   @Test
-  void firstTransactionHasATimestampNearThatOfItsMarker() {
+  void firstTransactionIsRepeatedIfItsTimestampIsFarBehindItsStart() {
     RecordClock clock = new RecordClock(() -> 0);
-    long timestampMillis = clock.getMillis();
-    clock.recordMarker(WALL_MILLIS);
 
-    expectFailure(
-        "A worker clock that is far behind gives a sink's first rows old timestamps",
-        "first timestamp",
-        () -> assertThat(timestampMillis).as("first timestamp").isGreaterThan(WALL_MILLIS / 2));
+    assertThatThrownBy(() -> clock.checkTimestamp(clock.getMillis(), WALL_MILLIS))
+        .hasMessageContaining("behind");
+
+    assertThat(clock.getMillis()).isGreaterThanOrEqualTo(WALL_MILLIS);
   }
 
   @Test

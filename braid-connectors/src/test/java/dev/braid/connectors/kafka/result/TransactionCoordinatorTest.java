@@ -1,10 +1,10 @@
 package dev.braid.connectors.kafka.result;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.connectors.kafka.FakeBroker;
+import dev.braid.connectors.kafka.claim.ClaimIds;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.connectors.kafka.topic.TopicClient;
@@ -13,6 +13,8 @@ import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
@@ -88,7 +90,7 @@ class TransactionCoordinatorTest {
           new WriterClaim(
               deposed.createClient(thread),
               createJob(),
-              0,
+              new TaskId(TaskKind.SINK, 0, 0),
               () -> new TopicClaim(0, TopicClaim.State.HELD));
 
       boolean isConfirmed =
@@ -97,10 +99,17 @@ class TransactionCoordinatorTest {
               .handle((ignored, failure) -> failure == null)
               .get(60, SECONDS);
 
-      expectFailure(
-          "A deposed transaction coordinator can confirm a superseded claim",
-          "claim confirmed",
-          () -> assertThat(isConfirmed).as("claim confirmed").isFalse());
+      assertThat(isConfirmed).as("claim confirmed").isFalse();
+    }
+  }
+
+  @Test
+  void probeIdHasTheHashCodeOfItsLockId() {
+    for (int index = 0; index < 1000; index++) {
+      ClaimIds ids = new ClaimIds("braid-claim-" + index);
+      assertThat(ids.formatProbeId(index % 7, index))
+          .startsWith(ids.prefix() + "-probe-")
+          .hasSameHashCodeAs(ids.formatLockId(index % 7));
     }
   }
 
