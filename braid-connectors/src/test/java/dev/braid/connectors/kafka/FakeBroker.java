@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -51,6 +52,9 @@ public final class FakeBroker implements AutoCloseable {
   public volatile String clusterId = CLUSTER_ID;
   public volatile Uuid topicId = TOPIC_ID;
   public volatile int partitionCount = 1;
+
+  /** Brokers that are replicas of every partition, but not in sync. */
+  public volatile List<Integer> followerIds = List.of();
 
   private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -140,7 +144,8 @@ public final class FakeBroker implements AutoCloseable {
               new MetadataResponsePartition()
                   .setPartitionIndex(index)
                   .setLeaderId(index)
-                  .setReplicaNodes(List.of(index)));
+                  .setIsrNodes(List.of(index))
+                  .setReplicaNodes(listReplicaIds(index)));
     }
     response.topics().add(topic);
     return response;
@@ -156,11 +161,16 @@ public final class FakeBroker implements AutoCloseable {
               new DescribeTopicPartitionsResponsePartition()
                   .setPartitionIndex(index)
                   .setLeaderId(index)
-                  .setReplicaNodes(List.of(index)));
+                  .setIsrNodes(List.of(index))
+                  .setReplicaNodes(listReplicaIds(index)));
     }
     DescribeTopicPartitionsResponseData response = new DescribeTopicPartitionsResponseData();
     response.topics().add(topic);
     return response;
+  }
+
+  private List<Integer> listReplicaIds(int partition) {
+    return Stream.concat(Stream.of(partition), followerIds.stream()).toList();
   }
 
   private static ApiMessage describeSettings() {

@@ -25,10 +25,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.ReplicaState;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -111,25 +114,57 @@ class MisleadingBrokerTest {
   void partitionThatOnlyAnUnreachableBrokerKnowsIsCounted() throws Exception {
     try (FakeBroker stale = new FakeBroker(0);
         FakeBroker current = new FakeBroker(1)) {
-      current.setResponse(
-          ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
-          () -> {
-            throw new IOException("unreachable");
-          });
-      current.setResponse(
-          ApiKeys.METADATA,
-          () -> {
-            throw new IOException("unreachable");
-          });
+      makeUnreachable(current);
+      stale.setResponse(
+          ApiKeys.DESCRIBE_QUORUM,
+          () ->
+              new DescribeQuorumResponseData()
+                  .setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code()));
       InputPartition input = openPartitionOfTwoBrokers(stale, current);
 
       current.partitionCount = 2;
 
+      // A job without the permission to ask the controller must still get a complete_through.
+      waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
       int partitionCount = retryUntilResult(input::requestOffsets).partitionCount();
       expectFailure(
           "An added partition is missed while only brokers with stale metadata answer",
           "partition count",
           () -> assertThat(partitionCount).as("partition count").isEqualTo(2));
+    }
+  }
+
+  @Test
+  void partitionCountBesideASilentBrokerIsCurrentOnlyIfTheControllerConfirmsIt() throws Exception {
+    try (FakeBroker stale = new FakeBroker(0);
+        FakeBroker silent = new FakeBroker(1)) {
+      makeUnreachable(silent);
+      AtomicInteger answerCount = setMetadataLag(stale, 10_000);
+      InputPartition input = openPartitionOfTwoBrokers(stale, silent);
+
+      waitUntil(
+          () -> {
+            assertThat(retryUntilResult(input::requestOffsets).isPartitionCountCurrent()).isFalse();
+            return answerCount.get() > 1;
+          });
+
+      setMetadataLag(stale, 400);
+      waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
+    }
+  }
+
+  @Test
+  void soleInSyncReplicaIsConfirmedOnlyWhileItReachesTheController() throws Exception {
+    try (FakeBroker leader = new FakeBroker(0)) {
+      leader.followerIds = List.of(1);
+      setEndOffset(leader, 7);
+      InputPartition input = openFirstPartition(leader.createClient(thread));
+
+      assertThatThrownBy(() -> KafkaFixture.waitForResult(input::requestOffsets))
+          .hasMessageContaining("confirmed by too few replicas");
+
+      setMetadataLag(leader, 400);
+      assertThat(retryUntilResult(input::requestOffsets).endOffset()).isEqualTo(7);
     }
   }
 
@@ -167,15 +202,59 @@ class MisleadingBrokerTest {
       throws Exception {
     stale.liveBrokers.add(current.node);
     current.liveBrokers.add(stale.node);
-    ListOffsetsTopicResponse offsets =
-        new ListOffsetsTopicResponse()
-            .setName(FakeBroker.TOPIC)
-            .setPartitions(List.of(new ListOffsetsPartitionResponse().setOffset(0)));
-    stale.setResponse(
-        ApiKeys.LIST_OFFSETS, () -> new ListOffsetsResponseData().setTopics(List.of(offsets)));
+    setEndOffset(stale, 0);
     InputPartition input = openFirstPartition(stale.createClient(thread));
     assertThat(retryUntilResult(input::requestOffsets).partitionCount()).isEqualTo(1);
     return input;
+  }
+
+  private static void setEndOffset(FakeBroker broker, long offset) {
+    ListOffsetsTopicResponse offsets =
+        new ListOffsetsTopicResponse()
+            .setName(FakeBroker.TOPIC)
+            .setPartitions(List.of(new ListOffsetsPartitionResponse().setOffset(offset)));
+    broker.setResponse(
+        ApiKeys.LIST_OFFSETS, () -> new ListOffsetsResponseData().setTopics(List.of(offsets)));
+  }
+
+  private static void makeUnreachable(FakeBroker broker) {
+    for (ApiKeys api : List.of(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, ApiKeys.METADATA)) {
+      broker.setResponse(
+          api,
+          () -> {
+            throw new IOException("unreachable");
+          });
+    }
+  }
+
+  /** Returns the number of the controller's answers, which counts up. */
+  private static AtomicInteger setMetadataLag(FakeBroker broker, long lagMillis) {
+    int controllerId = 9;
+    long nowMillis = 1_000_000;
+    var quorum =
+        new DescribeQuorumResponseData.PartitionData()
+            .setLeaderId(controllerId)
+            .setCurrentVoters(
+                List.of(
+                    new ReplicaState()
+                        .setReplicaId(controllerId)
+                        .setLastCaughtUpTimestamp(nowMillis)))
+            .setObservers(
+                List.of(
+                    new ReplicaState()
+                        .setReplicaId(broker.node.id())
+                        .setLastCaughtUpTimestamp(nowMillis - lagMillis)));
+    AtomicInteger answerCount = new AtomicInteger();
+    broker.setResponse(
+        ApiKeys.DESCRIBE_QUORUM,
+        () -> {
+          answerCount.incrementAndGet();
+          return new DescribeQuorumResponseData()
+              .setTopics(
+                  List.of(
+                      new DescribeQuorumResponseData.TopicData().setPartitions(List.of(quorum))));
+        });
+    return answerCount;
   }
 
   private InputPartition openFirstPartition(TopicClient client) {

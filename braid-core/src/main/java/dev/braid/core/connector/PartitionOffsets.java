@@ -10,6 +10,7 @@ package dev.braid.core.connector;
  * @param leaderEpoch the epoch of the leader that has answered
  * @param epochEndOffset the offset in Kafka at which the requested leader epoch has ended, or
  *     {@link Long#MAX_VALUE} if it is unknown or current
+ * @param isPartitionCountCurrent false if only brokers that may have stale metadata have answered
  */
 public record PartitionOffsets(
     long startOffset,
@@ -17,7 +18,18 @@ public record PartitionOffsets(
     long endOffset,
     int partitionCount,
     int leaderEpoch,
-    long epochEndOffset) {
+    long epochEndOffset,
+    boolean isPartitionCountCurrent) {
+  public PartitionOffsets(
+      long startOffset,
+      long stableOffset,
+      long endOffset,
+      int partitionCount,
+      int leaderEpoch,
+      long epochEndOffset) {
+    this(startOffset, stableOffset, endOffset, partitionCount, leaderEpoch, epochEndOffset, true);
+  }
+
   /** Creates bounds that say nothing about leader epochs. */
   public PartitionOffsets(long startOffset, long stableOffset, long endOffset, int partitionCount) {
     this(
@@ -29,13 +41,19 @@ public record PartitionOffsets(
         Long.MAX_VALUE);
   }
 
-  public PartitionOffsets withPartitionCount(int count) {
+  public PartitionOffsets withPartitionCount(int count, boolean isCurrent) {
     return new PartitionOffsets(
-        startOffset, stableOffset, endOffset, count, leaderEpoch, epochEndOffset);
+        startOffset, stableOffset, endOffset, count, leaderEpoch, epochEndOffset, isCurrent);
   }
 
   public PartitionOffsets withEpochEndOffset(long offset) {
     return new PartitionOffsets(
-        startOffset, stableOffset, endOffset, partitionCount, leaderEpoch, offset);
+        startOffset,
+        stableOffset,
+        endOffset,
+        partitionCount,
+        leaderEpoch,
+        offset,
+        isPartitionCountCurrent);
   }
 }

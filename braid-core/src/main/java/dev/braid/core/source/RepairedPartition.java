@@ -52,7 +52,8 @@ public final class RepairedPartition implements InputPartition {
                         JobOffsets.fromKafkaOffset(generation, offsets.endOffset()),
                         offsets.partitionCount(),
                         offsets.leaderEpoch(),
-                        offsets.epochEndOffset())),
+                        offsets.epochEndOffset(),
+                        offsets.isPartitionCountCurrent())),
             callback::handleFailure));
   }
 

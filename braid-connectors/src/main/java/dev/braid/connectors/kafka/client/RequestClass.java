@@ -14,6 +14,9 @@ public enum RequestClass {
   /** Requests to a transaction coordinator, which wait for the replication of its log. */
   TRANSACTION(4),
 
+  /** Requests that the broker forwards to Kafka's controller, which it may not reach. */
+  CONTROLLER(1),
+
   PRODUCE(8),
 
   /** Fetches that wait for the markers of a committed transaction. */
@@ -47,6 +50,7 @@ public enum RequestClass {
       case PRODUCE -> PRODUCE;
       case FETCH -> SCAN_FETCH;
       case INIT_PRODUCER_ID, ADD_PARTITIONS_TO_TXN, END_TXN -> TRANSACTION;
+      case DESCRIBE_QUORUM -> CONTROLLER;
       default -> METADATA;
     };
   }

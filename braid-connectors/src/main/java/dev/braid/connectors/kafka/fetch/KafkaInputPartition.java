@@ -75,7 +75,10 @@ public final class KafkaInputPartition implements InputPartition {
   /** A view is complete only as far as all its partitions are, so one of them can check for all. */
   private CompletableFuture<PartitionOffsets> confirmPartitionCount(PartitionOffsets offsets) {
     return partition == 0
-        ? client.metadata().requestPartitionCount(partition).thenApply(offsets::withPartitionCount)
+        ? client
+            .metadata()
+            .requestPartitionCount(partition)
+            .thenApply(found -> offsets.withPartitionCount(found.count(), found.isCurrent()))
         : CompletableFuture.completedFuture(offsets);
   }
 

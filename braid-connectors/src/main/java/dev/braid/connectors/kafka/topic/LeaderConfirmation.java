@@ -2,6 +2,7 @@ package dev.braid.connectors.kafka.topic;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +14,17 @@ final class LeaderConfirmation {
   private final int leaderId;
   private final int leaderEpoch;
   private final int minInSyncReplicas;
+  private final BooleanSupplier hasCurrentMetadata;
   private final Set<Integer> confirmingIds = new HashSet<>();
   private final Set<Integer> inSyncIds = new HashSet<>();
   private @Nullable PartitionState leaderState;
   private boolean isDeposed;
   private boolean isWaiting = true;
 
-  LeaderConfirmation(int leaderId, int leaderEpoch, int minInSyncReplicas) {
+  /** {@code hasCurrentMetadata} tells whether the leader has recently reached the controller. */
+  LeaderConfirmation(
+      int leaderId, int leaderEpoch, int minInSyncReplicas, BooleanSupplier hasCurrentMetadata) {
+    this.hasCurrentMetadata = hasCurrentMetadata;
     this.leaderId = leaderId;
     this.leaderEpoch = leaderEpoch;
     this.minInSyncReplicas = minInSyncReplicas;
@@ -63,8 +68,10 @@ final class LeaderConfirmation {
     }
     // While the in-sync set has at least commitQuorum members, only they can be elected. The
     // leader's metadata may lack a member that has just joined, so the others get time to object.
+    // An isolated leader never learns of that member, or of its election.
     return !isWaiting
         && leaderState.inSyncReplicaIds().size() >= commitQuorum
-        && confirmingIds.containsAll(inSyncIds);
+        && confirmingIds.containsAll(inSyncIds)
+        && hasCurrentMetadata.getAsBoolean();
   }
 }

@@ -33,7 +33,10 @@ final class OffsetRound {
   /** How long a silent replica outside the in-sync set can delay the offsets. */
   private static final long REPLICA_WAIT_NANOS = Duration.ofMillis(200).toNanos();
 
-  private static final class Query {
+  /** Kafka replaces an isolated leader only after a session timeout, of 9 s by default. */
+  private static final Duration MAX_METADATA_AGE = Duration.ofSeconds(4);
+
+  private final class Query {
     final PartitionState state;
     final LeaderConfirmation confirmation;
     final CompletableFuture<PartitionOffsets> result;
@@ -41,10 +44,14 @@ final class OffsetRound {
     /** The start, stable and end offsets, in the order of their requests. */
     final List<Long> offsets = new ArrayList<>();
 
-    Query(PartitionState state, int minInSyncReplicas, CompletableFuture<PartitionOffsets> result) {
+    Query(PartitionState state, CompletableFuture<PartitionOffsets> result) {
       this.state = state;
       this.confirmation =
-          new LeaderConfirmation(state.leaderId(), state.leaderEpoch(), minInSyncReplicas);
+          new LeaderConfirmation(
+              state.leaderId(),
+              state.leaderEpoch(),
+              minInSyncReplicas,
+              () -> metadata.checkFreshness(leader, MAX_METADATA_AGE));
       this.result = result;
     }
   }
@@ -63,7 +70,7 @@ final class OffsetRound {
   }
 
   void addPartition(int partition, CompletableFuture<PartitionOffsets> result) {
-    queries.put(partition, new Query(metadata.getPartition(partition), minInSyncReplicas, result));
+    queries.put(partition, new Query(metadata.getPartition(partition), result));
   }
 
   void startRequests() {

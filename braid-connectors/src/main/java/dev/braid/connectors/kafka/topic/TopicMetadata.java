@@ -46,6 +46,12 @@ public final class TopicMetadata {
   /** How long a silent broker can delay {@link #requestPartitionCount}. */
   private static final Duration PARTITION_COUNT_TIMEOUT = Duration.ofMillis(200);
 
+  /** How long after its last contact with the controller a broker can answer for silent ones. */
+  private static final Duration PARTITION_COUNT_MAX_AGE = Duration.ofSeconds(2);
+
+  /** A number of partitions. Unless it {@code isCurrent}, a silent broker may know more. */
+  public record PartitionCount(int count, boolean isCurrent) {}
+
   /** A request for added partitions, which is sent when {@code predecessor} completes. */
   private record PartitionCheck(
       CompletableFuture<Boolean> predecessor, CompletableFuture<Boolean> answer) {}
@@ -54,6 +60,7 @@ public final class TopicMetadata {
   private final TopicReference topic;
   private final TopicIdentity identity;
   private final BrokerDirectory brokers;
+  private final MetadataFreshness freshness;
   private final Map<Integer, PartitionState> partitions = new HashMap<>();
   private final Map<Integer, PartitionCheck> lastChecksByBrokerId = new HashMap<>();
   private final CachedRequest<Void> leaders;
@@ -65,6 +72,7 @@ public final class TopicMetadata {
     this.topic = topic;
     this.identity = new TopicIdentity(topic);
     this.brokers = new BrokerDirectory(client, topic);
+    this.freshness = new MetadataFreshness(client);
     this.leaders = new CachedRequest<>(this::requestLeaders);
     this.settings = new CachedRequest<>(() -> queryBrokers(this::describeSettings));
   }
@@ -147,17 +155,20 @@ public final class TopicMetadata {
   }
 
   /**
-   * Asks for added partitions at the brokers that an {@link OffsetRound} of {@code partition}
-   * leaves out. The replicas of the known partitions may have lost Kafka's controller, but a broker
-   * that has acknowledged a record knows its partition.
+   * Asks for added partitions at all brokers but the leader of {@code partition}, which an {@link
+   * OffsetRound} has asked. That leader may have lost Kafka's controller, but a broker that has
+   * acknowledged a record knows its partition.
    */
-  public CompletableFuture<Integer> requestPartitionCount(int partition) {
+  public CompletableFuture<PartitionCount> requestPartitionCount(int partition) {
+    Node leader = getLeader(partition);
+    List<CompletableFuture<Boolean>> answers = new ArrayList<>();
     List<CompletableFuture<Boolean>> awaitedAnswers = new ArrayList<>();
     for (Node broker : brokers.listKnownBrokers()) {
-      if (getPartition(partition).replicaIds().contains(broker.id())) {
+      if (broker.id() == leader.id()) {
         continue;
       }
       CompletableFuture<Boolean> answer = queuePartitionCheck(broker);
+      answers.add(answer);
       if (!client.isFailing(broker)) {
         awaitedAnswers.add(answer);
       }
@@ -165,7 +176,17 @@ public final class TopicMetadata {
     return CompletableFuture.anyOf(
             Futures.collectResults(awaitedAnswers),
             client.startDelay(PARTITION_COUNT_TIMEOUT.toNanos()))
-        .thenApply(ignored -> partitionCount);
+        .thenApply(
+            ignored ->
+                new PartitionCount(
+                    partitionCount,
+                    answers.stream().allMatch(answer -> answer.getNow(false))
+                        || checkFreshness(leader, PARTITION_COUNT_MAX_AGE)));
+  }
+
+  /** See {@link MetadataFreshness#checkBroker}. */
+  boolean checkFreshness(Node broker, Duration maxAge) {
+    return freshness.checkBroker(broker, maxAge);
   }
 
   /**
@@ -209,7 +230,7 @@ public final class TopicMetadata {
     CompletableFuture<Boolean> answer =
         predecessor
             .thenCompose(ignored -> requestRange(broker, range, new HashMap<>()))
-            .handle((ignored, failure) -> true);
+            .handle((ignored, failure) -> failure == null);
     lastChecksByBrokerId.put(broker.id(), new PartitionCheck(predecessor, answer));
     return answer;
   }

@@ -12,7 +12,7 @@ class LeaderConfirmationTest {
 
   @Test
   void aSoleReplicaConfirmsItselfWhateverTheMinimum() {
-    LeaderConfirmation confirmation = new LeaderConfirmation(0, EPOCH, 2);
+    LeaderConfirmation confirmation = new LeaderConfirmation(0, EPOCH, 2, () -> false);
     confirmation.addReport(0, new PartitionState(0, EPOCH, List.of(0), List.of(0)));
 
     assertThat(confirmation.isConfirmed()).isTrue();
@@ -43,7 +43,7 @@ class LeaderConfirmationTest {
 
   @Test
   void replicasOutsideTheInSyncSetGetTimeToObject() {
-    LeaderConfirmation confirmation = new LeaderConfirmation(0, EPOCH, 1);
+    LeaderConfirmation confirmation = new LeaderConfirmation(0, EPOCH, 1, () -> true);
     confirmation.addReport(0, new PartitionState(0, EPOCH, REPLICAS, List.of(0)));
 
     assertThat(confirmation.isConfirmed()).isFalse();
@@ -79,7 +79,20 @@ class LeaderConfirmationTest {
    */
   @Test
   void aLeaderWithAnOutdatedInSyncSetIsNotConfirmed() {
-    LeaderConfirmation confirmation = collectReports(1, List.of(0), 0);
+    LeaderConfirmation confirmation = new LeaderConfirmation(0, EPOCH, 1, () -> false);
+    confirmation.addReport(0, new PartitionState(0, EPOCH, REPLICAS, List.of(0)));
+    confirmation.stopWaiting();
+
+    assertThat(confirmation.isConfirmed()).isFalse();
+  }
+
+  /** Replica 2 has been elected, and commits alone since min.insync.replicas was lowered to 1. */
+  @Test
+  void aLeaderWithAnOutdatedMinimumOfInSyncReplicasIsNotConfirmed() {
+    LeaderConfirmation confirmation = new LeaderConfirmation(0, EPOCH, 2, () -> false);
+    confirmation.addReport(0, new PartitionState(0, EPOCH, REPLICAS, REPLICAS));
+    confirmation.addReport(1, new PartitionState(0, EPOCH, REPLICAS, REPLICAS));
+    confirmation.stopWaiting();
 
     expectFailure(
         "A deposed Kafka leader's end offset can be accepted",
@@ -89,7 +102,8 @@ class LeaderConfirmationTest {
 
   private static LeaderConfirmation collectReports(
       int minInSyncReplicas, List<Integer> inSyncIds, int... reportingIds) {
-    LeaderConfirmation confirmation = new LeaderConfirmation(0, EPOCH, minInSyncReplicas);
+    LeaderConfirmation confirmation =
+        new LeaderConfirmation(0, EPOCH, minInSyncReplicas, () -> true);
     for (int brokerId : reportingIds) {
       confirmation.addReport(brokerId, new PartitionState(0, EPOCH, REPLICAS, inSyncIds));
     }
