@@ -3,6 +3,7 @@ package dev.braid.server.api;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
+import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
@@ -72,6 +73,13 @@ final class StoredJobChecks {
     if (job.repairs().gaps().stream()
         .anyMatch(gap -> gap.cause() == Diagnosis.Kind.TOPIC_CHANGED)) {
       throw createPartialTotalsRefusal(job, "its records when it was recreated");
+    }
+    for (AcceptedGap gap : job.repairs().gaps()) {
+      if (gap.tasks().isEmpty()
+          && (gap.cause() == Diagnosis.Kind.TRUNCATED || gap.cause() == Diagnosis.Kind.DIVERGED)) {
+        throw createPartialTotalsRefusal(
+            job, "records of partition " + gap.source().index() + " in a truncation");
+      }
     }
     List<Long> jobOffsets = job.withPartitionCount(startOffsets.size()).input().startOffsets();
     for (int partition = 0; partition < startOffsets.size(); partition++) {
