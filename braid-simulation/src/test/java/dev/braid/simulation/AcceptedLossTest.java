@@ -17,6 +17,7 @@ import dev.braid.simulation.workload.WindowShape;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the rows hold after a repair with an accepted loss. */
@@ -149,8 +150,11 @@ class AcceptedLossTest {
                 .isEqualTo(1L));
   }
 
-  @Test
-  void restoredRecordsBeyondARestartedSourcesCheckpointAreNotCountedAgain() {
+  /** The source's checkpoint is at offset 4, so only the cursors reveal a later truncation. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "5, 0", "5, 1", "5, 9"})
+  void restoredRecordsBeyondARestartedSourcesCheckpointAreNotCountedAgain(
+      int truncationOffset, int replacementCount) {
     job.produceColdEvents(0, 3);
     job.getInputLog().electLeader();
     job.produceKeyEvents(1);
@@ -162,19 +166,19 @@ class AcceptedLossTest {
     job.simulation.runFor(SECOND);
     puts.dropItems();
     Runnable electFirstLeader = job.getInputLog().detachReplica();
-    Damage.truncatePartition(job.simulation, 0, 3);
+    Damage.truncatePartition(job.simulation, 0, truncationOffset);
+    job.produceColdEvents(0, replacementCount);
+    job.simulation.runUntil("the source fails", () -> job.getState(SOURCE) == TaskState.FAILED);
     repairUntilConverged();
 
     electFirstLeader.run();
+    // The append ends the source's long poll.
+    job.produceColdEvents(0, 1);
+    job.simulation.runFor(10 * SECOND);
+    job.produceKeyEvents(1);
 
-    expectFailure(
-        "Records that a second unclean election restores can count twice",
-        " repeats ",
-        () -> {
-          job.simulation.runFor(10 * SECOND);
-          job.produceKeyEvents(1);
-          job.assertConverges();
-        });
+    job.assertConverges();
+    assertThat(readVersion()).isEqualTo(6);
   }
 
   /** Publishes an event of the key that the owner has not saved, and that Kafka then deletes. */

@@ -2,7 +2,6 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.job.TaskId;
@@ -10,7 +9,6 @@ import dev.braid.simulation.checker.Observation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,13 +37,15 @@ class MovedCompleteThroughTest {
     job.assertConverges();
   }
 
-  @Test
-  void rowHasACompleteThroughAfterItsSourceAndOwnerMoveDuringAnOpenTransaction() {
-    job.produceKeyEvents(1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowHasACompleteThroughAfterItsSourceAndOwnerMoveDuringAnOpenTransaction(boolean isKeyHot) {
+    job.produceKeyEvents(isKeyHot ? 3 * ScriptedJob.BLOCK_SIZE + 1 : 1);
     job.simulation.runFor(2 * SECOND);
     job.simulation.getProducer().produceEvent(0, List.of(job.key), /* isTransactional= */ true);
     job.simulation.runFor(2 * SECOND);
-    assertThat(readCompleteThroughMillis()).isPositive();
+    long previousMillis = readCompleteThroughMillis();
+    assertThat(previousMillis).isPositive();
 
     drainWorkersOf(Stream.of(job.owner, ScriptedJob.SOURCE));
     job.runUntilEpoch(ScriptedJob.SOURCE, 2);
@@ -56,10 +56,9 @@ class MovedCompleteThroughTest {
     job.assertConverges();
     assertThat(readCompleteThroughMillis()).isPositive();
 
-    expectFailure(
-        "`complete_through` is null after a move during an open transaction",
-        "complete_through after the move",
-        () -> assertThat(completeThroughMillis).as("complete_through after the move").isPositive());
+    assertThat(completeThroughMillis)
+        .as("complete_through after the move")
+        .isEqualTo(previousMillis);
   }
 
   private long readCompleteThroughMillis() {

@@ -23,6 +23,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.read.ReadResult;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.simulation.checker.IsolationChecker;
@@ -193,6 +194,13 @@ final class ScriptedJob {
     long deadlineNanos = getNanos() + 30 * SECOND;
     while (readKey(getLoop(owner)).row().version() < key.getEvents().size()) {
       assertThat(getNanos()).as("time until the key is current").isLessThan(deadlineNanos);
+    }
+  }
+
+  void assertKeyStaysUnavailable(long durationNanos) {
+    for (long endNanos = getNanos() + durationNanos; getNanos() < endNanos; ) {
+      assertThat(readKey(getLoop(owner)).result().status())
+          .isEqualTo(ReadResult.Status.UNAVAILABLE);
     }
   }
 

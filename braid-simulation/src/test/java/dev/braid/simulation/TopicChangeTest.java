@@ -168,7 +168,7 @@ class TopicChangeTest {
 
     job.restartTasks(SOURCE, job.owner);
 
-    assertKeyStaysUnavailable(job, EVIDENCE_TIMEOUTS_NANOS);
+    job.assertKeyStaysUnavailable(EVIDENCE_TIMEOUTS_NANOS);
   }
 
   @Test
@@ -179,7 +179,7 @@ class TopicChangeTest {
 
     job.restartTasks(job.owner);
 
-    assertKeyStaysUnavailable(job, EVIDENCE_TIMEOUTS_NANOS);
+    job.assertKeyStaysUnavailable(EVIDENCE_TIMEOUTS_NANOS);
   }
 
   /** With fewer than 4 replacements, the partial tasks' cursors have reached the head. */
@@ -192,7 +192,7 @@ class TopicChangeTest {
     listTasksOfKey(job).forEach(job::restartTasks);
 
     job.simulation.getCheckers().getTaskFailure().permitFailures(SOURCE::equals);
-    assertKeyStaysUnavailable(job, EVIDENCE_TIMEOUTS_NANOS);
+    job.assertKeyStaysUnavailable(EVIDENCE_TIMEOUTS_NANOS);
     assertThat(job.getState(SOURCE)).isEqualTo(TaskState.FAILED);
   }
 
@@ -203,12 +203,12 @@ class TopicChangeTest {
     truncateWhileAllTasksAreHeld(job, listTasksOfKey(job), replacementCount);
     listTasksOfKey(job).forEach(job::restartTasks);
     job.restartTasks(job.sink);
-    assertKeyStaysUnavailable(job, 3 * SECOND);
+    job.assertKeyStaysUnavailable(3 * SECOND);
 
     job.simulation.getCheckers().getTaskFailure().permitFailures(SOURCE::equals);
     job.restartTasks(new TaskId(job.owner.kind(), 0, 1 - job.owner.index()));
 
-    assertKeyStaysUnavailable(job, EVIDENCE_TIMEOUTS_NANOS);
+    job.assertKeyStaysUnavailable(EVIDENCE_TIMEOUTS_NANOS);
     assertThat(job.getState(SOURCE)).isEqualTo(TaskState.FAILED);
   }
 
@@ -243,14 +243,6 @@ class TopicChangeTest {
 
     assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(4);
     job.assertConverges();
-  }
-
-  private static void assertKeyStaysUnavailable(ScriptedJob job, long durationNanos) {
-    for (long endNanos = job.getNanos() + durationNanos; job.getNanos() < endNanos; ) {
-      job.simulation.runFor(100 * MILLISECOND);
-      assertThat(job.readKey(job.getLoop(job.owner)).result().status())
-          .isEqualTo(ReadResult.Status.UNAVAILABLE);
-    }
   }
 
   private static List<TaskId> listTasksOfKey(ScriptedJob job) {

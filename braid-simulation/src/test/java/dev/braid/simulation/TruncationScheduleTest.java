@@ -196,7 +196,71 @@ class TruncationScheduleTest {
   }
 
   @Test
+  void sourceKeepsReportingATruncationAfterAllTasksHaveRestarted() {
+    job.produceKeyEvents(5);
+    job.assertConverges();
+    Damage.truncatePartition(job.simulation, 0, 2);
+    job.produceKeyEvents(4);
+    job.simulation.runFor(3 * SECOND);
+
+    restartAllTasks();
+
+    assertThat(job.getState(SOURCE)).isEqualTo(TaskState.FAILED);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of SOURCE after TRUNCATED")).isOne();
+  }
+
+  @Test
+  void restartedSourceContinuesExactlyOnceTheLostRecordsAreBack() {
+    job.produceKeyEvents(5);
+    job.assertConverges();
+    Runnable electFirstLeader = job.getInputLog().detachReplica();
+    Damage.truncatePartition(job.simulation, 0, 2);
+    job.simulation.runFor(3 * SECOND);
+    assertThat(job.getState(SOURCE)).isEqualTo(TaskState.FAILED);
+
+    electFirstLeader.run();
+    restartAllTasks();
+    job.produceKeyEvents(1);
+
+    job.assertConverges();
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(6);
+  }
+
+  @Test
+  void sinkKeepsReportingLostInputAfterNewEventsAndARestart() {
+    losePublishedEvents();
+    job.simulation.runFor(10 * SECOND);
+    job.produceKeyEvents(4);
+    job.simulation.runFor(SECOND);
+
+    restartAllTasks();
+
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+    repairSink();
+  }
+
+  @Test
   void sinkWritesALowerVersionOnlyAfterTheLossIsAccepted() {
+    losePublishedEvents();
+    var logs = job.simulation.getKafka().getResultLogs(job.simulation.getTopology(), job.sink);
+    long endOffset = logs.getEndOffset(0);
+
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+    assertThat(logs.getEndOffset(0)).isEqualTo(endOffset);
+    repairSink();
+  }
+
+  private void restartAllTasks() {
+    job.restartTasks(job.simulation.getTopology().listTasks().toArray(TaskId[]::new));
+    job.simulation.runFor(5 * SECOND);
+  }
+
+  /** Leaves 2 of 5 events, and no evidence of the others except in the result topic. */
+  private void losePublishedEvents() {
     List<TaskId> tasks = job.simulation.getTopology().listTasks();
     var puts = tasks.stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
     job.produceKeyEvents(5);
@@ -204,14 +268,10 @@ class TruncationScheduleTest {
     tasks.forEach(task -> job.faults.restartTask(task, 2 * SECOND));
     job.simulation.runFor(SECOND);
     puts.forEach(held -> held.dropItems());
-    var logs = job.simulation.getKafka().getResultLogs(job.simulation.getTopology(), job.sink);
-    long endOffset = logs.getEndOffset(0);
-
     Damage.truncatePartition(job.simulation, 0, 2);
-    job.simulation.runFor(10 * SECOND);
+  }
 
-    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
-    assertThat(logs.getEndOffset(0)).isEqualTo(endOffset);
+  private void repairSink() {
     new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
     job.assertConverges();
     assertThat(job.countPath("SKIP_GAP of SINK after DIVERGED")).isOne();

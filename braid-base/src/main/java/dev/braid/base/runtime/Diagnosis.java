@@ -12,7 +12,9 @@ import dev.braid.base.bytes.FormatException;
  * @param toOffset where reading can resume
  * @param sentOffset no epoch of the source has sent this offset or a later one
  * @param leaderEpoch the leader epoch in which a source has read the record before the loss, or -1
- * @param lastRead the end of what a source has read, as far as it knows the leader epochs
+ * @param lastRead the end of the lost records that the job is known to have read
+ * @param isLastReadExact whether no epoch of the source has read lost records after {@code
+ *     lastRead}
  */
 public record Diagnosis(
     Kind kind,
@@ -21,10 +23,11 @@ public record Diagnosis(
     long toOffset,
     long sentOffset,
     int leaderEpoch,
-    LogPosition lastRead) {
+    LogPosition lastRead,
+    boolean isLastReadExact) {
   public static final Diagnosis EXTERNAL = ofKind(Kind.EXTERNAL);
 
-  /** The order is part of the wire format, and the names are part of the stored format. */
+  /** The order is part of the wire format, and both it and the names are stored. */
   public enum Kind {
     /** Nothing is lost. The operator removes the cause, such as a missing jar. */
     EXTERNAL,
@@ -60,7 +63,7 @@ public record Diagnosis(
   }
 
   public Diagnosis(Kind kind, int partition, long fromOffset, long toOffset, long sentOffset) {
-    this(kind, partition, fromOffset, toOffset, sentOffset, -1, LogPosition.NONE);
+    this(kind, partition, fromOffset, toOffset, sentOffset, -1, LogPosition.NONE, false);
   }
 
   public static Diagnosis ofKind(Kind kind) {
@@ -83,9 +86,16 @@ public record Diagnosis(
         reader.readVarLong(),
         reader.readVarLong(),
         (int) reader.readSignedVarLong(),
-        new LogPosition(reader.readVarLong(), (int) reader.readSignedVarLong()));
+        new LogPosition(reader.readVarLong(), (int) reader.readSignedVarLong()),
+        reader.readBoolean());
   }
 
+  public Diagnosis withLastRead(LogPosition position) {
+    return new Diagnosis(
+        kind, partition, fromOffset, toOffset, sentOffset, leaderEpoch, position, false);
+  }
+
+  /** Writes the form that both messages and the cluster state have. */
   @SuppressWarnings("EnumOrdinal")
   public void writeTo(ByteWriter writer) {
     writer.writeByte(kind.ordinal());
@@ -96,5 +106,6 @@ public record Diagnosis(
     writer.writeSignedVarLong(leaderEpoch);
     writer.writeVarLong(lastRead.offset());
     writer.writeSignedVarLong(lastRead.leaderEpoch());
+    writer.writeBoolean(isLastReadExact);
   }
 }

@@ -266,6 +266,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
                     < DELIVERY_TIMEOUT_NANOS);
   }
 
+  boolean areSnapshotsConfirmed() {
+    return sender.areSnapshotsConfirmed();
+  }
+
   boolean needsFillLimit() {
     return fill != null && fill.needsCheckpoint();
   }

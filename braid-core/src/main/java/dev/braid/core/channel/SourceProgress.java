@@ -68,6 +68,8 @@ public record SourceProgress(
           writer.writeString(view);
           writer.writeSignedVarLong(time.millis());
           writer.writeSignedVarLong(time.lastOffset());
+          writer.writeSignedVarLong(time.measuredNanos());
+          writer.writeSignedVarLong(time.sentNanos());
         });
     return writer.toByteArray();
   }
@@ -80,7 +82,11 @@ public record SourceProgress(
     while (reader.hasRemaining()) {
       times.put(
           reader.readString(),
-          new EventTime(reader.readSignedVarLong(), reader.readSignedVarLong()));
+          new EventTime(
+              reader.readSignedVarLong(),
+              reader.readSignedVarLong(),
+              reader.readSignedVarLong(),
+              reader.readSignedVarLong()));
     }
     return Collections.unmodifiableMap(times);
   }

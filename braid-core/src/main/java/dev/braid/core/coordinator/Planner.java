@@ -134,6 +134,7 @@ final class Planner {
     shutdown.editDraft(draft, state);
     sessions.editDraft(draft, state);
     crashes.editDraft(draft, state);
+    InputLossPlanner.editDraft(draft, state, reports);
     earlySuccessors.editDraft(draft);
     tasks.editDraft(draft, state, crashes::isAwaitingReport);
     ruleSwitches.editDraft(draft, state);

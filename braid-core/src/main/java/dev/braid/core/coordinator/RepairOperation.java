@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.placement.ClusterState;
@@ -61,7 +62,12 @@ final class RepairOperation implements Operation<JobTopology> {
     }
     hasEdited = true;
     draft.putJob(repaired);
+    boolean isInputReplaced =
+        !plan.repairedJob().input().topicId().equals(plan.job().input().topicId());
     for (TaskReport failure : plan.failures()) {
+      if (isInputReplaced || InputLoss.isInputLoss(failure.task(), failure.diagnosis())) {
+        draft.putInputLoss(job, failure.task(), null);
+      }
       TaskPlacement placement = job.getPlacement(failure.task());
       boolean isRebuilt = failure.diagnosis().kind() == Diagnosis.Kind.STATE_LOST;
       draft.putTask(

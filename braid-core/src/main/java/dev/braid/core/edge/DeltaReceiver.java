@@ -23,6 +23,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.task.Cadence;
 import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.FinalCheckpoint;
@@ -48,6 +49,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   /** The credit shrinks with the task's share of the worker's memory, down to this. */
   private static final int MIN_CREDIT_BYTES = 32 << 10;
+
+  /** From this metadata version on, the cursors are followed by the time that they cover. */
+  private static final int COMPLETE_THROUGH_VERSION = 5;
 
   /** Applies the entries of a frame, and returns the number of deltas among them. */
   public interface EntryApplier {
@@ -88,8 +92,18 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private int[] creditBytes = new int[0];
 
   private long[] completeThroughMillis = new long[0];
+
+  /** A restarted source reports no time while a producer's transaction stays open. */
+  private final long restoredCompleteThroughMillis;
+
+  /**
+   * When the restored time takes the place of an unknown one. Current times normally precede it.
+   */
+  private long restoredTimeNanos = Clock.NEVER;
+
   private @Nullable Barrier barrier;
   private long nextRecoveryStatusNanos;
+  private boolean hasRecoveredAfterLeaderChange;
 
   /**
    * Until then the task acknowledges nothing, since it may fall back behind its checkpoints (R11).
@@ -126,6 +140,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
                 context.getSettings().statusIntervalNanos() / 2,
                 context.getSettings().getIdleTimeoutNanos());
     this.cursors = new Cursors(metadata, Checkpointer.getMetadataVersion(store));
+    this.restoredCompleteThroughMillis =
+        metadata
+            .filter(unused -> Checkpointer.getMetadataVersion(store) >= COMPLETE_THROUGH_VERSION)
+            .map(ByteReader::readVarLong)
+            .orElse(0L);
     this.backupCheck = new BackupCheck(context, store, cursors, group);
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
     handlePlacement();
@@ -157,6 +176,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   /** Returns whether a truncation before this epoch's barrier has yet to be excluded. */
   public boolean mayInputBeTruncated() {
     return !uncheckedPartitions.isEmpty();
+  }
+
+  /** Returns whether a head of the barrier came with {@link TruncationStatus#POSSIBLE}. */
+  public boolean hasRecoveredAfterLeaderChange() {
+    return hasRecoveredAfterLeaderChange;
   }
 
   public boolean hasPassedBarrier() {
@@ -236,6 +260,10 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       subscriptions.sendAllStatuses();
     }
     deferredFrames.applyFrames();
+    if (restoredTimeNanos == Clock.NEVER && hasPassedBarrier()) {
+      Cadence cadence = context.getCadence();
+      restoredTimeNanos = cadence.getNextNoticeNanos(cadence.getNextNoticeNanos(nowNanos));
+    }
     if (!partitionsAwaitingCredit.isEmpty() && !deferredFrames.isRefusingDeltas()) {
       for (int partition : partitionsAwaitingCredit.stream().toArray()) {
         partitionsAwaitingCredit.clear(partition);
@@ -254,7 +282,10 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
    * unknown.
    */
   public long computeCompleteThroughMillis() {
-    return Arrays.stream(completeThroughMillis).min().orElse(0);
+    long millis = computeReportedMillis();
+    return millis == 0 && context.getNanos() >= restoredTimeNanos
+        ? restoredCompleteThroughMillis
+        : millis;
   }
 
   /** Returns whether a replay task has served this epoch in place of a source. */
@@ -309,6 +340,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   public void captureMetadata(ByteWriter metadata) {
     capturedDeltaCount = deltaCount;
     cursors.capture(metadata);
+    long millis = computeReportedMillis();
+    metadata.writeVarLong(millis == 0 ? restoredCompleteThroughMillis : millis);
   }
 
   @Override
@@ -326,6 +359,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   public void resetEdge(int partition) {
     consumedBytes[partition] = 0;
     creditBytes[partition] = 0;
+    if (inputProgress != null) {
+      inputProgress.resetEdge(partition);
+    }
   }
 
   @Override
@@ -343,6 +379,10 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         isRestoreVerified || isStopping ? cursors.getRetained(partition) : 0,
         isRecovering(partition),
         uncheckedPartitions.get(partition));
+  }
+
+  private long computeReportedMillis() {
+    return Arrays.stream(completeThroughMillis).min().orElse(0);
   }
 
   private boolean isRecovering(int partition) {
@@ -413,6 +453,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       return;
     }
     long cursor = cursors.get(partition);
+    hasRecoveredAfterLeaderChange |=
+        progress.truncation() == TruncationStatus.POSSIBLE && isRecovering(partition);
     boolean isTruncationExcluded = progress.truncation() == TruncationStatus.EXCLUDED;
     if (isTruncationExcluded || isRecovering(partition)) {
       uncheckedPartitions.set(partition, !isTruncationExcluded);

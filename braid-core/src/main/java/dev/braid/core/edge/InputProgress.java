@@ -23,6 +23,7 @@ final class InputProgress {
   private final long roundNanos;
   private final long idleRoundCount;
   private final BitSet reportedPartitions = new BitSet();
+  private final ReportTimes reportTimes = new ReportTimes();
 
   /** The partitions that have received records in the current round. */
   private final BitSet activePartitions = new BitSet();
@@ -40,6 +41,9 @@ final class InputProgress {
   /** The latest wall time at which a report of the last round was measured. */
   private long lastRoundWallMillis;
 
+  /** The same on this task's monotonic clock, since a source's wall clock may be behind. */
+  private long lastRoundNanos = Long.MIN_VALUE;
+
   private long lastRoundMillis = Horizon.NO_TIME;
   private long progressMillis = Horizon.NO_TIME;
 
@@ -52,6 +56,11 @@ final class InputProgress {
     return progressMillis;
   }
 
+  /** Declares that the partition's next report may come from another worker. */
+  void resetEdge(int partition) {
+    reportTimes.forgetClock(partition);
+  }
+
   /**
    * Takes a new report of a partition whose records up to that report are applied.
    *
@@ -62,6 +71,7 @@ final class InputProgress {
       addPartitions(completeThroughMillis.length);
     }
     eventMillis[partition] = time.millis();
+    reportTimes.recordReport(partition, time, nowNanos);
     if (time.lastOffset() != EventTime.NO_OFFSET && time.lastOffset() != lastOffsets[partition]) {
       lastOffsets[partition] = time.lastOffset();
       activePartitions.set(partition);
@@ -75,6 +85,7 @@ final class InputProgress {
         return;
       }
       lastRoundWallMillis = latestWallMillis;
+      lastRoundNanos = reportTimes.findLatestNanos();
       countActiveRound();
       long roundMillis =
           Arrays.stream(completeThroughMillis).reduce(computeEventMillis(), Math::min);
@@ -91,7 +102,8 @@ final class InputProgress {
     for (int partition = 0; partition < eventMillis.length; partition++) {
       if (isIdle(partition)
           && !activePartitions.get(partition)
-          && completeThroughMillis[partition] < lastRoundWallMillis) {
+          && (completeThroughMillis[partition] < lastRoundWallMillis
+              || reportTimes.getMeasuredNanos(partition) < lastRoundNanos)) {
         reportedPartitions.clear(partition);
         hasDiscarded = true;
       }
@@ -105,6 +117,7 @@ final class InputProgress {
 
   private void addPartitions(int partitionCount) {
     int previousCount = eventMillis.length;
+    reportTimes.addPartitions(partitionCount);
     eventMillis = Arrays.copyOf(eventMillis, partitionCount);
     lastOffsets = Arrays.copyOf(lastOffsets, partitionCount);
     lastActiveRounds = Arrays.copyOf(lastActiveRounds, partitionCount);

@@ -64,6 +64,7 @@ public final class RowSender {
   private final long[] progressNanos;
   private final BitSet edgesAwaitingConfirmation = new BitSet();
   private final BitSet edgesWithLaggingReceiver = new BitSet();
+  private final BitSet edgesWithConfirmedSnapshot = new BitSet(0);
   private final BitSet unannouncedEdges = new BitSet();
 
   /** The edges whose last frame the receiver confirms only after its commit interval. */
@@ -129,6 +130,11 @@ public final class RowSender {
     return progressNanos[edge];
   }
 
+  /** Returns whether every receiver has confirmed a whole snapshot of this epoch. */
+  public boolean areSnapshotsConfirmed() {
+    return edgesWithConfirmedSnapshot.nextClearBit(0) >= receivers.size();
+  }
+
   public int findEdge(TaskId receiver) {
     return receivers.findEdge(receiver);
   }
@@ -177,6 +183,9 @@ public final class RowSender {
       if (edgesAwaitingConfirmation.get(edge)
           && status.confirmedSequence() == sentSequences[edge]) {
         edgesAwaitingConfirmation.clear(edge);
+        if (isSnapshotSent(edge)) {
+          edgesWithConfirmedSnapshot.set(edge);
+        }
         rows.confirmInFlightRows(edge);
         table.handleConfirmedFrame(edge, status.rejectedRows());
         progressNanos[edge] = context.getNanos();

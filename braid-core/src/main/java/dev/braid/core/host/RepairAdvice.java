@@ -41,6 +41,8 @@ final class RepairAdvice {
                       + repair
                   : "To continue with a new topic of that name, run " + accept;
         };
-    return "%.600s. %s".formatted(failure.getMessage(), advice);
+    String message = String.valueOf(failure.getMessage());
+    // The cause of a stored input loss already has the advice.
+    return message.endsWith(advice) ? message : "%.600s. %s".formatted(message, advice);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public record AcceptedGap(
     @Nullable Integer endLeaderEpoch,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ResultLoss resultLoss,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LogPosition lastRead) {
+  /** The offset of a {@link #lastRead} whose source did not know what earlier epochs had read. */
+  public static final long UNKNOWN_READ_OFFSET = Long.MAX_VALUE;
+
   /** Returns a gap that only {@code receivers} have, and that has no leader epochs to check. */
   public static AcceptedGap ofReceivers(
       TaskId source,
@@ -66,6 +70,14 @@ public record AcceptedGap(
     return tasks.isEmpty() ? source.stage() == group : receivers.stream().anyMatch(tasks::contains);
   }
 
+  /** Returns {@link #lastRead}, or what a truncation of an earlier release implies about it. */
+  public Optional<LogPosition> findLastRead() {
+    // The leader epoch of the record before a truncation ends there in the log that remains.
+    return lastRead == null && cause == Diagnosis.Kind.TRUNCATED && leaderEpoch != null
+        ? Optional.of(new LogPosition(UNKNOWN_READ_OFFSET, leaderEpoch))
+        : Optional.ofNullable(lastRead);
+  }
+
   /** Returns what is lost, for the operator. */
   public String describeLoss(JobTopology job) {
     if (resultLoss != null) {
@@ -80,6 +92,9 @@ public record AcceptedGap(
     if (tasks.stream().anyMatch(task -> task.kind() == TaskKind.SINK)) {
       return "the published events that Kafka lost, in any partition";
     }
+    if (toOffset <= fromOffset) {
+      return "no records";
+    }
     long to = JobOffsets.toKafkaOffset(toOffset);
     long from = Math.max(0, to - (toOffset - fromOffset));
     String records =
@@ -87,7 +102,8 @@ public record AcceptedGap(
           case TRUNCATED -> "the records that Kafka lost from offset " + to + " on";
           case DIVERGED -> "the records that Kafka lost, and those before offset " + to;
           case TOPIC_CHANGED -> "the records of the deleted topic";
-          default -> "offsets " + from + " to " + (to - 1);
+          default ->
+              to == 0 ? "the records that Kafka lost" : "offsets " + from + " to " + (to - 1);
         };
     if (cause == Diagnosis.Kind.SPLIT_EVENTS_LOST) {
       return "the events of hot keys that a rebuilt partial task had counted before offset "

@@ -1,6 +1,8 @@
 package dev.braid.core.job;
 
 import dev.braid.core.placement.TopicClaim;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable snapshot of where a job's tasks run. Lookups take constant time. */
@@ -18,6 +20,15 @@ public interface JobPlacement {
 
   default TopicClaim getClaim(int sinkIndex) {
     return TopicClaim.INITIAL;
+  }
+
+  /** Returns the losses that the job's tasks have found, and that no repair has accepted. */
+  default List<InputLoss> listInputLosses() {
+    return List.of();
+  }
+
+  default Optional<InputLoss> findInputLoss(TaskId task) {
+    return listInputLosses().stream().filter(loss -> loss.task().equals(task)).findFirst();
   }
 
   /** Returns whether the cluster state records that {@code task} has checkpoints (R13). */

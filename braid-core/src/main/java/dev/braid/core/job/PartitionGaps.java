@@ -39,13 +39,19 @@ public final class PartitionGaps {
     return gaps.length == 0 ? Optional.empty() : Optional.of(gaps[gaps.length - 1]);
   }
 
-  /** Returns the gaps of the current topic that have an {@link AcceptedGap#lastRead}. */
+  /** Returns the gaps of the current topic that have an {@link AcceptedGap#findLastRead}. */
   public List<AcceptedGap> listTruncations() {
     List<AcceptedGap> truncations = new ArrayList<>();
     for (AcceptedGap gap : gaps) {
+      Integer currentEpoch = gap.endLeaderEpoch();
+      if (currentEpoch != null) {
+        // New records of that leader epoch cannot be told from lost ones.
+        truncations.removeIf(
+            earlier -> earlier.findLastRead().orElseThrow().leaderEpoch() >= currentEpoch);
+      }
       if (gap.cause() == Diagnosis.Kind.TOPIC_CHANGED) {
         truncations.clear();
-      } else if (gap.lastRead() != null) {
+      } else if (gap.findLastRead().isPresent()) {
         truncations.add(gap);
       }
     }

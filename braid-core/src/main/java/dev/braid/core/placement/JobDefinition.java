@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import dev.braid.base.bytes.FormatException;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
 import java.util.List;
 
@@ -13,9 +14,14 @@ import java.util.List;
  *
  * @param topologyJson the stored form of {@code topology}, which is kept so that it is encoded once
  * @param claims the claims by sink index. Sinks beyond its end have {@link TopicClaim#INITIAL}.
+ * @param inputLosses the losses that no repair has accepted, at most one for each task
  */
 public record JobDefinition(
-    JobTopology topology, String topologyJson, Phase phase, List<TopicClaim> claims) {
+    JobTopology topology,
+    String topologyJson,
+    Phase phase,
+    List<TopicClaim> claims,
+    List<InputLoss> inputLosses) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final ObjectReader READER = MAPPER.readerFor(JobTopology.class);
   private static final ObjectWriter WRITER = MAPPER.writerFor(JobTopology.class);
@@ -44,22 +50,25 @@ public record JobDefinition(
 
   public static JobDefinition of(JobTopology topology, Phase phase) {
     try {
-      return new JobDefinition(topology, WRITER.writeValueAsString(topology), phase, List.of());
+      return new JobDefinition(
+          topology, WRITER.writeValueAsString(topology), phase, List.of(), List.of());
     } catch (JsonProcessingException failure) {
       throw new IllegalArgumentException("cannot encode job " + topology.name(), failure);
     }
   }
 
-  static JobDefinition parse(String topologyJson, Phase phase, List<TopicClaim> claims) {
+  static JobDefinition parse(
+      String topologyJson, Phase phase, List<TopicClaim> claims, List<InputLoss> inputLosses) {
     try {
-      return new JobDefinition(READER.readValue(topologyJson), topologyJson, phase, claims);
+      return new JobDefinition(
+          READER.readValue(topologyJson), topologyJson, phase, claims, inputLosses);
     } catch (JsonProcessingException failure) {
       throw new FormatException("malformed job topology: " + failure.getOriginalMessage());
     }
   }
 
   public JobDefinition withPhase(Phase newPhase) {
-    return new JobDefinition(topology, topologyJson, newPhase, claims);
+    return new JobDefinition(topology, topologyJson, newPhase, claims, inputLosses);
   }
 
   public TopicClaim getClaim(int sinkIndex) {
@@ -67,6 +76,10 @@ public record JobDefinition(
   }
 
   JobDefinition withClaims(List<TopicClaim> newClaims) {
-    return new JobDefinition(topology, topologyJson, phase, newClaims);
+    return new JobDefinition(topology, topologyJson, phase, newClaims, inputLosses);
+  }
+
+  JobDefinition withInputLosses(List<InputLoss> newLosses) {
+    return new JobDefinition(topology, topologyJson, phase, claims, newLosses);
   }
 }

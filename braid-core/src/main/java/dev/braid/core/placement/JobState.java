@@ -1,6 +1,7 @@
 package dev.braid.core.placement;
 
 import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -45,6 +46,11 @@ public final class JobState implements JobPlacement {
   @Override
   public TopicClaim getClaim(int sinkIndex) {
     return definition.getClaim(sinkIndex);
+  }
+
+  @Override
+  public List<InputLoss> listInputLosses() {
+    return definition.inputLosses();
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.braid.core.placement;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.TaskId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -142,13 +144,30 @@ public final class StateCodec {
     writer.writeString(job.topologyJson());
     FieldCodec.writeEnum(writer, job.phase());
     FieldCodec.writeList(writer, job.claims(), StateCodec::writeClaim);
+    FieldCodec.writeList(writer, job.inputLosses(), StateCodec::writeInputLoss);
   }
 
   private static JobDefinition readJob(ByteReader reader, int formatVersion) {
     return JobDefinition.parse(
         reader.readString(),
         FieldCodec.readEnum(reader, JobDefinition.Phase.class),
-        formatVersion >= 4 ? FieldCodec.readList(reader, StateCodec::readClaim) : List.of());
+        formatVersion >= 4 ? FieldCodec.readList(reader, StateCodec::readClaim) : List.of(),
+        formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readInputLoss) : List.of());
+  }
+
+  private static void writeInputLoss(ByteWriter writer, InputLoss loss) {
+    writer.writeVarLong(loss.task().pack());
+    writer.writeVarLong(loss.epoch());
+    writer.writeString(loss.cause());
+    loss.diagnosis().writeTo(writer);
+  }
+
+  private static InputLoss readInputLoss(ByteReader reader) {
+    return new InputLoss(
+        TaskId.unpack(reader.readVarInt()),
+        reader.readVarInt(),
+        reader.readString(),
+        Diagnosis.readFrom(reader));
   }
 
   private static void writeClaim(ByteWriter writer, TopicClaim claim) {

@@ -1,5 +1,7 @@
 package dev.braid.core.placement;
 
+import dev.braid.core.job.InputLoss;
+import dev.braid.core.job.TaskId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the edits that one compare-and-swap is to store. */
@@ -133,7 +136,11 @@ public final class StateDraft {
     JobState stored = base.findJob(definition.topology().id());
     jobs.put(
         definition.topology().id(),
-        stored == null ? definition : definition.withClaims(findEditedJob(stored).claims()));
+        stored == null
+            ? definition
+            : definition
+                .withClaims(findEditedJob(stored).claims())
+                .withInputLosses(findEditedJob(stored).inputLosses()));
     markEdited();
   }
 
@@ -146,6 +153,17 @@ public final class StateDraft {
             IntStream.range(0, definition.topology().results().size())
                 .mapToObj(index -> index == sinkIndex ? claim : definition.getClaim(index))
                 .toList()));
+    markEdited();
+  }
+
+  /** Replaces the input loss of {@code task}, or removes it if {@code loss} is null. */
+  public void putInputLoss(JobState job, TaskId task, @Nullable InputLoss loss) {
+    JobDefinition definition = findEditedJob(job);
+    Stream<InputLoss> others =
+        definition.inputLosses().stream().filter(stored -> !stored.task().equals(task));
+    jobs.put(
+        job.getId(),
+        definition.withInputLosses(Stream.concat(others, Stream.ofNullable(loss)).toList()));
     markEdited();
   }
 

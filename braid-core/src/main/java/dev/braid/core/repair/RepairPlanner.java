@@ -19,7 +19,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -193,7 +192,8 @@ public final class RepairPlanner {
         beginGeneration(source, diagnosis, getGaps(source).findJobOffset(kafkaOffset), kafkaOffset);
       }
       case DIVERGED ->
-          beginGeneration(source, diagnosis, 0, findFirstUnreadOffset(source, sentOffset));
+          beginGeneration(
+              source, diagnosis, 0, findFirstUnreadOffset(source, diagnosis, sentOffset));
       case EXTERNAL,
           TOPIC_CHANGED,
           TOPIC_IN_USE,
@@ -207,10 +207,15 @@ public final class RepairPlanner {
   }
 
   /** Returns a Kafka offset after all that any generation has read, since its log may be back. */
-  private long findFirstUnreadOffset(TaskId source, long sentOffset) {
+  private long findFirstUnreadOffset(TaskId source, Diagnosis diagnosis, long sentOffset) {
+    if (diagnosis.toOffset() == AcceptedGap.UNKNOWN_READ_OFFSET) {
+      // A lost log is back, and the job may have counted any of its records.
+      return topics.endOffsets().get(source.index());
+    }
     long readOffset =
         getGaps(source).listTruncations().stream()
-            .mapToLong(gap -> Objects.requireNonNull(gap.lastRead()).offset())
+            .mapToLong(gap -> gap.findLastRead().orElseThrow().offset())
+            .filter(offset -> offset != AcceptedGap.UNKNOWN_READ_OFFSET)
             .reduce(JobOffsets.toKafkaOffset(sentOffset), Math::max);
     return Math.min(readOffset, topics.endOffsets().get(source.index()));
   }
@@ -237,7 +242,9 @@ public final class RepairPlanner {
     LogPosition lastRead =
         cause.kind() == Kind.TRUNCATED || cause.kind() == Kind.DIVERGED
             ? new LogPosition(
-                cause.lastRead().offset(),
+                cause.isLastReadExact()
+                    ? cause.lastRead().offset()
+                    : AcceptedGap.UNKNOWN_READ_OFFSET,
                 Math.min(cause.lastRead().leaderEpoch(), endLeaderEpoch - 1))
             : null;
     Integer leaderEpoch =

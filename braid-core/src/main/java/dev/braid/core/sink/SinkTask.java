@@ -15,6 +15,7 @@ import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.edge.RowReceiver;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskMetric;
@@ -31,6 +32,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -125,6 +127,10 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   @Override
   public void start() {
+    Optional<InputLoss> loss = context.getPlacement().findInputLoss(context.getId());
+    if (loss.isPresent()) {
+      throw loss.get().createFailure();
+    }
     transitionTo(SinkState.UNINITIALIZED);
   }
 

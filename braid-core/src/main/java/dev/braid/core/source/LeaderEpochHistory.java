@@ -15,7 +15,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -149,7 +148,9 @@ final class LeaderEpochHistory {
                   cursor - 1,
                   Math.min(knownEpoch, leaderEpoch),
                   Math.max(knownEpoch, leaderEpoch)),
-          Diagnosis.ofKind(Diagnosis.Kind.DIVERGED));
+          Diagnosis.ofKind(Diagnosis.Kind.DIVERGED)
+              .withLastRead(
+                  new TruncationCheck(cursor, Math.min(knownEpoch, leaderEpoch)).toLogPosition()));
     }
   }
 
@@ -201,7 +202,7 @@ final class LeaderEpochHistory {
   }
 
   private void checkNotRestored(RecordBatch batch, AcceptedGap truncation) {
-    LogPosition lastRead = Objects.requireNonNull(truncation.lastRead());
+    LogPosition lastRead = truncation.findLastRead().orElseThrow();
     long kafkaOffset = JobOffsets.toKafkaOffset(batch.fromOffset());
     if (batch.fromOffset() >= truncation.toOffset()
         && batch.toOffset() > batch.fromOffset()
@@ -211,7 +212,7 @@ final class LeaderEpochHistory {
       throw new PermanentFailureException(
           "%s has offset %d of leader epoch %d again, which the job had read before a truncation removed it"
               .formatted(partitionName, kafkaOffset, batch.leaderEpoch()),
-          Diagnosis.ofKind(Diagnosis.Kind.DIVERGED));
+          Diagnosis.ofRange(Diagnosis.Kind.DIVERGED, 0, lastRead.offset()));
     }
   }
 

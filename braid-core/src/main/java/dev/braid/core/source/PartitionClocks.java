@@ -61,7 +61,11 @@ final class PartitionClocks {
     for (int index = 0; index < mark.eventMillis().length; index++) {
       times.put(
           viewNames.get(index),
-          new EventTime(mark.eventMillis()[index], clocks.get(index).getLastOffset()));
+          new EventTime(
+              mark.eventMillis()[index],
+              clocks.get(index).getLastOffset(),
+              mark.nanos(),
+              context.getNanos()));
     }
     return times;
   }

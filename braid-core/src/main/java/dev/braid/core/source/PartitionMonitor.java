@@ -2,14 +2,18 @@ package dev.braid.core.source;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.LogPosition;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.AcceptedGap;
+import dev.braid.core.job.InputLoss;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.task.TaskContext;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +55,9 @@ final class PartitionMonitor {
   private final TruncationCheck gapCheck;
 
   private boolean hasReadBeyondGap;
+
+  /** Whether the partition has the records of the source's stored {@link InputLoss} again. */
+  private boolean isLossReverted;
 
   /** Whether the running request is for the first of {@link #pendingGapChecks}. */
   private boolean isCheckPending;
@@ -95,6 +102,13 @@ final class PartitionMonitor {
    */
   boolean isGapChecked() {
     return pendingGapChecks.isEmpty() || hasReadBeyondGap;
+  }
+
+  /** Returns whether an earlier epoch has found a loss that may still exist. */
+  boolean hasUncheckedLoss() {
+    return !isLossReverted
+        && !context.getPlacement().listInputLosses().isEmpty()
+        && findLoss().isPresent();
   }
 
   /**
@@ -151,6 +165,10 @@ final class PartitionMonitor {
       isRequesting = true;
       unansweredSinceNanos = lastFailure == null ? nowNanos : unansweredSinceNanos;
       nextRequestNanos = nowNanos + context.getSettings().progressIntervalNanos();
+      if (hasUncheckedLoss()) {
+        requestLossCheck(findLoss().orElseThrow());
+        return Clock.NEVER;
+      }
       long wallMillis = context.getLease().getConfirmedWallMillis();
       long[] eventMillis = clocks.advanceTimes(wallMillis);
       TruncationCheck check = chooseCheck();
@@ -167,6 +185,30 @@ final class PartitionMonitor {
               this::handleFailure));
     }
     return isRequesting ? Clock.NEVER : nextRequestNanos;
+  }
+
+  private Optional<InputLoss> findLoss() {
+    return context.getPlacement().findInputLoss(context.getId());
+  }
+
+  /** Stops the task with {@code loss}, unless a replica with the lost records leads again. */
+  private void requestLossCheck(InputLoss loss) {
+    LogPosition lost = loss.diagnosis().lastRead();
+    input.requestOffsetsAndEpochEnd(
+        lost.leaderEpoch(),
+        context.createCallback(
+            result -> {
+              long endOffset =
+                  Math.min(result.epochEndOffset(), JobOffsets.toKafkaOffset(result.endOffset()));
+              if (lost.leaderEpoch() == RecordBatch.UNKNOWN_LEADER_EPOCH
+                  || endOffset < lost.offset()) {
+                throw loss.createFailure();
+              }
+              isLossReverted = true;
+              isRequesting = false;
+              nextRequestNanos = context.getNanos();
+            },
+            this::handleFailure));
   }
 
   private TruncationCheck chooseCheck() {
@@ -243,7 +285,8 @@ final class PartitionMonitor {
     offsets = result;
     offsetsRequestNanos = mark.nanos();
     // A partition that the job does not list yet may hold earlier events.
-    if (result.partitionCount() <= context.getTopology().countSources()) {
+    if (result.isPartitionCountCurrent()
+        && result.partitionCount() <= context.getTopology().countSources()) {
       if (pendingMarks.size() == MAX_PENDING_MARKS) {
         discardEverySecondMark();
       }

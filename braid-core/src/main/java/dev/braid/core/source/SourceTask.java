@@ -16,6 +16,7 @@ import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
@@ -172,6 +173,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   @Override
   public void start() {
+    if (monitor.hasUncheckedLoss() && reader.getPosition() > captured.position()) {
+      // This epoch was loaded before the loss was stored, and may have read replacements.
+      throw getStoredLoss().createFailure();
+    }
     if (context.isFirstEpoch()) {
       initialHead = 0;
       isCurrent = true;
@@ -286,6 +291,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   @Override
   public Diagnosis completeDiagnosis(Diagnosis diagnosis) {
+    if (monitor.hasUncheckedLoss() && InputLoss.isInputLoss(context.getId(), diagnosis)) {
+      return getStoredLoss().diagnosis();
+    }
     long head = computeHead(reader.getPosition());
     // Deletion also takes the records that a receiver would need for a replay.
     long fromOffset =
@@ -296,7 +304,12 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         diagnosis.kind() == Diagnosis.Kind.TRUNCATED
             ? gaps.findJobOffset(JobOffsets.toKafkaOffset(diagnosis.toOffset()))
             : fromOffset;
+    boolean namesLostRecord = !diagnosis.lastRead().equals(LogPosition.NONE);
     TruncationCheck lastRead = leaderEpochs.createCheck();
+    if (evidence.getHighestCursor().offset() > lastRead.offset()
+        && gaps.findOmittedStart(evidence.getHighestCursor().offset() - 1).isEmpty()) {
+      lastRead = evidence.getHighestCursor();
+    }
     return new Diagnosis(
         diagnosis.kind(),
         context.getId().index(),
@@ -306,7 +319,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
             ? Math.max(diagnosis.sentOffset(), reader.getPosition())
             : head,
         leaderEpochs.findEpochBefore(lossOffset),
-        new LogPosition(JobOffsets.toKafkaOffset(lastRead.offset()), lastRead.leaderEpoch()));
+        namesLostRecord ? diagnosis.lastRead() : lastRead.toLogPosition(),
+        !namesLostRecord && isPublishing() && evidence.isExcluded());
   }
 
   @Override
@@ -395,6 +409,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         evidence.getCheckedLeaderEpoch());
   }
 
+  private InputLoss getStoredLoss() {
+    return context.getPlacement().findInputLoss(context.getId()).orElseThrow();
+  }
+
   private boolean isAheadOfRetained() {
     return reader.getPosition() > retained.position() || getTrimBlock() > retained.trimBlock();
   }
@@ -406,7 +424,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   /** A stopping source still reads up to its head, since an earlier epoch may have sent that. */
   private long getReadLimit() {
-    if (!monitor.isGapChecked()) {
+    if (!monitor.isGapChecked() || monitor.hasUncheckedLoss()) {
       return 0;
     }
     long limit = Math.min(emitLimit.getLimit(), ruleSwitch.getReadLimit());

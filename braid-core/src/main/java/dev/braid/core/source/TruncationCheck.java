@@ -2,6 +2,7 @@ package dev.braid.core.source;
 
 import static dev.braid.core.connector.RecordBatch.UNKNOWN_LEADER_EPOCH;
 
+import dev.braid.base.runtime.LogPosition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.job.JobOffsets;
 
@@ -15,5 +16,9 @@ record TruncationCheck(long offset, int leaderEpoch) {
   /** {@code offsets} must have been requested with {@link #leaderEpoch}. */
   boolean isPassed(PartitionOffsets offsets) {
     return JobOffsets.toKafkaOffset(offset) <= offsets.epochEndOffset();
+  }
+
+  LogPosition toLogPosition() {
+    return new LogPosition(JobOffsets.toKafkaOffset(offset), leaderEpoch);
   }
 }

@@ -30,7 +30,7 @@ final class TruncationEvidence {
   /** Whether an owner has outlived the source's previous epoch, and so knows what that had sent. */
   private boolean hasSurvivingOwner;
 
-  private long highestCursor;
+  private TruncationCheck highestCursor = TruncationCheck.NONE;
   private long cursorDeadlineNanos = Clock.NEVER;
   private int checkedLeaderEpoch;
   private TruncationStatus status;
@@ -47,6 +47,10 @@ final class TruncationEvidence {
 
   TruncationStatus getStatus() {
     return status;
+  }
+
+  TruncationCheck getHighestCursor() {
+    return highestCursor;
   }
 
   boolean isExcluded() {
@@ -82,8 +86,9 @@ final class TruncationEvidence {
       recoveredReceivers.set(index.getReceiver(receiver));
       hasSurvivingOwner |= receiver.kind() == TaskKind.AGGREGATE && !report.mayBeTruncated();
     }
-    if (report.leaderEpoch() != RecordBatch.UNKNOWN_LEADER_EPOCH) {
-      highestCursor = Math.max(highestCursor, report.cursor());
+    if (report.leaderEpoch() != RecordBatch.UNKNOWN_LEADER_EPOCH
+        && report.cursor() > highestCursor.offset()) {
+      highestCursor = new TruncationCheck(report.cursor(), report.leaderEpoch());
     }
   }
 
@@ -101,7 +106,7 @@ final class TruncationEvidence {
         hasSurvivingOwner
             || containsAll(knownReceivers)
             || context.getNanos() >= cursorDeadlineNanos;
-    if (!hasEnoughCursors || !isCheckedThrough.test(highestCursor)) {
+    if (!hasEnoughCursors || !isCheckedThrough.test(highestCursor.offset())) {
       status = TruncationStatus.CHECKING;
     } else if (hasSurvivingOwner || containsAll(recoveredReceivers)) {
       status = TruncationStatus.EXCLUDED;

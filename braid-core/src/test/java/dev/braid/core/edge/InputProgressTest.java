@@ -1,18 +1,20 @@
 package dev.braid.core.edge;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.EventTime;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partition 0 has the event time {@code n} at second {@code n}, and partition 1 is idle. */
 class InputProgressTest {
   private final InputProgress progress =
       new InputProgress(TimeUnit.SECONDS.toNanos(1), TimeUnit.SECONDS.toNanos(10));
   private final long[] completeThroughMillis = new long[2];
+  private boolean isSentAtOnce;
 
   @BeforeEach
   void runUntilPartitionIsIdle() {
@@ -22,11 +24,11 @@ class InputProgressTest {
 
   @Test
   void delayedReportOfAnIdlePartitionConfirmsNoLaterRound() {
-    recordReport(0, new EventTime(21, 21), 21_000, 21);
-    recordReport(1, new EventTime(0, 0), 20_250, 21);
-    recordReport(0, new EventTime(22, 22), 22_000, 22);
+    recordReport(0, 21, 21_000, 21, 0);
+    recordReport(1, 0, 20_250, 21, 0);
+    recordReport(0, 22, 22_000, 22, 0);
     // Partition 1 may have received an event with the time 20 after this measurement.
-    recordReport(1, new EventTime(0, 0), 20_500, 22);
+    recordReport(1, 0, 20_500, 22, 0);
 
     assertThat(progress.getMillis()).isEqualTo(20);
 
@@ -34,25 +36,25 @@ class InputProgressTest {
     assertThat(progress.getMillis()).isEqualTo(23);
   }
 
-  @Test
-  void delayedReportConfirmsNoLaterRoundWhileTheClockOfTheBusySourceIsBehind() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedReportConfirmsNoLaterRoundWhileTheClockOfTheBusySourceIsBehind(
+      boolean isDelayedByNetwork) {
+    isSentAtOnce = isDelayedByNetwork;
     long wallErrorMillis = -3000;
     for (int second = 21; second <= 30; second++) {
-      recordReport(0, new EventTime(second, second), 1000L * second + wallErrorMillis, second);
-      recordReport(1, new EventTime(0, 0), 1000L * second, second);
+      recordReport(0, second, 1000L * second, second, wallErrorMillis);
+      recordReport(1, 0, 1000L * second, second, 0);
     }
     assertThat(progress.getMillis()).isEqualTo(29);
 
-    recordReport(0, new EventTime(31, 31), 31_000 + wallErrorMillis, 31);
-    recordReport(1, new EventTime(0, 0), 30_250, 31);
-    recordReport(0, new EventTime(32, 32), 32_000 + wallErrorMillis, 32);
+    recordReport(0, 31, 31_000, 31, wallErrorMillis);
+    recordReport(1, 0, 30_250, 31, 0);
+    recordReport(0, 32, 32_000, 32, wallErrorMillis);
     // Partition 1 may have received an event with the time 30 after this measurement.
-    recordReport(1, new EventTime(0, 0), 30_500, 32);
+    recordReport(1, 0, 30_500, 32, 0);
 
-    expectFailure(
-        "An idle partition's events can expire if the busy sources' clocks are behind",
-        "but was: 31L",
-        () -> assertThat(progress.getMillis()).isEqualTo(30));
+    assertThat(progress.getMillis()).isEqualTo(30);
   }
 
   @Test
@@ -64,13 +66,28 @@ class InputProgressTest {
 
   private void runRounds(int firstSecond, int lastSecond, long wallErrorMillis) {
     for (int second = firstSecond; second <= lastSecond; second++) {
-      recordReport(0, new EventTime(second, second), 1000L * second + wallErrorMillis, second);
-      recordReport(1, new EventTime(0, 0), 1000L * second + wallErrorMillis, second);
+      recordReport(0, second, 1000L * second, second, wallErrorMillis);
+      recordReport(1, 0, 1000L * second, second, wallErrorMillis);
     }
   }
 
-  private void recordReport(int partition, EventTime time, long measuredMillis, int arrivalSecond) {
-    completeThroughMillis[partition] = measuredMillis;
+  private void recordReport(
+      int partition,
+      long eventMillis,
+      long measuredMillis,
+      int arrivalSecond,
+      long wallErrorMillis) {
+    // Each source's monotonic clock has another origin.
+    long originNanos = TimeUnit.HOURS.toNanos(1 + partition);
+    EventTime time =
+        new EventTime(
+            eventMillis,
+            /* lastOffset= */ eventMillis,
+            originNanos + TimeUnit.MILLISECONDS.toNanos(measuredMillis),
+            originNanos
+                + TimeUnit.MILLISECONDS.toNanos(
+                    isSentAtOnce ? measuredMillis : 1000L * arrivalSecond));
+    completeThroughMillis[partition] = measuredMillis + wallErrorMillis;
     progress.recordReport(
         partition, time, completeThroughMillis, TimeUnit.SECONDS.toNanos(arrivalSecond));
   }

@@ -4,8 +4,20 @@ import static dev.braid.core.connector.RecordBatch.UNKNOWN_LEADER_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.AcceptedGap;
+import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.PartitionGaps;
+import dev.braid.core.job.Repairs;
+import dev.braid.core.job.SampleTopologies;
+import dev.braid.core.job.TaskId;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +49,46 @@ class LeaderEpochHistoryTest {
         }
       }
     }
+  }
+
+  @Test
+  void truncationOfAnEarlierReleaseRefusesRecordsOfTheLostLeaderEpoch() {
+    long resumeOffset = JobOffsets.fromKafkaOffset(1, 5);
+    AcceptedGap gap =
+        new AcceptedGap(
+            TaskId.ofSource(0),
+            List.of(),
+            5,
+            resumeOffset,
+            resumeOffset,
+            Diagnosis.Kind.TRUNCATED,
+            0,
+            /* leaderEpoch= */ 1,
+            null,
+            null,
+            /* lastRead= */ null);
+    JobTopology job = SampleTopologies.createTopology(new Parallelism(2, 2, 2), 1, 1);
+    job =
+        job.withRepairs(job.input().topicId(), job.results(), new Repairs(List.of(gap), Map.of()));
+    LeaderEpochHistory history = new LeaderEpochHistory("events", 0);
+    history.setTruncations(new PartitionGaps(job, 0).listTruncations());
+
+    history.checkBatch(createBatch(resumeOffset, 2));
+    assertThatThrownBy(() -> history.checkBatch(createBatch(resumeOffset, 1)))
+        .hasMessageContaining("has offset 5 of leader epoch 1 again");
+  }
+
+  private static RecordBatch createBatch(long offset, int leaderEpoch) {
+    return new RecordBatch(
+        offset,
+        offset + 1,
+        leaderEpoch,
+        0,
+        new long[0],
+        new long[0],
+        new byte[0][],
+        new int[0],
+        new int[0]);
   }
 
   @ParameterizedTest

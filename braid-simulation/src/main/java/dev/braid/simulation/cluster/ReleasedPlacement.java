@@ -1,12 +1,14 @@
 package dev.braid.simulation.cluster;
 
 import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionRules;
 import dev.braid.core.job.RuleSwitches;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,11 @@ record ReleasedPlacement(JobPlacement job, JobTopology topology) implements JobP
   @Override
   public boolean hasCheckpoints(TaskId task) {
     return job.hasCheckpoints(task);
+  }
+
+  @Override
+  public List<InputLoss> listInputLosses() {
+    return job.listInputLosses();
   }
 
   @Override
