@@ -219,6 +219,23 @@ class CancelScheduleTest {
     assertResumes();
   }
 
+  @Test
+  void rowsDoNotCountAsDeliveredIfAnIdleSinkHasFailed() {
+    simulation.runFor(2 * SECOND);
+    simulation.getCheckers().getTaskFailure().permitFailures(task -> task.kind() == TaskKind.SINK);
+    simulation.getKafka().recreateResultTopics();
+    simulation.runFor(10 * SECOND);
+    // The owners report their delivery before the last checkpoint ends the cancellation.
+    var writes = job.holdStoreRequests(ScriptedJob.SOURCE, "put", "");
+
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(3 * SECOND);
+    writes.releaseItems();
+
+    assertThat(waitForOutcome()).isEqualTo(true);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
+  }
+
   private JobDefinition.Phase getPhase() {
     return observer.getClusterState().findJob(name).getDefinition().phase();
   }

@@ -213,9 +213,13 @@ final class AdminSession implements TransactionalIds {
         .toList();
   }
 
-  /** Returns the timestamp of each partition's first record, or -1 where it has none. */
-  List<Long> listFirstTimestamps(TopicDescription topic) throws TopicException {
-    return requestOffsets(topic, OffsetSpec.forTimestamp(0), IsolationLevel.READ_UNCOMMITTED)
+  /**
+   * Returns the timestamp of each partition's first record from {@code fromMillis} on, or -1 where
+   * it has none.
+   */
+  List<Long> listFirstTimestamps(TopicDescription topic, long fromMillis) throws TopicException {
+    return requestOffsets(
+            topic, OffsetSpec.forTimestamp(fromMillis), IsolationLevel.READ_UNCOMMITTED)
         .stream()
         .map(ListOffsetsResultInfo::timestamp)
         .toList();
@@ -281,10 +285,11 @@ final class AdminSession implements TransactionalIds {
   }
 
   /**
-   * Returns the transactional ids that have never had a transaction. Kafka's list silently omits a
-   * transaction log partition without a leader, so each must answer before and after the request.
+   * Kafka's list silently omits a transaction log partition without a leader, so each must answer
+   * before and after the request.
    */
-  List<String> listUnusedTransactionalIds() throws TopicException {
+  @Override
+  public List<String> listUnusedTransactionalIds() throws TopicException {
     describeIds(PROBE_IDS, TIMEOUT_MILLIS);
     ListTransactionsOptions options =
         new ListTransactionsOptions().filterStates(List.of(TransactionState.EMPTY));

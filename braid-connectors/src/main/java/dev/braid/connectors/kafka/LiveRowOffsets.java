@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka;
 
+import dev.braid.core.placement.TopicRetention;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -10,13 +11,13 @@ import org.apache.kafka.clients.admin.TopicDescription;
  * Where a result topic has the rows of unexpired windows at one time. Two samples reveal a
  * <em>premature deletion</em>: one of such rows that the topic's retention does not explain.
  *
- * @param deletableThroughMillis the last timestamp that the retention has reached, or {@link
- *     Long#MIN_VALUE} if it is unlimited
+ * @param retentionMillis the topic's retention, or {@link Long#MAX_VALUE} if it is unlimited
  * @param liveOffsets each partition's first offset with a timestamp from {@code liveFromMillis} on
  */
 public record LiveRowOffsets(
     List<Long> logStartOffsets,
-    long deletableThroughMillis,
+    long timeMillis,
+    long retentionMillis,
     long liveFromMillis,
     List<Long> liveOffsets) {
   /**
@@ -42,7 +43,8 @@ public record LiveRowOffsets(
     List<Long> offsets = session.listOffsets(topic, OffsetSpec.forTimestamp(fromMillis));
     return new LiveRowOffsets(
         logStartOffsets,
-        retentionMillis.map(millis -> nowMillis - millis).orElse(Long.MIN_VALUE),
+        nowMillis,
+        retentionMillis.orElse(Long.MAX_VALUE),
         fromMillis,
         IntStream.range(0, offsets.size())
             .mapToObj(
@@ -55,7 +57,17 @@ public record LiveRowOffsets(
    * on.
    */
   public static LiveRowOffsets ofUnknownAge(List<Long> offsets) {
-    return new LiveRowOffsets(offsets, Long.MIN_VALUE, 0, offsets);
+    return new LiveRowOffsets(offsets, 0, Long.MAX_VALUE, 0, offsets);
+  }
+
+  /** Returns the sample in {@code stored}, which can serve only as the earlier one. */
+  public static LiveRowOffsets ofStoredSample(TopicRetention stored) {
+    return new LiveRowOffsets(
+        stored.liveOffsets(),
+        0,
+        stored.sampledMillis(),
+        stored.liveFromMillis(),
+        stored.liveOffsets());
   }
 
   /**
@@ -63,7 +75,7 @@ public record LiveRowOffsets(
    * checkedOffsets}.
    */
   public List<Integer> listPrematureDeletions(LiveRowOffsets earlier, List<Long> checkedOffsets) {
-    if (earlier.liveFromMillis <= deletableThroughMillis) {
+    if (!canCompareWith(earlier)) {
       return List.of();
     }
     return IntStream.range(0, checkedOffsets.size())
@@ -73,5 +85,11 @@ public record LiveRowOffsets(
                     > Math.max(earlier.liveOffsets.get(partition), checkedOffsets.get(partition)))
         .boxed()
         .toList();
+  }
+
+  /** Returns whether neither sample's retention has reached the live rows of {@code earlier}. */
+  public boolean canCompareWith(LiveRowOffsets earlier) {
+    return !earlier.liveOffsets.isEmpty()
+        && earlier.liveFromMillis > timeMillis - Math.min(retentionMillis, earlier.retentionMillis);
   }
 }

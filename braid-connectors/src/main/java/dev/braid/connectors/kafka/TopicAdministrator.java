@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -295,6 +296,28 @@ public final class TopicAdministrator {
     }
   }
 
+  /**
+   * Returns the timestamp of the topic's first record from {@code fromMillis} on, if it has one.
+   */
+  public Optional<Long> findFirstTimestamp(SinkPlan sink, long fromMillis) throws TopicException {
+    try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {
+      TopicDescription topic = session.findTopic().orElse(null);
+      return topic == null
+          ? Optional.empty()
+          : session.listFirstTimestamps(topic, fromMillis).stream()
+              .filter(millis -> millis >= 0)
+              .min(Long::compare);
+    }
+  }
+
+  /** Sets the topic's {@code retention.ms}, and returns false if Kafka refuses that. */
+  public boolean trySetRetention(SinkPlan sink, long retentionMillis) throws TopicException {
+    try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {
+      return tryAlterSettings(
+          session, sink, Map.of(TopicConfig.RETENTION_MS_CONFIG, Long.toString(retentionMillis)));
+    }
+  }
+
   /** Returns the last stable offsets of the job's input topic, or none if it was deleted. */
   public List<Long> listStableInputOffsets(JobTopology job) throws TopicException {
     SourcePlan source = job.plan().source();
@@ -385,7 +408,7 @@ public final class TopicAdministrator {
       return false;
     }
     long expiredThroughMillis = System.currentTimeMillis() - lifetimeMillis.get();
-    List<Long> timestamps = session.listFirstTimestamps(topic);
+    List<Long> timestamps = session.listFirstTimestamps(topic, 0);
     LongSummaryStatistics firstMillis =
         IntStream.of(partitions).mapToLong(timestamps::get).summaryStatistics();
     return firstMillis.getMin() >= 0

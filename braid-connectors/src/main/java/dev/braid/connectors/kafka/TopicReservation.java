@@ -1,6 +1,7 @@
 package dev.braid.connectors.kafka;
 
 import dev.braid.connectors.kafka.claim.ReservationIds;
+import dev.braid.connectors.kafka.claim.TransactionalIds;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.utils.Utils;
@@ -11,7 +12,7 @@ import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
  * for other holders, so at most one succeeds, and an interrupted attempt can be repeated. See
  * journal/bugs/lost-response-refuses-submission.md.
  */
-record TopicReservation(AdminSession session, ReservationIds ids) {
+record TopicReservation(TransactionalIds session, ReservationIds ids) {
   /** The time that the lock's first registrant gets for its holder id, so that not both lose. */
   private static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(2);
 
@@ -20,7 +21,12 @@ record TopicReservation(AdminSession session, ReservationIds ids) {
     if (session.hasTransactionalId(ids.earlierReleaseHolderId())) {
       return true;
     }
+    // This is read first, so that a concurrent attempt of the same cluster causes no refusal.
+    boolean isDecided = session.hasTransactionalId(ids.formatDecisionId());
     if (!session.hasTransactionalId(ids.holderId())) {
+      if (isDecided) {
+        return false;
+      }
       if (!session.tryCreateTransactionalId(ids.lockId()) && waitForOtherHolder()) {
         return false;
       }
@@ -28,7 +34,11 @@ record TopicReservation(AdminSession session, ReservationIds ids) {
     }
     ProducerIdAndEpoch lock = session.describeIds(List.of(ids.lockId())).get(ids.lockId());
     boolean isUncontended = lock != null && lock.epoch == 0;
-    return isUncontended || !hasOtherHolder();
+    if (!isUncontended && hasOtherHolder()) {
+      return false;
+    }
+    session.registerIds(List.of(ids.formatDecisionId()));
+    return true;
   }
 
   private boolean waitForOtherHolder() throws TopicException {

@@ -94,7 +94,8 @@ class DepartedBrokerIT {
       ReservationIds holder = ReservationIds.ofTopic(topic, 2, fixture.administrator.getStorage());
       assertThat(Utils.abs(holder.lockId().hashCode()) % 2).as("the lock's partition").isZero();
       assertThat(Utils.abs(holder.holderId().hashCode()) % 2).as("the holder's partition").isOne();
-      assertThat(fixture.administrator.tryReserveResultTopic(sink, topic, 2)).isTrue();
+      // A reservation of an earlier release has no decision id, so only a list can reveal it.
+      fixture.admin.fenceProducers(List.of(holder.lockId(), holder.holderId())).all().get();
 
       departing.stop();
       KafkaFixture.waitUntil(() -> fixture.admin.describeCluster().nodes().get().size() == 1);

@@ -7,6 +7,7 @@ import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.braid.base.memory.MemoryPool;
 import dev.braid.connectors.kafka.client.ClientThread;
@@ -66,6 +67,35 @@ class MisleadingBrokerTest {
       assertThatThrownBy(
               () -> thread.submitOperation(client.metadata()::requestSettings).get(60, SECONDS))
           .hasCauseInstanceOf(RetriableException.class);
+    }
+  }
+
+  /** A client cannot tell this case from that of the previous test. */
+  @Test
+  void rebuiltClusterIsRecognizedWhileOneBootstrapServerIsSilent() throws Exception {
+    try (FakeBroker rebuilt = new FakeBroker(0);
+        FakeBroker silent = new FakeBroker(1)) {
+      silent.setResponse(
+          ApiKeys.API_VERSIONS,
+          () -> {
+            throw new IOException("unreachable");
+          });
+      rebuilt.clusterId = "other-cluster";
+      String servers =
+          ClientThread.formatAddress(rebuilt.node) + "," + ClientThread.formatAddress(silent.node);
+      InputPartition input =
+          openFirstPartition(
+              TopicClient.createClient(
+                  thread,
+                  new TopicReference(
+                      servers, FakeBroker.TOPIC, FakeBroker.TOPIC_ID, FakeBroker.CLUSTER_ID)));
+
+      Throwable failure = catchThrowable(() -> waitForResult(input::requestOffsets));
+
+      expectFailure(
+          "A job cannot adopt a rebuilt Kafka cluster while a bootstrap address is silent",
+          "it is now cluster",
+          () -> assertThat(failure).hasMessageContaining("it is now cluster other-cluster"));
     }
   }
 

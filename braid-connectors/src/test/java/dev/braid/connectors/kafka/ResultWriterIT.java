@@ -57,6 +57,37 @@ class ResultWriterIT extends SingleBrokerTestBase {
     assertThat(fixture.consumeValues(topic, 0)).isEmpty();
   }
 
+  @Test
+  void fencesAPredecessorOnALaterIdThatNoLeaderKnows() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 1, 1);
+    String laterId = formatTransactionalId(job) + ".1";
+    int epoch = fixture.admin.fenceProducers(List.of(laterId)).epochId(laterId).get();
+
+    waitForResult(fixture.openWriter(job, 0)::initialize);
+
+    assertThat(
+            fixture
+                .admin
+                .describeTransactions(List.of(laterId))
+                .description(laterId)
+                .get()
+                .producerEpoch())
+        .isGreaterThan(epoch);
+  }
+
+  @Test
+  void sizeLimitIsExactlyThatOfTheBroker() throws Exception {
+    fixture.kafka.createTopic(topic, 1, Map.of("max.message.bytes", "1071"));
+    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
+    waitForResult(writer::initialize);
+
+    assertThat(writer.getSizeLimit().findRequiredBytes(500, 500)).isEmpty();
+    commitValues(writer, 0, List.of("x".repeat(500)));
+    assertThat(writer.getSizeLimit().findRequiredBytes(500, 501)).hasValue(1072);
+    assertThatThrownBy(() -> commitValues(writer, 0, List.of("x".repeat(501))))
+        .hasMessageContaining("at least 1073");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"20000", "1048588"})
   void splitsATransactionIntoBatchesThatTheTopicAccepts(String maxBatchBytes) throws Exception {

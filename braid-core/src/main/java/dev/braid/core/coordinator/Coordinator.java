@@ -37,6 +37,7 @@ import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.TopicClaim;
+import dev.braid.core.placement.TopicRetention;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
 import dev.braid.core.repair.RepairPlan;
@@ -340,6 +341,12 @@ public final class Coordinator {
       TopicClaim replacement,
       Callback<TopicClaim> callback) {
     addOperation(new ClaimOperation(jobId, sinkIndex, expected, replacement), callback);
+  }
+
+  /** Replaces a result topic's retention if it equals {@code expected}. */
+  public void replaceRetention(
+      int jobId, TopicRetention expected, TopicRetention replacement, Callback<Boolean> callback) {
+    addOperation(new RetentionOperation(jobId, expected, replacement), callback);
   }
 
   /** Returns the reports of the job's tasks that have failed or know of a result loss. */

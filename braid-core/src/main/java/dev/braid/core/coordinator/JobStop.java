@@ -56,7 +56,12 @@ final class JobStop {
     if (hasLostState || findUnsavedTask().isPresent()) {
       return StopOutcome.INCOMPLETE_CHECKPOINTS;
     }
-    return tasks.stream().anyMatch(task -> isOwnerBefore(task, FinalCheckpoint.DELIVERED))
+    // A sink may have failed because its topic has lost the rows that it had confirmed.
+    return tasks.stream()
+            .anyMatch(
+                task ->
+                    isOwnerBefore(task, FinalCheckpoint.DELIVERED)
+                        || (reports.findReport(task) != null && hasFailed(task)))
         ? StopOutcome.UNDELIVERED_ROWS
         : StopOutcome.COMPLETE;
   }

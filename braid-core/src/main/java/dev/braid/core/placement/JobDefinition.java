@@ -21,7 +21,8 @@ public record JobDefinition(
     String topologyJson,
     Phase phase,
     List<TopicClaim> claims,
-    List<InputLoss> inputLosses) {
+    List<InputLoss> inputLosses,
+    List<TopicRetention> retentions) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final ObjectReader READER = MAPPER.readerFor(JobTopology.class);
   private static final ObjectWriter WRITER = MAPPER.writerFor(JobTopology.class);
@@ -51,24 +52,28 @@ public record JobDefinition(
   public static JobDefinition of(JobTopology topology, Phase phase) {
     try {
       return new JobDefinition(
-          topology, WRITER.writeValueAsString(topology), phase, List.of(), List.of());
+          topology, WRITER.writeValueAsString(topology), phase, List.of(), List.of(), List.of());
     } catch (JsonProcessingException failure) {
       throw new IllegalArgumentException("cannot encode job " + topology.name(), failure);
     }
   }
 
   static JobDefinition parse(
-      String topologyJson, Phase phase, List<TopicClaim> claims, List<InputLoss> inputLosses) {
+      String topologyJson,
+      Phase phase,
+      List<TopicClaim> claims,
+      List<InputLoss> inputLosses,
+      List<TopicRetention> retentions) {
     try {
       return new JobDefinition(
-          READER.readValue(topologyJson), topologyJson, phase, claims, inputLosses);
+          READER.readValue(topologyJson), topologyJson, phase, claims, inputLosses, retentions);
     } catch (JsonProcessingException failure) {
       throw new FormatException("malformed job topology: " + failure.getOriginalMessage());
     }
   }
 
   public JobDefinition withPhase(Phase newPhase) {
-    return new JobDefinition(topology, topologyJson, newPhase, claims, inputLosses);
+    return new JobDefinition(topology, topologyJson, newPhase, claims, inputLosses, retentions);
   }
 
   public TopicClaim getClaim(int sinkIndex) {
@@ -76,10 +81,21 @@ public record JobDefinition(
   }
 
   JobDefinition withClaims(List<TopicClaim> newClaims) {
-    return new JobDefinition(topology, topologyJson, phase, newClaims, inputLosses);
+    return new JobDefinition(topology, topologyJson, phase, newClaims, inputLosses, retentions);
   }
 
   JobDefinition withInputLosses(List<InputLoss> newLosses) {
-    return new JobDefinition(topology, topologyJson, phase, claims, newLosses);
+    return new JobDefinition(topology, topologyJson, phase, claims, newLosses, retentions);
+  }
+
+  public TopicRetention getRetention(String topicId) {
+    return retentions.stream()
+        .filter(retention -> retention.topicId().equals(topicId))
+        .findAny()
+        .orElse(new TopicRetention(topicId, 0, 0, 0, List.of()));
+  }
+
+  JobDefinition withRetentions(List<TopicRetention> newRetentions) {
+    return new JobDefinition(topology, topologyJson, phase, claims, inputLosses, newRetentions);
   }
 }

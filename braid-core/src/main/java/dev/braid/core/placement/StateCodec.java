@@ -145,6 +145,7 @@ public final class StateCodec {
     FieldCodec.writeEnum(writer, job.phase());
     FieldCodec.writeList(writer, job.claims(), StateCodec::writeClaim);
     FieldCodec.writeList(writer, job.inputLosses(), StateCodec::writeInputLoss);
+    FieldCodec.writeList(writer, job.retentions(), StateCodec::writeRetention);
   }
 
   private static JobDefinition readJob(ByteReader reader, int formatVersion) {
@@ -152,7 +153,8 @@ public final class StateCodec {
         reader.readString(),
         FieldCodec.readEnum(reader, JobDefinition.Phase.class),
         formatVersion >= 4 ? FieldCodec.readList(reader, StateCodec::readClaim) : List.of(),
-        formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readInputLoss) : List.of());
+        formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readInputLoss) : List.of(),
+        formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readRetention) : List.of());
   }
 
   private static void writeInputLoss(ByteWriter writer, InputLoss loss) {
@@ -180,6 +182,23 @@ public final class StateCodec {
     return new TopicClaim(
         reader.readVarInt(),
         FieldCodec.readEnum(reader, TopicClaim.State.class),
+        FieldCodec.readList(reader, ByteReader::readVarLong));
+  }
+
+  private static void writeRetention(ByteWriter writer, TopicRetention retention) {
+    writer.writeString(retention.topicId());
+    writer.writeVarLong(retention.configuredMillis());
+    writer.writeVarLong(retention.sampledMillis());
+    writer.writeVarLong(retention.liveFromMillis());
+    FieldCodec.writeList(writer, retention.liveOffsets(), ByteWriter::writeVarLong);
+  }
+
+  private static TopicRetention readRetention(ByteReader reader) {
+    return new TopicRetention(
+        reader.readString(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
         FieldCodec.readList(reader, ByteReader::readVarLong));
   }
 

@@ -140,7 +140,8 @@ public final class StateDraft {
             ? definition
             : definition
                 .withClaims(findEditedJob(stored).claims())
-                .withInputLosses(findEditedJob(stored).inputLosses()));
+                .withInputLosses(findEditedJob(stored).inputLosses())
+                .withRetentions(findEditedJob(stored).retentions()));
     markEdited();
   }
 
@@ -164,6 +165,22 @@ public final class StateDraft {
     jobs.put(
         job.getId(),
         definition.withInputLosses(Stream.concat(others, Stream.ofNullable(loss)).toList()));
+    markEdited();
+  }
+
+  /** Stores {@code retention}, and drops those of topics that {@code job} no longer has. */
+  public void putRetention(JobState job, TopicRetention retention) {
+    JobDefinition definition = findEditedJob(job);
+    jobs.put(
+        job.getId(),
+        definition.withRetentions(
+            definition.topology().results().stream()
+                .map(
+                    topic ->
+                        topic.topicId().equals(retention.topicId())
+                            ? retention
+                            : definition.getRetention(topic.topicId()))
+                .toList()));
     markEdited();
   }
 

@@ -69,19 +69,23 @@ final class LiveRowCheck {
    */
   static long computeRewriteThroughMillis(
       long lifetimeMillis, long deletedThroughMillis, long nowMillis) {
-    long marginMillis = lifetimeMillis / EXPIRY_MARGIN_DIVISOR + EXPIRY_MARGIN_MILLIS;
-    return Math.min(deletedThroughMillis, nowMillis - lifetimeMillis - marginMillis);
+    return Math.min(deletedThroughMillis, nowMillis - addExpiryMargin(lifetimeMillis));
+  }
+
+  /** Returns the age by which a row with {@code lifetimeMillis} has normally expired. */
+  static long addExpiryMargin(long lifetimeMillis) {
+    return lifetimeMillis + lifetimeMillis / EXPIRY_MARGIN_DIVISOR + EXPIRY_MARGIN_MILLIS;
   }
 
   /** Returns a time before which no row of an unexpired window of {@code window} was written. */
-  long estimateLiveFromMillis(JobTopology job, int sinkIndex, WindowPlan window) {
+  static long estimateLiveFromMillis(WindowPlan window, Optional<Long> oldestLiveRowMillis) {
     return Math.min(
         System.currentTimeMillis() - window.sizeMillis() - window.retentionMillis(),
-        findOldestLiveRowMillis(job, sinkIndex).orElse(Long.MAX_VALUE));
+        oldestLiveRowMillis.orElse(Long.MAX_VALUE));
   }
 
   /** Is empty if an owner gives no value. A later check then finds the same deletion. */
-  private Optional<Long> findOldestLiveRowMillis(JobTopology job, int sinkIndex) {
+  Optional<Long> findOldestLiveRowMillis(JobTopology job, int sinkIndex) {
     int view = job.plan().sinks().get(sinkIndex).view();
     return access
         .submitQuery(coordinator -> JobSnapshot.captureJob(coordinator, job.name()))

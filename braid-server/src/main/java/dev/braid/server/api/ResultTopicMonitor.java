@@ -13,6 +13,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.TopicRetention;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.WindowPlan;
@@ -52,6 +53,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
   private final Supplier<ClusterState> clusterState;
   private final TopicAdministrator topics;
   private final LiveRowCheck liveRows;
+  private final RetentionKeeper retentions;
   private final PeriodicThread thread;
   private final Map<String, String> lossesByTopicId = new ConcurrentHashMap<>();
   private final Set<String> adjustedTopicIds = new HashSet<>();
@@ -68,6 +70,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
       TopicAdministrator topics,
       NodeClient client) {
     liveRows = new LiveRowCheck(access, client);
+    retentions = new RetentionKeeper(access, topics);
     this.clusterState = clusterState;
     this.access = access;
     this.topics = topics;
@@ -79,7 +82,8 @@ public final class ResultTopicMonitor implements AutoCloseable {
    * Returns the explanation if the last check found that Kafka deletes the topic's current rows.
    */
   public Optional<String> findRowLoss(ResultTopic topic) {
-    return Optional.ofNullable(lossesByTopicId.get(topic.topicId()));
+    return Optional.ofNullable(lossesByTopicId.get(topic.topicId()))
+        .or(() -> retentions.findRowLoss(topic.topicId()));
   }
 
   @Override
@@ -103,6 +107,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
               .collect(Collectors.toSet());
       lossesByTopicId.keySet().retainAll(topicIds);
       samplesByTopicId.keySet().retainAll(topicIds);
+      retentions.retainTopics(topicIds);
       for (JobStatus job : jobs) {
         switch (job.state()) {
           case STARTING, RUNNING, RECOVERING, FAILED -> checkJob(job, jobs, isCheckDue);
@@ -129,7 +134,8 @@ public final class ResultTopicMonitor implements AutoCloseable {
               && findExpiringWindow(job, sink).isPresent()
               && !samplesByTopicId.containsKey(topic.topicId());
       boolean isDue =
-          isAdoptionDue
+          retentions.pollDueCheck(topic.topicId())
+              || isAdoptionDue
               || isCheckDue
               || isFirstSampleDue
               || lossesByTopicId.containsKey(topic.topicId());
@@ -268,16 +274,19 @@ public final class ResultTopicMonitor implements AutoCloseable {
 
   /**
    * Finds deleted rows whose windows were live at the last check. They may have expired since, and
-   * the owners then report their loss.
+   * the owners then report their loss. Without such rows, it passes the sample on to {@link
+   * #retentions}.
    */
   private Optional<Deletion> findPrematureDeletion(
       JobTopology job, int sinkIndex, boolean isRewriteDue) throws TopicException {
     WindowPlan window = findExpiringWindow(job, sinkIndex).orElse(null);
-    if (window == null) {
+    JobState jobState = clusterState.get().findJob(job.id());
+    if (window == null || jobState == null) {
       return Optional.empty();
     }
     String topicId = job.results().get(sinkIndex).topicId();
-    long liveFromMillis = liveRows.estimateLiveFromMillis(job, sinkIndex, window);
+    Optional<Long> oldestLiveRowMillis = liveRows.findOldestLiveRowMillis(job, sinkIndex);
+    long liveFromMillis = LiveRowCheck.estimateLiveFromMillis(window, oldestLiveRowMillis);
     LiveRowOffsets sample =
         topics
             .bindToJob(job)
@@ -287,12 +296,21 @@ public final class ResultTopicMonitor implements AutoCloseable {
       return Optional.empty();
     }
     List<Long> checkedOffsets = listCheckedOffsets(job, sinkIndex);
+    TopicRetention stored = jobState.getDefinition().getRetention(topicId);
     LiveRowOffsets earlier =
         samplesByTopicId.getOrDefault(
-            topicId, isRewriteDue ? LiveRowOffsets.ofUnknownAge(checkedOffsets) : sample);
+            topicId,
+            Optional.of(LiveRowOffsets.ofStoredSample(stored))
+                .filter(sample::canCompareWith)
+                .orElse(isRewriteDue ? LiveRowOffsets.ofUnknownAge(checkedOffsets) : sample));
     List<Integer> partitions = sample.listPrematureDeletions(earlier, checkedOffsets);
     // The earlier sample stays until the job has stored the deletion.
     samplesByTopicId.put(topicId, partitions.isEmpty() ? sample : earlier);
+    if (partitions.isEmpty()
+        && isClaimHeld(job, sinkIndex)
+        && !job.results().get(sinkIndex).hasOtherOwner(topics.getStorage())) {
+      retentions.updateTopic(job, sinkIndex, stored, sample, oldestLiveRowMillis);
+    }
     return partitions.isEmpty()
         ? Optional.empty()
         : Optional.of(new Deletion(sample.logStartOffsets(), partitions));

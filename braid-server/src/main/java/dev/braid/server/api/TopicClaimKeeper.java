@@ -26,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ import org.slf4j.event.Level;
 public final class TopicClaimKeeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicClaimKeeper.class);
   private static final long INTERVAL_MILLIS = ClaimProtocol.ROUND_INTERVAL.toMillis();
+  private static final long ACQUISITION_RETRY_MILLIS = 5000;
 
   /** {@code id} is null for a job of an earlier release that has not stored it yet. */
   private record KafkaCluster(String bootstrapServers, @Nullable String id) {}
@@ -53,6 +55,9 @@ public final class TopicClaimKeeper implements AutoCloseable {
   private final PeriodicThread timer;
   private final ExecutorService threads;
   private final Set<KafkaCluster> servedClusters = ConcurrentHashMap.newKeySet();
+
+  /** The claims whose next generation this coordinator has acquired, but not stored yet. */
+  private final Set<StoredClaim> acquiredClaims = ConcurrentHashMap.newKeySet();
 
   public TopicClaimKeeper(
       String nodeId,
@@ -92,8 +97,18 @@ public final class TopicClaimKeeper implements AutoCloseable {
           !claims.isEmpty();
           claims = listClaims(cluster)) {
         if (reachesMajority()) {
-          for (var change : protocol.runRound(claims).entrySet()) {
-            storeClaim(change.getKey(), addRequiredOffsets(change.getKey(), change.getValue()));
+          for (var change :
+              protocol
+                  .runRound(
+                      claims.stream().filter(stored -> !acquiredClaims.contains(stored)).toList())
+                  .entrySet()) {
+            if (change.getValue().isHeld()) {
+              acquiredClaims.add(change.getKey());
+              threads.execute(
+                  () -> completeAcquisition(cluster, change.getKey(), change.getValue()));
+            } else {
+              storeClaim(change.getKey(), change.getValue());
+            }
           }
           claims.forEach(this::maybeRemoveRequiredOffsets);
         }
@@ -107,10 +122,32 @@ public final class TopicClaimKeeper implements AutoCloseable {
               "The claims to result topics at {} will be checked again: {}",
               servers,
               failure.getMessage());
-    } catch (InterruptedException stopping) {
+    } catch (InterruptedException | RejectedExecutionException stopping) {
       Thread.currentThread().interrupt();
     } finally {
       servedClusters.remove(cluster);
+    }
+  }
+
+  /** Runs on its own thread, because the job's input may be in a Kafka cluster that is down. */
+  private void completeAcquisition(KafkaCluster cluster, StoredClaim stored, TopicClaim claim) {
+    try {
+      while (listClaims(cluster).contains(stored)) {
+        try {
+          storeClaim(stored, addRequiredOffsets(stored, claim));
+          return;
+        } catch (TopicException | CompletionException failure) {
+          LOG.warn(
+              "The acquisition of claim {} will be retried: {}",
+              stored.ids().prefix(),
+              failure.getMessage());
+          Thread.sleep(ACQUISITION_RETRY_MILLIS);
+        }
+      }
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+    } finally {
+      acquiredClaims.remove(stored);
     }
   }
 
@@ -123,7 +160,7 @@ public final class TopicClaimKeeper implements AutoCloseable {
   private TopicClaim addRequiredOffsets(StoredClaim stored, TopicClaim claim)
       throws TopicException {
     JobState job = clusterState.get().findJob(stored.jobId());
-    if (job == null || !claim.isHeld()) {
+    if (job == null) {
       return claim;
     }
     JobTopology topology = job.getTopology();

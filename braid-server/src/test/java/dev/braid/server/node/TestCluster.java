@@ -78,6 +78,17 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Stops all coordinators, and starts them again after {@code action}. */
+  void restartCoordinators(Runnable action) throws IOException {
+    List<String> addresses = coordinators.stream().map(Node::getNodeAddress).toList();
+    coordinators.forEach(Node::close);
+    action.run();
+    for (int index = 0; index < coordinators.size(); index++) {
+      coordinators.set(index, startCoordinator(index, addresses));
+    }
+    waitUntilReady();
+  }
+
   List<Node> listNodes() {
     List<Node> nodes = new ArrayList<>(workers);
     nodes.addAll(coordinators);

@@ -87,7 +87,11 @@ public final class ClaimProtocol {
         unverifiedClaims.add(stored);
       } else if (!renewal.equals(renewals.put(stored, renewal))) {
         renewedIds.addAll(stored.ids().listLineageIds(stored.claim().generation()));
-        renewedIds.addAll(List.of(stored.reservation().lockId(), stored.reservation().holderId()));
+        renewedIds.addAll(
+            List.of(
+                stored.reservation().lockId(),
+                stored.reservation().holderId(),
+                stored.reservation().formatDecisionId()));
       }
     }
     kafka.registerIds(renewedIds);

@@ -17,6 +17,14 @@ public record ReservationIds(String lockId, String holderId, String earlierRelea
         lockId, clusterHolderId + "-" + Integer.toHexString(storage.hashCode()), clusterHolderId);
   }
 
+  /**
+   * Returns the id that the winner registers last. Finding it needs no list of ids, which can be
+   * incomplete.
+   */
+  public String formatDecisionId() {
+    return lockId + ".decided";
+  }
+
   /** Returns whether {@code transactionalId} is the holder id of another cluster. */
   public boolean isOtherHolderId(String transactionalId) {
     return transactionalId.startsWith(lockId + "-") && !transactionalId.equals(holderId);

@@ -99,8 +99,10 @@ final class ProducerInitializer {
 
   /** A stuck id can recover, so a predecessor may have used a later id than {@code producer}. */
   private CompletableFuture<?> fenceLaterIds(Producer producer, List<PartitionProducer> known) {
-    if (known.stream()
-        .allMatch(other -> other.state().producerId() == producer.identity().producerId)) {
+    // A leader forgets a producer that has been idle for a day.
+    if (!known.isEmpty()
+        && known.stream()
+            .allMatch(other -> other.state().producerId() == producer.identity().producerId)) {
       return completedFuture(null);
     }
     return Futures.collectResults(

@@ -1,18 +1,14 @@
 package dev.braid.connectors.kafka.claim;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.placement.TopicClaim.State;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
-import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.junit.jupiter.api.Test;
 
 class ClaimProtocolTest {
@@ -44,6 +40,24 @@ class ClaimProtocolTest {
 
     assertThat(successor.claim).isEqualTo(new TopicClaim(1, State.HELD));
     assertThat(replaced.claim.state()).isEqualTo(State.SUPERSEDED);
+  }
+
+  /**
+   * A clone of a running machine has the coordinators' identity tokens, so its claim stays held.
+   */
+  @Test
+  void onlyOneOfTwoClonesMayWrite() throws TopicException {
+    Cluster[] clusters = {new Cluster(TopicClaim.INITIAL), new Cluster(TopicClaim.INITIAL)};
+
+    runRounds(30, clusters);
+
+    expectFailure(
+        "A copy of a store is not always told from its original",
+        "writing clusters",
+        () ->
+            assertThat(Arrays.stream(clusters).filter(Cluster::mayWrite))
+                .as("writing clusters")
+                .hasSizeLessThan(2));
   }
 
   @Test
@@ -139,31 +153,5 @@ class ClaimProtocolTest {
     boolean mayWrite() {
       return claim.isHeld() && !kafka.epochs.containsKey(IDS.formatLockId(claim.generation() + 1));
     }
-  }
-
-  private static final class MemoryIds implements TransactionalIds {
-    final Map<String, Integer> epochs = new HashMap<>();
-
-    @Override
-    public Map<String, ProducerIdAndEpoch> describeIds(Collection<String> ids) {
-      return ids.stream()
-          .filter(epochs::containsKey)
-          .collect(
-              Collectors.toMap(
-                  id -> id, id -> new ProducerIdAndEpoch(1, epochs.get(id).shortValue())));
-    }
-
-    @Override
-    public void registerIds(Collection<String> ids) {
-      ids.forEach(this::tryCreateTransactionalId);
-    }
-
-    @Override
-    public boolean tryCreateTransactionalId(String id) {
-      return epochs.merge(id, 0, (epoch, initial) -> epoch + 1) == 0;
-    }
-
-    @Override
-    public void close() {}
   }
 }

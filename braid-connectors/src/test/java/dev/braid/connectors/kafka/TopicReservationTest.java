@@ -1,0 +1,46 @@
+package dev.braid.connectors.kafka;
+
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.connectors.kafka.claim.MemoryIds;
+import dev.braid.connectors.kafka.claim.ReservationIds;
+import dev.braid.core.job.ResultTopic;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TopicReservationTest {
+  private final MemoryIds kafka = new MemoryIds();
+
+  @Test
+  void reservationHoldsIfTheListOfIdsOmitsItsHolder() throws TopicException {
+    assertThat(tryReserveTopic(1)).isTrue();
+
+    kafka.isListIncomplete = true;
+
+    assertThat(tryReserveTopic(2)).isFalse();
+    assertThat(tryReserveTopic(2)).as("a repeated attempt").isFalse();
+    assertThat(tryReserveTopic(1)).isTrue();
+  }
+
+  @Test
+  void reservationOutlastsTheExpirationOfItsIds() throws TopicException {
+    assertThat(tryReserveTopic(1)).isTrue();
+    kafka.epochs.clear();
+
+    boolean isReserved = tryReserveTopic(2);
+
+    expectFailure(
+        "A cluster that is down for 7 days loses its empty result topics",
+        "second reservation",
+        () -> assertThat(isReserved).as("second reservation").isFalse());
+  }
+
+  private boolean tryReserveTopic(long clusterId) throws TopicException {
+    return new TopicReservation(
+            kafka,
+            ReservationIds.ofTopic(
+                new ResultTopic("id", List.of(0L), 1), clusterId, "file:///store"))
+        .tryReserveTopic();
+  }
+}

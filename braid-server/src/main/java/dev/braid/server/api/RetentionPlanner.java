@@ -1,0 +1,78 @@
+package dev.braid.server.api;
+
+import dev.braid.connectors.kafka.LiveRowOffsets;
+import dev.braid.core.placement.TopicRetention;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the {@code retention.ms} with which a result topic keeps the rows of all unexpired
+ * windows. An extension is a power of two in milliseconds, which tells it from an operator's
+ * change.
+ */
+final class RetentionPlanner {
+  /** About 2 minutes, which cover several checks. */
+  private static final long MIN_EXTENSION_MILLIS = 1L << 17;
+
+  /** About 25 days. Without a limit, one window in the far future would stop all deletion. */
+  private static final long MAX_EXTENSION_MILLIS = 1L << 31;
+
+  /** An outage of all coordinators may last a quarter of a row's age, up to this time. */
+  private static final long MAX_MARGIN_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+  private static final long MAX_SAMPLE_AGE_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+  private RetentionPlanner() {}
+
+  /** Returns {@code currentMillis} without the extension that it may include. */
+  static long findConfiguredMillis(TopicRetention stored, long currentMillis) {
+    long extensionMillis = currentMillis - stored.configuredMillis();
+    boolean isExtended =
+        stored.configuredMillis() > 0
+            && Long.bitCount(extensionMillis) == 1
+            && extensionMillis >= MIN_EXTENSION_MILLIS
+            && extensionMillis <= MAX_EXTENSION_MILLIS;
+    return isExtended ? stored.configuredMillis() : currentMillis;
+  }
+
+  /**
+   * Returns the retention for a topic whose oldest row of an unexpired window has {@code
+   * rowAgeMillis}.
+   */
+  static long computeRetentionMillis(long configuredMillis, long rowAgeMillis) {
+    long marginMillis = MIN_EXTENSION_MILLIS + Math.min(MAX_MARGIN_MILLIS, rowAgeMillis / 4);
+    long missingMillis = rowAgeMillis + marginMillis - configuredMillis;
+    if (missingMillis <= 0) {
+      return configuredMillis;
+    }
+    return configuredMillis
+        + Math.min(
+            MAX_EXTENSION_MILLIS,
+            Math.max(MIN_EXTENSION_MILLIS, 2 * Long.highestOneBit(missingMillis)));
+  }
+
+  /**
+   * Returns {@code stored} with {@code sample}, if its own is old or would mistake a checked
+   * deletion for a premature one.
+   */
+  static TopicRetention updateSample(TopicRetention stored, LiveRowOffsets sample) {
+    boolean isUsable =
+        sample.canCompareWith(LiveRowOffsets.ofStoredSample(stored))
+            && sample.liveFromMillis() - stored.liveFromMillis()
+                < Math.min(MAX_SAMPLE_AGE_MILLIS, sample.retentionMillis() / 4)
+            && IntStream.range(
+                    0, Math.min(stored.liveOffsets().size(), sample.logStartOffsets().size()))
+                .allMatch(
+                    partition ->
+                        sample.logStartOffsets().get(partition)
+                            <= stored.liveOffsets().get(partition));
+    return isUsable
+        ? stored
+        : new TopicRetention(
+            stored.topicId(),
+            stored.configuredMillis(),
+            sample.retentionMillis(),
+            sample.liveFromMillis(),
+            sample.liveOffsets());
+  }
+}

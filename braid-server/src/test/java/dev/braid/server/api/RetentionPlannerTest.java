@@ -1,0 +1,88 @@
+package dev.braid.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.connectors.kafka.LiveRowOffsets;
+import dev.braid.core.placement.TopicRetention;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class RetentionPlannerTest {
+  private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
+  private static final long WEEK_MILLIS = 7 * DAY_MILLIS;
+  private static final long NOW_MILLIS = 1000 * DAY_MILLIS;
+  private static final TopicRetention INITIAL = new TopicRetention("id", 0, 0, 0, List.of());
+
+  @Test
+  void retentionStaysADayAheadOfTheOldestLiveRowUpToItsLimit() {
+    assertThat(RetentionPlanner.computeRetentionMillis(WEEK_MILLIS, 5 * DAY_MILLIS))
+        .isEqualTo(WEEK_MILLIS);
+    for (int ageDays = 6; ageDays <= 30; ageDays++) {
+      long retentionMillis =
+          RetentionPlanner.computeRetentionMillis(WEEK_MILLIS, ageDays * DAY_MILLIS);
+      assertThat(retentionMillis).isGreaterThan((ageDays + 1) * DAY_MILLIS);
+      assertThat(
+              RetentionPlanner.findConfiguredMillis(
+                  INITIAL.withConfiguredMillis(WEEK_MILLIS), retentionMillis))
+          .isEqualTo(WEEK_MILLIS);
+    }
+    assertThat(RetentionPlanner.computeRetentionMillis(WEEK_MILLIS, 900 * DAY_MILLIS))
+        .isLessThan(32 * DAY_MILLIS);
+  }
+
+  @Test
+  void operatorsChangeReplacesTheConfiguredRetention() {
+    assertThat(
+            RetentionPlanner.findConfiguredMillis(
+                INITIAL.withConfiguredMillis(WEEK_MILLIS), 2 * WEEK_MILLIS))
+        .isEqualTo(2 * WEEK_MILLIS);
+  }
+
+  @Test
+  void storedSampleRevealsADeletionAfterARestart() {
+    TopicRetention stored = RetentionPlanner.updateSample(INITIAL, createSample(NOW_MILLIS, 0, 10));
+    LiveRowOffsets earlier = LiveRowOffsets.ofStoredSample(stored);
+
+    assertThat(
+            createSample(NOW_MILLIS + DAY_MILLIS, 11, 20)
+                .listPrematureDeletions(earlier, List.of(0L)))
+        .containsExactly(0);
+    assertThat(
+            createSample(NOW_MILLIS + WEEK_MILLIS, 11, 20)
+                .listPrematureDeletions(earlier, List.of(0L)))
+        .isEmpty();
+  }
+
+  @Test
+  void sampleIsStoredAgainOnlyIfItIsOldOrADeletionHasPassedIt() {
+    TopicRetention stored = RetentionPlanner.updateSample(INITIAL, createSample(NOW_MILLIS, 0, 10));
+
+    assertThat(RetentionPlanner.updateSample(stored, createSample(NOW_MILLIS + 30_000, 10, 20)))
+        .isEqualTo(stored);
+    assertThat(
+            RetentionPlanner.updateSample(stored, createSample(NOW_MILLIS + 30_000, 11, 20))
+                .liveOffsets())
+        .containsExactly(20L);
+    assertThat(
+            RetentionPlanner.updateSample(stored, createSample(NOW_MILLIS + DAY_MILLIS, 0, 20))
+                .liveOffsets())
+        .containsExactly(20L);
+  }
+
+  @Test
+  void deletionBeforeAnExtensionIsNotPremature() {
+    LiveRowOffsets earlier =
+        new LiveRowOffsets(List.of(0L), NOW_MILLIS, 10_000, NOW_MILLIS - 5000, List.of(10L));
+
+    assertThat(
+            createSample(NOW_MILLIS + 30_000, 11, 20).listPrematureDeletions(earlier, List.of(0L)))
+        .isEmpty();
+  }
+
+  private static LiveRowOffsets createSample(
+      long timeMillis, long logStartOffset, long liveOffset) {
+    return new LiveRowOffsets(
+        List.of(logStartOffset), timeMillis, WEEK_MILLIS, timeMillis - 5000, List.of(liveOffset));
+  }
+}

@@ -1,0 +1,100 @@
+package dev.braid.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The coordinators' care for the result topic of a view whose windows expire. */
+class ResultRetentionIT {
+  private static final String SQL =
+      """
+      CREATE SOURCE events (shop VARCHAR, ts TIMESTAMP) WITH (bootstrap_servers = '${kafka}', topic = 'events');
+      CREATE MATERIALIZED VIEW shops WITH (retention = '1 second') AS
+      SELECT shop, window_start, COUNT(*) AS n
+      FROM TUMBLE(events, ts, INTERVAL '1' SECOND) GROUP BY shop, window_start;
+      CREATE SINK results FROM shops WITH (bootstrap_servers = '${kafka}', topic = 'results');
+      CREATE SINK brief FROM shops WITH (bootstrap_servers = '${kafka}', topic = 'short');
+      """;
+
+  @Test
+  void retentionIsExtendedAndADeletionDuringARestartIsReported(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory);
+        Admin admin =
+            Admin.create(Map.of("bootstrap.servers", cluster.kafka.getBootstrapServers()))) {
+      cluster.kafka.createTopic("events", 1);
+      cluster.kafka.createTopic(
+          "results", 1, Map.of("cleanup.policy", "compact,delete", "retention.ms", "86400000"));
+      cluster.kafka.createTopic(
+          "short", 1, Map.of("cleanup.policy", "compact,delete", "retention.ms", "60000"));
+      cluster.startNodes();
+      TestClient client = new TestClient(cluster.coordinators.get(0));
+      TestClient.Reply reply =
+          client.post(
+              "/v1/jobs",
+              Map.of(
+                  "name",
+                  "job",
+                  "sql",
+                  SQL,
+                  "parallelism",
+                  1,
+                  "parameters",
+                  Map.of("kafka", cluster.kafka.getBootstrapServers())));
+      assertThat(reply.status()).as(reply.text()).isEqualTo(201);
+
+      ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "short");
+      TestCluster.waitUntilAsserted(
+          () ->
+              assertThat(
+                      Long.parseLong(
+                          admin
+                              .describeConfigs(List.of(topic))
+                              .all()
+                              .get()
+                              .get(topic)
+                              .get("retention.ms")
+                              .value()))
+                  .isGreaterThan(180_000));
+
+      // The first event is in this window or an earlier one.
+      produceEvent(cluster);
+      String rowPath =
+          "/v1/jobs/job/views/shops/rows/a/" + System.currentTimeMillis() / 1000 * 1000;
+      TestCluster.waitUntilAsserted(
+          () -> {
+            produceEvent(cluster);
+            assertThat(new TestClient(cluster.workers.get(0)).get(rowPath).status()).isEqualTo(410);
+          });
+      cluster.restartCoordinators(
+          () ->
+              admin
+                  .deleteRecords(
+                      Map.of(new TopicPartition("results", 0), RecordsToDelete.beforeOffset(1)))
+                  .all()
+                  .toCompletionStage()
+                  .toCompletableFuture()
+                  .join());
+
+      TestCluster.waitUntilAsserted(
+          () ->
+              assertThat(new TestClient(cluster.coordinators.get(0)).get("/v1/jobs/job").text())
+                  .contains("expired_rows_lost"));
+    }
+  }
+
+  private static void produceEvent(TestCluster cluster) {
+    cluster.produceRecords(
+        "events",
+        0,
+        List.of("{\"shop\": \"a\", \"ts\": %d}".formatted(System.currentTimeMillis())));
+  }
+}
