@@ -39,8 +39,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 ## Sinks
 
 - A worker restart can [clear a sink's report of lost input](bugs/restart-clears-detected-input-loss.md).
-- Input that is silent for longer than a result topic's retention makes its sink [repeat versions](bugs/silent-input-repeats-window-rows.md).
-- Rows that are deleted while no coordinator runs can [expire without a report](bugs/deleted-window-rows-expire-unreported.md#what-remains).
 - Result records that Kafka lost before an upgrade to checkpoint version 3 are not found ([result truncation](result-truncation.md)).
 - Input is not slowed for a sink. With far more keys than fit in memory, an owner applies deltas faster than their rows can be
   loaded and written, so a result topic falls behind HTTP reads while the cores are saturated ([catching up](sink-catch-up.md)).
@@ -192,23 +190,18 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Limits of Kafka and the store
 
-- A [deposed transaction coordinator](bugs/deposed-coordinator-confirms-claim.md) can confirm a superseded claim.
-- A [slow clock](bugs/slow-clock-ages-result-records.md) gives the first transaction in empty partitions old timestamps.
 - A [deposed leader's end offset](bugs/deposed-leader-end-offset.md) can be accepted.
-- [Lost rows of expired windows](bugs/result-tail-loses-expired-windows.md) are not restored, and a [future window's row](bugs/future-window-row-deleted.md) can be briefly missing.
-- A [recreated result topic](bugs/recreated-topic-gets-rows.md) gets rows for about 2 s.
+- [Lost rows of expired windows](bugs/result-tail-loses-expired-windows.md) are not restored, and a [very old row of an unexpired window](bugs/future-window-row-deleted.md#what-remains) is deleted and repeated.
 - No sink can read back a batch that [exceeds its consumer quota](bugs/consumer-quota-stalls-scan.md).
 - On MinIO, a [deleted cluster state can return](bugs/deleted-cluster-state-returns.md).
 
-## Known only from reading the code
+## Copies and rebuilt clusters
 
-These cases remain after fixes. None has been reproduced, and none has a test.
+These cases remain after fixes. Each has a test that is expected to fail.
 
 - A copy of a job without a sink can [commit the original's group offsets](bugs/copy-commits-group-offsets.md).
 - A cluster that is down for 7 days [loses the reservations](bugs/reservation-expires.md) of its empty topics.
-- A sink's predecessor that was idle for a day can [escape its fence](bugs/transaction-log-loss-blocks-sink.md) after Kafka has lost part of its transaction log.
 - A job cannot adopt a [rebuilt Kafka cluster](bugs/rebuilt-kafka-cluster.md) while one of its bootstrap addresses is silent.
-- A list of transactional ids can [miss a reservation](bugs/leaderless-log-hides-reservation.md) whose partition changes its leader during the request.
 
 ## Weakened checks
 

@@ -12,5 +12,5 @@ commit interval meanwhile.
 
 **Test.** `CancelScheduleTest.cancellationWaitsUntilTheLastRowsAreInTheTopic`.
 
-**Cost.** A new stored phase. A blocked sink delays a cancellation until it is forced. A key's last row can follow the previous
+**Cost.** A new stored phase. A blocked sink delays a cancellation [by 45 s](blocked-sink-delays-cancellation.md). A key's last row can follow the previous
 one sooner than the commit interval.

@@ -16,4 +16,4 @@ runs it.
 **Cost:** After a store has moved, jobs without a sink need the take-over too.
 
 **What remains:** For a job without a sink, a copy still commits if it has the same URI, or was made of an earlier release's
-store. Such a job has no claim, because it needs no permission for transactional ids.
+store. Such a job has no claim, because it needs no permission for transactional ids. The script with `--earlier-release` is expected to fail.

@@ -23,11 +23,10 @@ statistics. The report covers all windows that have expired since the sink's las
 The rows are reported, but not restored, since no task has them. Delaying each expiry until a check has seen its rows would restore them, but
 Kafka and the coordinators could then stop expiry. That was not built.
 
-Samples are in a coordinator's memory, and are valid for at least a tenth of `retention.ms`. Without one, as after a restart of all
-coordinators, a deletion counts as premature only if the topic's retention is unlimited and the deleted rows may still be live.
+At first the samples were only in a coordinator's memory, so a restart of all coordinators hid a deletion (the script's `--restart-coordinator`). The
+cluster state now holds one sample for each topic (`TopicRetention`), which costs a write about once an hour. `ResultRetentionIT` tests that. After a
+restart, a deletion also counts as premature if its rows expired after that sample, so the report can be too cautious.
 Deriving the answer from the owners' checkpoints was rejected: they cannot tell which partition got a row, so routine retention on a sparse
 partition would degrade the job.
 
 An ordinary rewrite still discards the positions of expired rows, so a later truncation below that rewrite does not report them.
-
-With `--restart-coordinator`, the script shows the case without a sample, and is expected to fail.

@@ -8,22 +8,27 @@ still served it, and the job was `running`.
 **Cause.** Braid assumed that a row lives for at most the window size plus the retention after its write. A window in the future, or a
 horizon that waits, keeps it for longer. The check for deleted rows made the same assumption in any topic that still had an old record.
 
-**Fix.** Each owner checkpoints a bound on the write time of its oldest unexpired row (`RowWriteTimes`). If Kafka has deleted records up to
-that time, the coordinators have the missing rows written again (`LiveRowCheck`).
+**First fix.** Each owner checkpoints a bound on the write time of its oldest unexpired row (`RowWriteTimes`). If Kafka has deleted records up to
+that time, the coordinators have the missing rows written again (`LiveRowCheck`). The row was then still missing for 30 s or more, and consumers
+got its version twice.
 
-**Test.** `InputProgressScheduleTest.ownerReportsTheWriteTimeOfAFutureWindowAcrossARestart`, `RowWriteTimesTest` and
-`ResultTopicSettingsIT`.
-On real processes, `reproductions/reports/future-window-row-not-rewritten` shows the fix, and `future-window-row-deleted` what remains.
+**Second fix.** The coordinators prevent the deletion. `RetentionKeeper` raises `retention.ms` before that row reaches it, and lowers it again
+afterwards. The cluster state holds the configured value before the topic changes, so a restart at any step loses nothing. Extensions are powers
+of two in milliseconds, so any other value is an operator's. Only the holder of the topic's claim changes it.
 
-**Cost.** While a view has such a row, its sinks restart and read their topic after each deletion, for each coordinator at most once in a
-hundredth of the topic's retention.
+Kafka deletes only a prefix of a partition, so keeping one row means keeping all later ones, and one timestamp in the year 9999 would stop all
+deletion. The extension is therefore limited to about 25 days. Stamping records with their window's start was rejected, because it has no such
+limit, and Kafka 4 refuses timestamps more than an hour ahead.
+
+**Test.** `ResultRetentionIT`, `RetentionPlannerTest`, `RowWriteTimesTest` and
+`InputProgressScheduleTest.ownerReportsTheWriteTimeOfAFutureWindowAcrossARestart`. On real processes, `reproductions/reports/future-window-row-deleted`
+shows the second fix. `future-window-row-not-rewritten` keeps undoing the extension, so that it still shows the first.
+
+**Cost.** A topic can hold up to 25 more days of rows than its operator has configured. A retention below about 4 minutes is always extended. Each
+check takes one more Kafka request.
 
 ## What remains
 
-The row is missing from its deletion until the next check, 30 s later, or until that interval and the
-[margin for the normal lag of expiry](ordinary-windows-rewritten.md) have passed. A consumer then gets its version a
-second time. Only `retention.ms=-1` prevents both.
-
-Kafka deletes only a prefix of a partition, so keeping one row means keeping all later ones. Stamping records with their window's start, or
-raising `retention.ms` automatically, would let a single timestamp in the year 9999 stop all deletion in that partition. By default, Kafka 4
-also refuses timestamps more than an hour ahead. Both options were rejected by this reasoning, and not built.
+Kafka still deletes the row beyond that limit, without the permission `AlterConfigs`, or if the job or one of its owners is stopped when the
+extension is due. The first fix then applies. In the first two cases the job is also `degraded`, unless its owners do not know the age of their
+rows. `RetentionPlannerTest.retentionCoversAWindowInTheFarFuture` is expected to fail.

@@ -13,5 +13,6 @@ Braid has no permission to describe the transaction log itself.
 
 **Cost.** A contended or repeated reservation fails as unavailable while any partition of that log has no leader.
 
-**What remains.** A list can be incomplete if a partition changes its leader between the two checks, or if the log has over 961 partitions.
-A new contender requests three lists in 2 s, and all would have to miss the holder.
+**Second fix.** A list can still be incomplete if a partition changes its leader between the two checks. So the winner also registers a decision id
+with a fixed name, and a new contender that finds it gives up without a list (`TopicReservationTest`). Only simultaneous contenders, and
+reservations that an earlier release holds, still depend on the list.

@@ -15,5 +15,4 @@ longer fails on such a record either.
 
 **Cost.** The skipped bytes are decompressed on the source's event loop.
 
-**What remains.** A result row above the topic's `max.message.bytes` still stops its sink task, with a message that names the needed size. Kafka cannot
-take that row, and skipping it would leave a wrong last record in the topic.
+A result row above the topic's `max.message.bytes` was [a separate bug](oversized-row-stops-sink.md).

@@ -15,4 +15,5 @@ the job adopts the new id, and its topics count as recreated.
 
 **Cost.** If another cluster has all addresses for 2 s and the job's own then returns, the job needs a plain repair.
 
-**What remains.** A silent bootstrap address prevents the adoption, because the job's own cluster may be behind it.
+**What remains.** A silent bootstrap address prevents the adoption, because the job's own cluster may be behind it. No answer can tell the two
+cases apart, so only an operator could decide. `MisleadingBrokerTest.rebuiltClusterIsRecognizedWhileOneBootstrapServerIsSilent` is expected to fail.

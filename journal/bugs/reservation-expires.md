@@ -13,4 +13,5 @@
 **Cost:** Two registrations an hour for each sink and coordinator.
 
 **What remains:** A cluster that is down for the whole `transactional.id.expiration.ms` still loses the reservations of its empty
-topics.
+topics. With a sink's permissions, the only lasting evidence would be a record in the topic, which would keep a deleted job's empty topic from
+being used again. That was not built. `TopicReservationTest.reservationOutlastsTheExpirationOfItsIds` is expected to fail.

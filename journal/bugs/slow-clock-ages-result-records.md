@@ -12,4 +12,6 @@
 
 **Cost.** If a broker's clock is over a minute ahead, the records can have its time.
 
-**What remains.** A task whose partitions are empty has no marker before its first transaction. `RecordClockTest` has the expected failure.
+**The first transaction.** A task whose partitions are empty has no marker yet. It therefore asks for the start time of its first transaction
+before the commit. If the records are over a minute older, it aborts them and writes them again with the broker's time. That costs one request.
+`reproductions/kafka/slow-wall-clock-ages-first-rows` had 17 old rows among 128 without this step, and none with it.

@@ -21,5 +21,6 @@ that exist. An open transaction of a stuck id is [ended separately](hanging-tran
 
 **Cost.** Each initialization takes one more request, and 0.5 s for each stuck id. With eight stuck ids, the sink fails with the cause.
 
-**What remains.** A predecessor on a later id is not fenced if the earlier id has recovered and that predecessor has written nothing for
-`producer.id.expiration.ms`, which is a day by default.
+**An idle predecessor.** Leaders forget a producer after a day without writes, so a predecessor on a later id could escape the fence. A sink now also
+fences the later ids if its partitions know no producer at all. That costs seven lookups at the start of a new or idle sink.
+`ResultWriterIT.fencesAPredecessorOnALaterIdThatNoLeaderKnows` tests it.

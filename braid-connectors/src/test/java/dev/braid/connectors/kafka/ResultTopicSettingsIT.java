@@ -2,7 +2,6 @@ package dev.braid.connectors.kafka;
 
 import static dev.braid.connectors.kafka.KafkaFixture.generateTopicName;
 import static dev.braid.connectors.kafka.KafkaFixture.waitUntil;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -97,18 +96,6 @@ class ResultTopicSettingsIT extends SingleBrokerTestBase {
     createTopic(settings);
 
     assertRefusal(createWindow(retentionMillis), false);
-  }
-
-  @Test
-  void topicThatWouldDeleteTheRowOfAFutureWindowIsReported() throws Exception {
-    createTopic("cleanup.policy=compact,delete retention.ms=10000");
-
-    Optional<String> loss = fixture.administrator.findRowLoss(sink, createWindow(3000L));
-
-    expectFailure(
-        "A future window's row can be briefly missing from its topic",
-        "Expecting Optional to contain a value",
-        () -> assertThat(loss).isPresent());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.braid.server.api;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.connectors.kafka.LiveRowOffsets;
@@ -29,6 +30,16 @@ class RetentionPlannerTest {
     }
     assertThat(RetentionPlanner.computeRetentionMillis(WEEK_MILLIS, 900 * DAY_MILLIS))
         .isLessThan(32 * DAY_MILLIS);
+  }
+
+  @Test
+  void retentionCoversAWindowInTheFarFuture() {
+    long retentionMillis = RetentionPlanner.computeRetentionMillis(WEEK_MILLIS, 40 * DAY_MILLIS);
+
+    expectFailure(
+        "A very old row of an unexpired window is deleted and repeated",
+        "retention.ms",
+        () -> assertThat(retentionMillis).as("retention.ms").isGreaterThan(40 * DAY_MILLIS));
   }
 
   @Test
