@@ -38,7 +38,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Sinks
 
-- A worker restart can [clear a sink's report of lost input](bugs/restart-clears-detected-input-loss.md).
 - Result records that Kafka lost before an upgrade to checkpoint version 3 are not found ([result truncation](result-truncation.md)).
 - Input is not slowed for a sink. With far more keys than fit in memory, an owner applies deltas faster than their rows can be
   loaded and written, so a result topic falls behind HTTP reads while the cores are saturated ([catching up](sink-catch-up.md)).
@@ -59,7 +58,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 ## Windows, repairs and the simulation
 
 - After a burst of input that leaves a partition empty, nothing expires until more events arrive, since silence makes no partition idle.
-- Stalled Kafka replies can [expire an idle partition's events](bugs/delayed-report-confirms-idle-partition.md) if the workers' clocks differ by over 1 s.
 - An owner that crashes before or during an added sink's fill answers `unavailable` for its sealed windows, and serves no export, until the
   fill ends. `expired_count` can be null during any fill.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
@@ -76,7 +74,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A backup can [cross a rebuilt source's gap](bugs/backup-skips-source-gap.md) without a second acceptance.
 - Backups of several tasks can [cross a gap](bugs/source-and-owner-backups-skip-gap.md) or [return expired windows](bugs/owner-and-partial-backups-return-expired-window.md) without notice.
 - An owner that restarts before the reset of its failed partial task [loses earlier split events](bugs/owner-crash-after-reset-loses-events.md).
-- Events can count twice after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap or a restart of the source.
+- Events can count twice after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap.
 - A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it.
 - A run that is [corrupted shortly before its task loses its disk cache](bugs/corrupt-run-goes-unnoticed.md) stops that task.
 
@@ -94,11 +92,10 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   records until one of those tasks returns. An owner [waits only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
   [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-remains).
 - `complete_through` can pass the events of an added partition while the worker of partition 0 reaches only brokers that have lost Kafka's
-  controller ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
+  controller, if it may not ask that controller ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
 - `braid cluster up` starts Kafka 4.4.0, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44). The broker shares
   its jars with Braid's client, which needs 4.4, and 4.4.1 is not released.
 - The fetch budget can be exceeded by one Kafka batch for each request in flight, of which a broker has at most twelve.
-- A source that [checkpoints under a new leader and restarts](bugs/owner-ignores-partial-task-checkpoints.md#what-remains) no longer makes owners wait for their partial tasks' evidence of a truncation.
 - The connector alone reads a backlog of 16 partitions from one local broker [about a third slower](shared-fetches.md) than with a
   connection for each partition.
 - A worker with a sink still requests the whole result topic's metadata every 2 s. A worker with a source does so for the input topic while
@@ -164,7 +161,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - No task moves between the event loops of one worker, and an overloaded worker with packed sources is relieved only by the other source workers.
 - Objects that a paused worker stores after their job was deleted stay in the store, if all coordinators have restarted in between.
 - A task that has stopped for a planned move stays stopped if the store fails before its next epoch has loaded ([why](bugs/store-outage-stops-moving-task.md)).
-- `complete_through` can be [null after a move](bugs/complete-through-null-after-move.md) during a long open transaction.
 - While a sink works off a spilled backlog or a fill, a busy key can get rows more often than `commit_interval_ms`.
 - A cluster's shutdown gives up, and reports that, if one checkpoint or one sink's backlog takes over 15 s while no other task advances.
 - `braid drain`, unlike SIGTERM, waits for a held or failed source or partial task before it moves the tasks that depend on that one.

@@ -16,6 +16,15 @@ its partition. One source is enough, because a view's time is the lowest of its 
 **Cost.** Each of that source's offset requests takes one more round trip, with a small request to each other broker. A broker that has just
 gone silent delays it by 200 ms.
 
-**What remains.** The partition is missed for as long as that worker gets no timely answer from any broker with current metadata. Kafka
-gives a client without further permissions no proof that metadata is current. Waiting for every broker would stop `complete_through` during
-each broker failure.
+## Only stale brokers answer
+
+The partition was still missed for as long as that worker reached no broker with current metadata. If any known broker is silent, a time now counts only
+if Kafka's controller has [confirmed the leader's metadata](deposed-leader-end-offset.md) within 2 s. With `--only-stale-broker`, the script's
+`complete_through` was 19.8 s after the missing events, and now stops before them.
+`MisleadingBrokerTest.partitionCountBesideASilentBrokerIsCurrentOnlyIfTheControllerConfirmsIt` tests it.
+
+The cost is that `complete_through` and expiry stop while a broker and the controller are both unavailable.
+
+**What remains.** The partition is still missed if the job lacks `Describe` on the cluster, or if its leader is a broker that the stale ones have never
+listed. `complete_through` can also advance for up to 4 s after the brokers have lost the controller.
+`MisleadingBrokerTest.partitionThatOnlyAnUnreachableBrokerKnowsIsCounted` is the expected failure.

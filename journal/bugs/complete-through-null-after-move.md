@@ -13,5 +13,10 @@ later, and the owner cached the unknown time for 10 ms.
 
 **Cost.** Reads of a recovered owner can wait that long, unless a source is down. Result topics do not wait.
 
-The time is still null if a source moves together with an owner while a producer's transaction stays open for longer than that.
-`rowHasACompleteThroughAfterItsSourceAndOwnerMoveDuringAnOpenTransaction` is the expected failure.
+## During an open transaction
+
+The time stayed null if a source moved together with an owner while a producer's transaction was open, because the new source reached no end offset.
+Owners and partial tasks now checkpoint their time, and use it if their sources have reported none two notices after the barrier. After a crash, that time
+is as old as the checkpoint. `rowHasACompleteThroughAfterItsSourceAndOwnerMoveDuringAnOpenTransaction` tests it.
+
+Storing the time in the source was rejected, because owners take the latest report, and those that kept running would have gone back.

@@ -15,7 +15,11 @@ the sources' wall clocks.
 
 **Cost.** If the clock of an idle partition's source is behind, each round takes that long.
 
-The coordinators [correct a clock that is ahead](wall-clock-ahead.md), but not one that is behind. So the same stalls can still expire old
-events of a replay while the clocks of all busy partitions' sources, and of no idle one, are more than a second behind. Excluding that takes
-a round trip from each owner to each source in every round.
-`InputProgressTest.delayedReportConfirmsNoLaterRoundWhileTheClockOfTheBusySourceIsBehind` is the expected failure.
+## Clocks that are behind
+
+The coordinators [correct a clock that is ahead](wall-clock-ahead.md), but not one that is behind. So the same stalls still expired events while the clocks
+of all busy partitions' sources were more than a second behind. A report now also has its measurement and send times on the source's monotonic clock. The
+receiver takes each source's clock offset from its quickest recent message (`ReportTimes`), and requires the same order on its own clock.
+`InputProgressTest.delayedReportConfirmsNoLaterRoundWhileTheClockOfTheBusySourceIsBehind` tests a delay in Kafka and one in the network.
+
+The estimate is late by the delay of that quickest message, so the check of the wall clocks stays too. Each report grows by two numbers.

@@ -1,6 +1,6 @@
 # A deposed Kafka leader's end offset can be accepted
 
-**This bug is open.**
+**This bug is partly fixed.**
 
 **Found by.** The developers (models), by reading Kafka's source. It has not been seen on real processes.
 
@@ -10,8 +10,21 @@ until the worker reaches the new leader.
 
 **Cause.** The [confirmation](../kafka-end-offsets.md) takes the replicas and the in-sync set from brokers whose metadata can be outdated.
 
-**Why it is not fixed.** Those brokers give exactly the answers of a healthy partition, so only Kafka's controller can tell the difference. No
-request with topic permissions gets a leader epoch from it. Waiting for every replica would cover two of the three cases, but one dead broker
-would then block all recoveries. A sink now [stops](input-truncation-lowers-versions.md) instead of writing the lower version.
+**Fix.** Only Kafka's controller can tell an isolated leader from a healthy one. If a confirmation rests on the in-sync set, Braid now also sends
+`DescribeQuorum` through the leader (`MetadataFreshness`). An answer of the last 4 s must show that the leader was at most 2 s behind the metadata log.
+Kafka replaces an isolated leader only after its session timeout, of 9 s by default.
 
-**Test.** `LeaderConfirmationTest.aLeaderWithAnOutdatedInSyncSetIsNotConfirmed` is an expected failure.
+An empty `CreatePartitions` would need no permission, but was rejected after reading Kafka's source. A standby controller answers it too, and the
+isolated broker's own process can be one.
+
+**Test.** `LeaderConfirmationTest.aLeaderWithAnOutdatedInSyncSetIsNotConfirmed`, and `MisleadingBrokerTest.soleInSyncReplicaIsConfirmedOnlyWhileItReachesTheController`.
+
+**Cost.** While `min.insync.replicas` or more replicas are silent, recoveries and `complete_through` also need Kafka's controller, and each worker sends
+that leader a request about every 1.3 s for each topic.
+
+## What remains
+
+- The request needs `Describe` on the cluster. A job without that permission confirms leaders as before.
+- If fewer replicas are silent, the controller is not asked, so a `min.insync.replicas` that was lowered during the isolation goes unnoticed. Asking
+  would make every recovery wait for the controller's failover whenever one of three combined nodes fails.
+  `LeaderConfirmationTest.aLeaderWithAnOutdatedMinimumOfInSyncReplicasIsNotConfirmed` is the expected failure.

@@ -7,7 +7,10 @@ keys stayed unavailable, although none was split.
 
 **Cause.** A restarted source compared the partition's leader epoch with that of its checkpoint's last record, or with 0 if it had no such record.
 
-**Status.** It is open. The script passes if a source stores the leader epoch that it has checked, and checkpoints soon after each leader change.
-That changes the schedules of the simulation's seeds, and the time did not suffice to run them on the final code.
+**Fix.** A source stores the last leader epoch that it has checked, and checkpoints within about a second after that epoch changes. An owner also
+stops waiting as soon as its source has excluded a truncation.
 
-**Test.** `reproductions/known/old-leader-change-withholds-keys` is expected to fail.
+**Test.** `TopicChangeTest.leaderChangeThatTheSourceHasCheckedMakesNoKeyWaitForAPartialTask`, and `reproductions/known/old-leader-change-withholds-keys`.
+
+**Cost.** Each leader change costs one checkpoint of the source. A checkpoint of an earlier version lacks the epoch, so owners can still wait at the
+first start after an upgrade, and beside a source that has no readable checkpoint.

@@ -17,11 +17,20 @@ return with it, without checkpoints, and the assertions are the same.
 
 **Cost.** After a restart of a source and all owners together with a leader change, a partial task that is down keeps its owners unavailable.
 
+## Three holes in that fix
+
+- A source that checkpointed records of the new leader and restarted once more no longer saw the leader change. A source now stores the leader
+  epoch that it has checked, and raises it only once a truncation is excluded.
+- An owner that was itself waiting counted as one that had kept running, so a restart of its source ended the wait of its successor. A status now
+  says whether its receiver still waits.
+- If the partition had not regrown, a partial task's cursor was beyond the head. The task passed its barrier and released its owner before the
+  source had failed. A head now ends no barrier until the source has checked every cursor that it knows (`TruncationEvidence`).
+
+The developers (models) found the last two by reading the code. `TopicChangeTest` has a schedule for each of the three, and `specs/input-truncation.pml` a mutation.
+
 ## What remains
 
-As in 0.3.0, an owner does not wait for other owners, whose checkpoints stop the source only when they return. Otherwise one failed owner
-would make the whole job unavailable after an ordinary restart of Braid and Kafka.
-`ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` is the expected failure.
+An owner waits for the other owners' cursors for [only 5 s](input-truncation-lowers-versions.md).
 
-A source that checkpoints records of the new leader and restarts once more no longer sees the leader change.
-`ownerWaitsForItsPartialTasksAfterTheSecondRestartOfItsSource` is the expected failure.
+The model assumes that the partial task is down during the election. Otherwise it finds a case that has not been reproduced: a partial task that
+outlives the election sends its snapshot, and fails before its status reaches the restarted source. Its owner then publishes after those 5 s.

@@ -16,6 +16,16 @@ records again stops with `DIVERGED`, and that repair resumes after all that any 
 
 **Cost:** A later `diverged` repair skips up to that offset, even if the lost records have not returned. It names that range.
 
-**What remains:** Gaps of earlier releases lack that position. A source that restarted just before it found the truncation knows
-only what its checkpoint had read.
-`AcceptedLossTest` has an expected failure for the restarted source.
+## A source that has just restarted
+
+Such a source knew only what its checkpoint had read, and a gap of an earlier release has no such position at all. The gap of a restarted source now
+stores the lost leader epoch with an unknown offset, so that any later record of that epoch stops the source. An earlier release's truncation implies
+the same for the epoch of the record before it.
+
+**Test:** `AcceptedLossTest.restoredRecordsBeyondARestartedSourcesCheckpointAreNotCountedAgain`, and
+`LeaderEpochHistoryTest.truncationOfAnEarlierReleaseRefusesRecordsOfTheLostLeaderEpoch`.
+
+**Cost:** With an unknown offset, the second repair resumes at the partition's end. It so omits the records since the second election, and names that range.
+
+**What remains:** An earlier release's gap does not name the lost epoch if its cause is `diverged`, or if the loss began with a leader's first record.
+Nothing that was stored tells those records from their replacements. `LeaderEpochHistoryTest` has the expected failure.

@@ -1,6 +1,7 @@
 package dev.braid.core.source;
 
 import static dev.braid.core.connector.RecordBatch.UNKNOWN_LEADER_EPOCH;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LeaderEpochHistoryTest {
   private static final int OFFSET_COUNT = 40;
   private static final int OFFSETS_PER_EPOCH = 10;
+  private static final long RESUME_OFFSET = JobOffsets.fromKafkaOffset(1, 5);
 
   @Test
   void knowsExactlyTheInsertedOffsetsInAnyOrder() {
@@ -53,17 +55,38 @@ class LeaderEpochHistoryTest {
 
   @Test
   void truncationOfAnEarlierReleaseRefusesRecordsOfTheLostLeaderEpoch() {
-    long resumeOffset = JobOffsets.fromKafkaOffset(1, 5);
+    LeaderEpochHistory history = createHistoryWithReleasedGap(1);
+
+    history.checkBatch(createBatch(RESUME_OFFSET, 2));
+    assertThatThrownBy(() -> history.checkBatch(createBatch(RESUME_OFFSET, 1)))
+        .hasMessageContaining("has offset 5 of leader epoch 1 again");
+  }
+
+  /** The lost records were the first ones of leader epoch 1. */
+  @Test
+  void truncationOfAnEarlierReleaseRefusesRecordsOfAWhollyLostLeaderEpoch() {
+    LeaderEpochHistory history = createHistoryWithReleasedGap(0);
+
+    expectFailure(
+        "Records that a second unclean election restores can count twice",
+        "to raise a throwable",
+        () ->
+            assertThatThrownBy(() -> history.checkBatch(createBatch(RESUME_OFFSET, 1)))
+                .hasMessageContaining("again"));
+  }
+
+  /** {@code leaderEpoch} is that of the last record before the truncation. */
+  private static LeaderEpochHistory createHistoryWithReleasedGap(int leaderEpoch) {
     AcceptedGap gap =
         new AcceptedGap(
             TaskId.ofSource(0),
             List.of(),
             5,
-            resumeOffset,
-            resumeOffset,
+            RESUME_OFFSET,
+            RESUME_OFFSET,
             Diagnosis.Kind.TRUNCATED,
             0,
-            /* leaderEpoch= */ 1,
+            leaderEpoch,
             null,
             null,
             /* lastRead= */ null);
@@ -72,10 +95,7 @@ class LeaderEpochHistoryTest {
         job.withRepairs(job.input().topicId(), job.results(), new Repairs(List.of(gap), Map.of()));
     LeaderEpochHistory history = new LeaderEpochHistory("events", 0);
     history.setTruncations(new PartitionGaps(job, 0).listTruncations());
-
-    history.checkBatch(createBatch(resumeOffset, 2));
-    assertThatThrownBy(() -> history.checkBatch(createBatch(resumeOffset, 1)))
-        .hasMessageContaining("has offset 5 of leader epoch 1 again");
+    return history;
   }
 
   private static RecordBatch createBatch(long offset, int leaderEpoch) {
