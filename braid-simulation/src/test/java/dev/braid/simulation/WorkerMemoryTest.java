@@ -53,11 +53,26 @@ class WorkerMemoryTest {
     assertConvergesWithinBudget();
   }
 
+  @Test
+  void hundredsOfSinkTasksGetABacklogAtOnce() {
+    createSimulation(null, 2, 3, 64);
+    startJob();
+    holdTasks(TaskKind.SINK, SECOND);
+    produceEvents(200, LONG_SUFFIX);
+
+    assertConvergesWithinBudget();
+  }
+
   private void createSimulation(WindowShape window, int partitionCount, int aggregateCount) {
+    createSimulation(window, partitionCount, aggregateCount, 1);
+  }
+
+  private void createSimulation(
+      WindowShape window, int partitionCount, int aggregateCount, int sinkCount) {
     JobShape job =
         new JobShape(
             1,
-            1,
+            sinkCount,
             1,
             false,
             window,

@@ -48,6 +48,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
   /** The frames that a sink task holds of all its owners take at most this many size limits. */
   private static final int MAX_FRAME_COUNT_PER_SINK = 8;
 
+  private static final int MIN_FRAME_SHARE_BYTES = 16 << 10;
+
   /** A round of a scan or fill costs lookups and a transaction, so it has at least this many. */
   private static final int MIN_ROUND_ROW_COUNT = 32;
 
@@ -74,6 +76,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private final SinkProgress progress;
   private final @Nullable SinkFill fill;
   private final PoolAccount memory;
+  private final int maxFrameBytes;
   private final long stallTimeoutNanos;
   private final @Nullable WindowExpiry expiry;
 
@@ -124,7 +127,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     this.expiry = ownedRows.getExpiry();
     this.firstSentEndMillis = new long[expiry == null ? 0 : sender.getEdgeCount()];
     Arrays.fill(firstSentEndMillis, Long.MAX_VALUE);
-    sender.setMaxFrameBytes(computeMaxFrameBytes());
+    maxFrameBytes = computeMaxFrameBytes();
     this.progress = new SinkProgress(context, sink, sender);
     this.spilledRows =
         new SpilledRows(
@@ -217,6 +220,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
         isPublishing
             ? spilledRows.refillQueues(readyEdges, maxRoundRows)
             : SpilledRows.Progress.IDLE;
+    sender.setMaxFrameBytes(computeFrameShareBytes());
     long deadline = isPublishing ? sender.sendRows(nowNanos, 0) : Clock.NEVER;
     if (isPublishing && fill != null) {
       deadline =
@@ -494,10 +498,17 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   private int computeMaxFrameBytes() {
-    int maxFrameBytes = context.getSettings().maxFrameBytes();
+    int limitBytes = context.getSettings().maxFrameBytes();
     int ownerCount =
         context.getRouter().listSinkSenders(context.getId().stage(), sender.getReceiver(0)).size();
-    return Math.min(maxFrameBytes, 1 + MAX_FRAME_COUNT_PER_SINK * maxFrameBytes / ownerCount);
+    return Math.min(limitBytes, 1 + MAX_FRAME_COUNT_PER_SINK * limitBytes / ownerCount);
+  }
+
+  /** Placement spreads owners and sink tasks alike, so this share stands for that of a receiver. */
+  private int computeFrameShareBytes() {
+    long shareBytes =
+        2 * Math.min(Integer.MAX_VALUE, memory.getShareBytes() / sender.getEdgeCount());
+    return (int) Math.min(maxFrameBytes, Math.max(MIN_FRAME_SHARE_BYTES, shareBytes));
   }
 
   /** Returns the time of the next call. */

@@ -58,7 +58,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private static final int ORDINARY_EXPANSION_FACTOR = 8;
 
   /** A small share of the memory area does not lower the split size below this. */
-  private static final int MIN_SPLIT_BYTES = 64 << 10;
+  private static final int MIN_SPLIT_BYTES = 8 << 10;
 
   private record CommittedFrame(SinkFrame frame, long confirmationNanos) {}
 
@@ -88,6 +88,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   /** The number of first frames whose position is being looked up. */
   private int positionCheckCount;
+
+  /** What the transaction counts as until it is encoded. */
+  private long reservedBytes;
 
   private boolean isStopping;
   private long leaderCheckNanos;
@@ -344,11 +347,14 @@ public final class SinkTask implements Task, RowReceiver.Listener {
       return lingerEndNanos;
     }
     List<SinkFrame> frames = List.copyOf(readyFrames);
-    long maxBytes = computeMaxTransactionBytes();
+    long frameBytes = context.getSettings().maxFrameBytes();
+    long previousBytes = memory.getUsedBytes();
+    long maxBytes = reserveTransactionBytes(memory, frameBytes);
+    reservedBytes = memory.getUsedBytes() - previousBytes;
     long maxBytesPerFrame =
-        Math.max(
-            maxBytes,
-            computeSplitBytes(context.getSettings().maxFrameBytes(), memory.getShareBytes()));
+        maxBytes < frameBytes
+            ? maxBytes
+            : Math.max(maxBytes, computeSplitBytes(frameBytes, memory.getShareBytes()));
     RecordSizeLimit sizeLimit = writer.getSizeLimit();
     openFrames = frames;
     transitionTo(SinkState.ENCODING);
@@ -378,9 +384,16 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     return Math.min(limitBytes, Math.max(MIN_SPLIT_BYTES, 2 * Math.min(limitBytes, shareBytes)));
   }
 
-  /** A transaction counts only once it is encoded, and all sink tasks may encode at once. */
-  private long computeMaxTransactionBytes() {
-    long frameBytes = context.getSettings().maxFrameBytes();
+  /**
+   * Returns the size at which the transaction ends. All sink tasks may encode at once, so a size
+   * above the task's share needs a reservation. Without one the task still does not wait, because a
+   * stalled sink may hold the memory (P3).
+   */
+  static long reserveTransactionBytes(PoolAccount memory, long frameBytes) {
+    // The last frame can double the size, and a batch counts twice.
+    if (memory.getShareBytes() < frameBytes && !memory.tryReserve(4 * frameBytes)) {
+      return Math.min(frameBytes, Math.max(MIN_SPLIT_BYTES, memory.getShareBytes() / 2));
+    }
     return memory.isExceeded()
         ? frameBytes
         : Math.max(
@@ -534,7 +547,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   /** A batch counts twice, because the writer copies it into Kafka's format. */
   private long computeUsedBytes() {
-    long byteCount = encoded == null ? 0 : 2L * encoded.batch().getSizeBytes();
+    long byteCount = encoded == null ? reservedBytes : 2L * encoded.batch().getSizeBytes();
     return byteCount + Arrays.stream(unconfirmedFrameBytes).sum();
   }
 
@@ -551,6 +564,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     if (state == SinkState.IDLE || state == SinkState.UNINITIALIZED) {
       openFrames = List.of();
       encoded = null;
+      reservedBytes = 0;
     }
   }
 }

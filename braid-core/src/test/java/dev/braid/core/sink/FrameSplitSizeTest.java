@@ -1,8 +1,12 @@
 package dev.braid.core.sink;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.memory.MemoryPool;
+import dev.braid.base.memory.PoolAccount;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FrameSplitSizeTest {
@@ -22,10 +26,21 @@ class FrameSplitSizeTest {
     long taskCount = 1000;
     long splitBytes = SinkTask.computeSplitBytes(FRAME_BYTES, AREA_BYTES / (2 * taskCount));
 
-    expectFailure(
-        "Hundreds of sink tasks on one worker can fill its heap",
-        "to be less than or equal to",
-        () -> assertThat(taskCount * splitBytes).isLessThanOrEqualTo(AREA_BYTES));
+    assertThat(taskCount * splitBytes).isLessThanOrEqualTo(AREA_BYTES);
+  }
+
+  @Test
+  void concurrentTransactionsOfAThousandTasksFitTheirMemoryArea() {
+    MemoryPool pool = new MemoryPool(AREA_BYTES);
+    List<PoolAccount> accounts = Stream.generate(() -> pool.openAccount(1)).limit(1000).toList();
+
+    long[] sizes =
+        accounts.stream()
+            .mapToLong(account -> SinkTask.reserveTransactionBytes(account, FRAME_BYTES))
+            .toArray();
+
+    assertThat(sizes).startsWith(FRAME_BYTES).doesNotContain(0);
+    assertThat(LongStream.of(sizes).sum()).isLessThanOrEqualTo(AREA_BYTES);
   }
 
   @Test

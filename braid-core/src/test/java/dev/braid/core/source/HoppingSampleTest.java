@@ -1,5 +1,6 @@
 package dev.braid.core.source;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteWriter;
@@ -29,6 +30,20 @@ class HoppingSampleTest {
   @ParameterizedTest
   @CsvSource({"8, 6", "8, 24", "8, 48", "128, 48"})
   void sampleOmitsKeysThatCannotBecomeHot(int aggregateCount, int windowCount) {
+    assertThat(measureSampleBytes(aggregateCount, windowCount)).isLessThan(16 << 10);
+  }
+
+  @Test
+  void sampleDoesNotGrowWithTheParallelism() {
+    int sampleBytes = measureSampleBytes(128, 25);
+
+    expectFailure(
+        "Hot-key samples of many hopping views can fill a heap",
+        "sample size",
+        () -> assertThat(sampleBytes).as("sample size").isLessThan(16 << 10));
+  }
+
+  private static int measureSampleBytes(int aggregateCount, int windowCount) {
     PartitionObserver observer =
         observeRecords(
             createTopology(aggregateCount, windowCount), BLOCK_SIZE - 1, offset -> "s" + offset);
@@ -36,7 +51,7 @@ class HoppingSampleTest {
     ByteWriter metadata = new ByteWriter();
     observer.captureMetadata(metadata);
 
-    assertThat(metadata.size()).isLessThan(16 << 10);
+    return metadata.size();
   }
 
   @Test

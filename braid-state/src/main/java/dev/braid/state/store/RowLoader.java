@@ -6,6 +6,7 @@ import dev.braid.state.format.SegmentIndex;
 import dev.braid.state.table.Blobs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +51,10 @@ final class RowLoader {
   private final long[] entryValue;
   private final byte[][] entryBlobs;
   private final IntArrayList requestedRows = new IntArrayList(0);
+
+  /** The same rows. Deltas can request a row again faster than steps start the lookups. */
+  private final BitSet requestedRowSet = new BitSet(0);
+
   private IntArrayList awaitedRows = new IntArrayList();
   private int searchCount;
 
@@ -108,7 +113,8 @@ final class RowLoader {
    * task thus loads its replayed rows while it waits for its barrier.
    */
   void requestRow(int row) {
-    if (table.hasFlag(row, RowFlags.PINS)) {
+    if (table.hasFlag(row, RowFlags.PINS) && !requestedRowSet.get(row)) {
+      requestedRowSet.set(row);
       requestedRows.add(row);
       context.requestStep();
     }
@@ -118,6 +124,7 @@ final class RowLoader {
   boolean startRequestedLookups() {
     for (int count = 0; count < RESUMED_LOOKUPS_PER_STEP && !requestedRows.isEmpty(); count++) {
       int row = requestedRows.popInt();
+      requestedRowSet.clear(row);
       if (table.rows.containsRow(row)
           && table.hasFlag(row, RowFlags.PINS)
           && !table.isWhole(table.rows.getFlags(row))) {
@@ -132,6 +139,7 @@ final class RowLoader {
 
   void discardRequests() {
     requestedRows.clear();
+    requestedRowSet.clear();
     requestedRows.trim(RESUMED_LOOKUPS_PER_STEP);
   }
 

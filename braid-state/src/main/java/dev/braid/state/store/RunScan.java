@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunScan implements KeyScan {
   private static final int MAX_PAGE_COUNT = 4;
+
+  /** Each sink of a view can have a scan. From this many pages in all on, none reads ahead. */
+  private static final int MAX_STORE_PAGE_COUNT = 2 * MAX_PAGE_COUNT;
+
   private static final int MIN_PAGE_BYTES = 4 << 10;
   private static final int MAX_PAGE_BYTES = 512 << 10;
 
@@ -153,6 +157,7 @@ final class RunScan implements KeyScan {
   private void startPages() {
     while (!isFinished
         && pages.size() < MAX_PAGE_COUNT
+        && (pages.isEmpty() || context.scanPageCount < MAX_STORE_PAGE_COUNT)
         && (pages.isEmpty() || pages.getLast().endHash != RowPage.END)) {
       long fromHash = pages.isEmpty() ? position : pages.getLast().endHash;
       List<Run> runs =
@@ -181,7 +186,10 @@ final class RunScan implements KeyScan {
    * not, the page also ends after a limited number of each run's segments.
    */
   private long chooseEndHash(List<Run> runs, long fromHash) {
-    long shareBytes = context.memory.getShareBytes() / SHARE_DIVISOR / MAX_PAGE_COUNT;
+    long shareBytes =
+        context.memory.getShareBytes()
+            / SHARE_DIVISOR
+            / Math.max(MAX_PAGE_COUNT, context.scanPageCount);
     long minBytes = MIN_PAGE_BYTES + (long) runs.size() * context.settings.blockBytes();
     double fraction =
         Math.min(

@@ -52,6 +52,7 @@ final class ScanPage {
             filter,
             hash -> hash >= fromHash && RowPage.isBefore(hash, endHash));
     runs.forEach(run -> unreadSegments.addAll(listSegments(run)));
+    context.scanPageCount++;
   }
 
   /** Returns false while a read would bypass the budget of a restore's download. */
@@ -104,6 +105,7 @@ final class ScanPage {
 
   void close() {
     addBufferBytes(-bufferBytes);
+    context.scanPageCount -= isClosed ? 0 : 1;
     isClosed = true;
   }
 

@@ -35,6 +35,10 @@ final class StoreContext {
   final FetchSlots slots;
   final DownloadQueue downloads;
   final LargeRestorePermit restorePermit = new LargeRestorePermit(this);
+
+  /** The open pages of all scans of the store. */
+  int scanPageCount;
+
   private final StoreEnvironment environment;
   private final Runnable stepRequester;
   private final PriorityQueue<Timer> timers =

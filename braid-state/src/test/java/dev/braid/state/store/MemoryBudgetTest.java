@@ -1,5 +1,6 @@
 package dev.braid.state.store;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.state.KeyScan;
@@ -220,6 +221,58 @@ class MemoryBudgetTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 100})
   void pinnedWideRowsLoadWithinTheBudgetWhileOtherPinsAreNeverReleased(int deltaCount) {
+    loadPinnedWideRows(deltaCount);
+
+    assertThat(peakMemoryBytes).as("memory for 10 MB of changed rows").isLessThan(5 << 20);
+  }
+
+  @Test
+  void pinnedWideRowsNeverExceedTheMemoryArea() {
+    loadPinnedWideRows(20);
+
+    expectFailure(
+        "Wide rows can exceed the `state` area",
+        "peak memory",
+        () -> assertThat(peakMemoryBytes).as("peak memory").isLessThanOrEqualTo(BUDGET_BYTES));
+  }
+
+  @Test
+  void deltasForAPinnedRowLeaveNoBacklogOfLookupRequests() {
+    TestTask task = worker.restoreTask();
+    feedKeys(task, 0, KEY_COUNT);
+    loop.runFor(10 * TestLoop.SECOND);
+    task.store.getLazyTable().pinRow(task.mergeKey(KEY_COUNT));
+    for (int count = 0; count < 200_000; count++) {
+      task.mergeKey(KEY_COUNT);
+    }
+
+    int stepCount = 0;
+    while (stepCount < 100 && task.store.step(loop.getNanos()) <= loop.getNanos()) {
+      stepCount++;
+    }
+
+    assertThat(stepCount).as("steps until no request is queued").isLessThan(5);
+    task.awaitKeys(List.of(KEY_COUNT));
+  }
+
+  @Test
+  void manySmallResidentTablesAreRestoredWithinTheBudget() {
+    List<String> prefixes = IntStream.range(0, 20).mapToObj(index -> index + "/").toList();
+    prefixes.forEach(prefix -> storeResidentTable(prefix, 2000));
+
+    prefixes.forEach(worker::openTask);
+    loop.runFor(10 * TestLoop.SECOND);
+
+    expectFailure(
+        "An upgrade can load more resident tables than fit the heap",
+        "resident tables",
+        () ->
+            assertThat(worker.resources.getUsedMemoryBytes())
+                .as("resident tables")
+                .isLessThan(2 * BUDGET_BYTES));
+  }
+
+  private void loadPinnedWideRows(int deltaCount) {
     int keyCount = 20_000 / deltaCount;
     worker.merger = TestTask.CONCATENATION;
     TestTask task = worker.restoreTask();
@@ -249,7 +302,6 @@ class MemoryBudgetTest {
     }
 
     assertThat(unsentRowsByKey).isEmpty();
-    assertThat(peakMemoryBytes).as("memory for 10 MB of changed rows").isLessThan(5 << 20);
   }
 
   @Test
@@ -315,9 +367,13 @@ class MemoryBudgetTest {
   }
 
   private void storeLargeResidentTable(String prefix) {
+    storeResidentTable(prefix, 200_000);
+  }
+
+  private void storeResidentTable(String prefix, int rowCount) {
     TestTask writer = worker.openTask(prefix);
     writer.awaitRestore();
-    IntStream.range(0, 200_000).forEach(writer::writeResidentKey);
+    IntStream.range(0, rowCount).forEach(writer::writeResidentKey);
     writer.completeCheckpoint();
     writer.close();
   }
