@@ -13,4 +13,12 @@ under `timestamp_unit = 'milliseconds'` stay milliseconds.
 
 **Cost.** Like a column, the cast now reads milliseconds from 11 January to 17 February 1970 as seconds.
 
-No rule can fix those 36 days, because the same number is a valid time in both units. `timestamp_unit` states which is meant.
+## Why the 36 days remain
+
+The record `{"t":1000000000}` means 2001 from a producer of seconds, and 1970 from one of milliseconds. Under R1 its value depends only on the job and the partition's
+records, and those can be identical in both cases. So every rule is wrong for one producer, or rejects the records of both. Release 0.3.0 documents the detection of
+seconds, so rejecting them would break working jobs. The Kafka timestamp does not decide it either, since a backfill of either year carries the present time.
+Only `timestamp_unit` supplies the missing fact.
+
+The same holds for the records between an upgrade's stop and its start. The earlier release stored no bound on what it had published, so reading any of them under
+the new rules could change a published row (P2).

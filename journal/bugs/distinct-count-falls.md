@@ -1,6 +1,6 @@
 # `APPROX_COUNT_DISTINCT` can fall while its version rises
 
-**This bug is open.**
+**This bug is open for the views of earlier releases.**
 
 **Found by.** The developers (models).
 
@@ -8,8 +8,15 @@
 
 **Cause.** The count is exact up to 1,023 values, and an [estimate](../distinct-counts.md) from then on, which can be lower.
 
-**Why it is not fixed.** Keeping the highest published count would make a row depend on the order of its events, so a replay could differ. A
-monotonic estimator would change the stored rows of existing jobs without changing their versions. It therefore needs a rule that applies
-only to new views, which was not built.
+**Fix.** A new view (language version 2) uses Ertl's improved raw estimator, which no higher register can lower, and reports at least 1,024 once it
+estimates. The blob is unchanged, and the result still depends only on the set of values.
 
-**Test.** `DistinctSketchTest.estimateDoesNotFallWhenAValueIsAdded` is an expected failure.
+**Test.** `DistinctSketchTest.estimateIsCloseAndDoesNotFallWhenAValueIsAdded`, and `StoredViewTest` for stored plans.
+
+**Cost.** A new view's estimates differ slightly from those of a stored one, and can stay at 1,024 for a few dozen values.
+
+## What remains
+
+A stored view keeps the old estimator. Any blob may have been published before the upgrade, so a function of the blob that keeps every published value is the
+old function. Keeping the highest published count would make a row depend on the order of its events. Add the view under a new name to get the new estimator.
+`DistinctSketchTest.estimateOfAnEarlierReleaseDoesNotFallWhenAValueIsAdded` is the expected failure.

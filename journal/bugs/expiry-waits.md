@@ -10,7 +10,8 @@ restored run can still prove corrupt, and the fallback would then precede the ho
 windows its predecessor has declared expired.
 
 **Fix.** None. Expiry by elapsed time [lost 30 of 70 events](../silent-input.md), and any rule that ends the first two waits expires events
-that arrive in order. The other two need a change to R13, which was not attempted.
+that arrive in order. The other two need a change to R13, which was not attempted. If an owner expired windows during its download, a corrupt
+segment would leave only checkpoints from before the horizon. The task would have to return expired windows or stop, where it now falls back.
 
 **Test.** `InputProgressScheduleTest.windowsExpireAlthoughAPartitionIsEmptyOrOld` is expected to fail.
 

@@ -14,3 +14,4 @@ each, and a required share `p`, a hot key is in more than `n w p` records. So it
 
 **Cost.** Samples are still outside the memory areas. One has at most `n / 4p` keys, of 16 bytes each: 14 KB with a parallelism of up to 13, and 102 KB with
 25 windows and a parallelism from 67 on. A fixed-size summary was rejected, because one pass with it cannot give the same hot sets.
+`HoppingSampleTest.sampleDoesNotGrowWithTheParallelism` is the expected failure.

@@ -1,13 +1,14 @@
 # A client without a token can use up a port's connections
 
-**This bug is open.**
-
 **Found by.** The developers (models).
 
 **How it shows.** Beside 2,200 idle connections, a secured worker of 512 MiB disconnected an administrator.
 
 **Cause.** A connection counts toward the limit before it has shown a token.
 
-**State.** No fix was attempted. It would close the oldest connection without a token in place of the new one.
+**Fix.** At the limit, a new connection evicts the oldest one that has shown neither a token nor a node's certificate. On the port for nodes, that is the oldest one
+without a completed handshake.
 
-**Test.** `reproductions/http/idle-connections-fill-port` is expected to fail.
+**Test.** `SocketAcceptorTest`, and `reproductions/http/idle-connections-fill-port`.
+
+**Cost.** During a flood, a client must send its first request before as many further connections arrive as the port has unauthenticated ones.

@@ -8,7 +8,8 @@
 
 **Cause.** `ClusterAuthority` derives its key from the secret alone.
 
-**State.** No fix was attempted. A slower derivation would only raise the cost of a guess, and would replace the certificate that clients
-trust.
+**Why it is not fixed.** A node must show its certificate before a client sends a token, and existing clients accept only one that this authority has signed.
+Whoever has that certificate can derive the authority of a guess and check the signature. So no fix keeps those clients working: a salt or a slower
+derivation replaces the authority that they trust, and a public salt would still permit guesses. Braid also cannot tell whether a secret is random. No code was changed.
 
 **Test.** `SecretsTest.nodeCertificateDoesNotConfirmAGuessOfTheSecret` is an expected failure.

@@ -14,4 +14,5 @@ checkpoint and eviction make that room. After 30 s without room the load starts 
 **Test.** `MemoryBudgetTest.largeResidentTableIsRestoredOnlyOnceThePreviousOneHasLeftMemory`, and `reproductions/upgrade/rolling-upgrade-exhausts-first-worker`.
 
 **Cost.** Such tasks start one after another, as does any task whose checkpoint object exceeds a segment by 4 MiB. One task's resident table must still fit
-the heap, as it had to in the release that wrote it. Tables below that size are not limited.
+the heap, as it had to in the release that wrote it. Tables below that size are not limited, for which
+`MemoryBudgetTest.manySmallResidentTablesAreRestoredWithinTheBudget` is the expected failure.
