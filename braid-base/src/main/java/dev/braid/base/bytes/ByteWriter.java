@@ -15,6 +15,7 @@ public final class ByteWriter {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_VARINT_BYTES = 10;
   private static final int SHORT_COPY_BYTES = 3 * Long.BYTES;
+  private static final int MAX_RETAINED_BYTES = 4 << 10;
   private static final int MAX_ARRAY_BYTES = Integer.MAX_VALUE - 8;
 
   private byte[] bytes;
@@ -39,6 +40,14 @@ public final class ByteWriter {
 
   public void clear() {
     size = 0;
+  }
+
+  /** Like {@link #clear}, and also drops an array that has grown beyond 4 KiB. */
+  public void releaseArray() {
+    size = 0;
+    if (bytes.length > MAX_RETAINED_BYTES) {
+      bytes = new byte[0];
+    }
   }
 
   /** Discards all but the first {@code length} bytes. */

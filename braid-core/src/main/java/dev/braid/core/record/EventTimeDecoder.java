@@ -19,6 +19,14 @@ public final class EventTimeDecoder {
 
   /** Returns the record's time, or {@link Horizon#NO_TIME} if it has no valid one. */
   public long decodeTime(byte[] value, int offset, int length) {
+    long timeMillis = evaluateTime(value, offset, length);
+    // The columns would otherwise retain the record's whole fetch response.
+    decoder.clearValues();
+    program.clearComputedValues();
+    return timeMillis;
+  }
+
+  private long evaluateTime(byte[] value, int offset, int length) {
     if (decoder.decodeRecord(value, offset, length) != null) {
       return Horizon.NO_TIME;
     }

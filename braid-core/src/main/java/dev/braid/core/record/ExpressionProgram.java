@@ -23,6 +23,7 @@ final class ExpressionProgram {
   private final Map<Expression, Node> nodes = new HashMap<>();
   private final List<Node> failedNodes = new ArrayList<>();
   private final List<Value> computedValues = new ArrayList<>();
+  private final List<TextOperator> textOperators = new ArrayList<>();
   private Runnable[] steps = new Runnable[8];
   private int stepCount;
 
@@ -86,6 +87,7 @@ final class ExpressionProgram {
 
   void clearComputedValues() {
     computedValues.forEach(Value::clearValue);
+    textOperators.forEach(TextOperator::releaseBuffer);
   }
 
   private Node compileExpression(Expression expression) {
@@ -152,7 +154,11 @@ final class ExpressionProgram {
       case ARITHMETIC -> new ArithmeticOperator(call.operation(), arguments, result);
       case CONVERSION -> new ConversionOperator(call.operation(), arguments, result, rules);
       case BLOB -> new BlobOperator(call.operation(), arguments, result);
-      case TEXT -> new TextOperator(call.operation(), arguments, result);
+      case TEXT -> {
+        TextOperator operator = new TextOperator(call.operation(), arguments, result);
+        textOperators.add(operator);
+        yield operator;
+      }
       case CALENDAR -> new CalendarOperator(call.operation(), arguments, result);
     };
   }

@@ -30,6 +30,10 @@ final class JsonScanner {
     this.topLevelFields = topLevelFields;
   }
 
+  void releaseBuffer() {
+    strings.releaseBuffer();
+  }
+
   /**
    * Sets the fields of the object in {@code [offset, end)}. Returns null, or the reason for the
    * rejection, which counts bytes from {@code recordStart}.

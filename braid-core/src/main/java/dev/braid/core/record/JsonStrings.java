@@ -24,6 +24,11 @@ final class JsonStrings {
     unescaped.clear();
   }
 
+  void releaseBuffer() {
+    name.clearValue();
+    unescaped.releaseArray();
+  }
+
   /** Returns whether the string that was scanned last has an escape. */
   boolean hasEscapes() {
     return hasEscapes;

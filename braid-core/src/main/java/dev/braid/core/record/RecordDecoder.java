@@ -96,6 +96,7 @@ final class RecordDecoder {
     for (Field field : fields) {
       field.value.clearValue();
     }
+    scanner.releaseBuffer();
   }
 
   private @Nullable String convertFields() {

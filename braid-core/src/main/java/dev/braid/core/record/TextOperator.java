@@ -57,6 +57,10 @@ final class TextOperator implements Operator {
     return null;
   }
 
+  void releaseBuffer() {
+    buffer.releaseArray();
+  }
+
   /** Fills the buffer, and returns false if the result exceeds the limit. */
   private boolean buildText() {
     if (operation == Operation.CONCAT) {

@@ -1,8 +1,9 @@
 package dev.braid.connectors.kafka.client;
 
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AddressResolver implements HostResolver {
   private final HostResolver nameService;
+  private final boolean needsReverseNames;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
           lookup -> {
@@ -29,8 +31,10 @@ final class AddressResolver implements HostResolver {
   private final Map<String, CompletableFuture<List<InetAddress>>> lookupsByHost = new HashMap<>();
   private @Nullable InetAddress nextAddress;
 
-  AddressResolver(HostResolver nameService) {
+  /** {@code needsReverseNames} is true for Kerberos, whose principals contain host names. */
+  AddressResolver(HostResolver nameService, boolean needsReverseNames) {
     this.nameService = nameService;
+    this.needsReverseNames = needsReverseNames;
   }
 
   /** Returns the addresses of the preferred IP version, or none for an unknown {@code host}. */
@@ -57,7 +61,18 @@ final class AddressResolver implements HostResolver {
   private List<InetAddress> listAddresses(String host) {
     try {
       InetAddress[] addresses = nameService.resolve(host);
-      return Arrays.stream(addresses).filter(addresses[0].getClass()::isInstance).toList();
+      List<InetAddress> namedAddresses = new ArrayList<>();
+      for (InetAddress address : addresses) {
+        if (addresses[0].getClass().isInstance(address)) {
+          // For an address without a name, SASL would do a reverse lookup on the client thread.
+          String name = needsReverseNames ? address.getHostName() : host;
+          namedAddresses.add(
+              address instanceof Inet6Address ipv6Address && ipv6Address.getScopeId() != 0
+                  ? Inet6Address.getByAddress(name, address.getAddress(), ipv6Address.getScopeId())
+                  : InetAddress.getByAddress(name, address.getAddress()));
+        }
+      }
+      return List.copyOf(namedAddresses);
     } catch (UnknownHostException | IllegalArgumentException unknownHost) {
       return List.of();
     }

@@ -21,10 +21,12 @@ import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.slf4j.Logger;
@@ -60,9 +62,15 @@ public final class ClientThread implements Executor, AutoCloseable {
     ProgressSelector selector =
         new ProgressSelector(
             ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext), logContext);
-    this.resolver = new AddressResolver(nameService);
+    this.resolver = new AddressResolver(nameService, usesKerberos(config));
     this.network = createNetworkClient(clientSettings, selector, resolver, logContext);
     this.connections = new ConnectionPool(network, selector, resolver, this);
+  }
+
+  private static boolean usesKerberos(AbstractConfig config) {
+    String protocol = config.getString(AdminClientConfig.SECURITY_PROTOCOL_CONFIG);
+    return SecurityProtocol.forName(protocol).name.startsWith("SASL")
+        && config.getString(SaslConfigs.SASL_MECHANISM).equals(SaslConfigs.GSSAPI_MECHANISM);
   }
 
   /** Starts the thread. {@code clientSettings} holds Kafka's security settings. */
