@@ -11,7 +11,6 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.Operation;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.WindowPlan;
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,7 +42,8 @@ class RecordReleaseTest {
     System.gc();
 
     assertThat(record.refersTo(null)).isTrue();
-    Reference.reachabilityFence(decoder);
+    // This use keeps the decoder reachable during the collection.
+    decodeTime(decoder);
   }
 
   @Test
@@ -68,7 +68,6 @@ class RecordReleaseTest {
 
       assertThat(buffers).allMatch(buffer -> buffer.refersTo(null));
     }
-    Reference.reachabilityFence(program);
   }
 
   private static WeakReference<byte[]> decodeTime(EventTimeDecoder decoder) {
