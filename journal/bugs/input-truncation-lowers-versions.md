@@ -17,9 +17,21 @@ the cause `diverged`, and lets it continue. Records from before the job's start 
 
 **Cost.** A scanned key takes 32 bytes instead of 24.
 
+## Reads
+
+HTTP reads still returned the lower rows, even while a sink or another owner's checkpoint was about to reveal the loss. Now, if a source and all its owners
+recover after a leader change, the source first collects all cursors for up to 5 s. Each owner then withholds reads for up to 10 s, until its sinks have
+compared its snapshot (`LostInputBarrier`). While the cluster state holds a sink's loss, those owners and all that start later answer no read.
+
+**Test.** `TruncationScheduleTest.noReadReturnsALowerVersionThanTheResultTopicHas`, and
+`TopicChangeTest.ownerPublishesNothingWhenAnotherOwnerSoonReturnsWithTheLostRecords`.
+
+**Cost.** Such a recovery also waits for the sinks' first transactions. It takes up to 5 s longer if a receiver is down, and up to 10 s longer if a sink is.
+Without those limits, one failed task would keep a whole job unavailable after an ordinary restart of Braid and Kafka.
+
 ## What remains
 
-- HTTP reads return the lower rows, because they do not wait for a sink.
+- Reads return the lower rows while the only task with evidence stays down beyond those limits.
 - The sink notices nothing if no replayed key is below its version in the topic, as when new events have replaced the lost ones.
 - The check is off in a job that has accepted any gap in its input, because such a gap lowers versions too.
 - A key that has only lost events keeps its higher row in the topic until its next event.

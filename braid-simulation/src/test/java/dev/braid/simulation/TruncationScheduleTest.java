@@ -254,6 +254,18 @@ class TruncationScheduleTest {
     repairSink();
   }
 
+  @Test
+  void noReadReturnsALowerVersionThanTheResultTopicHas() {
+    losePublishedEvents();
+    job.assertKeyStaysUnavailable(15 * SECOND);
+    restartAllTasks();
+    job.assertKeyStaysUnavailable(15 * SECOND);
+
+    repairSink();
+
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(2);
+  }
+
   private void restartAllTasks() {
     job.restartTasks(job.simulation.getTopology().listTasks().toArray(TaskId[]::new));
     job.simulation.runFor(5 * SECOND);

@@ -45,6 +45,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   private final SnapshotBarrier snapshots;
   private final SinkOutput[] outputs;
   private final ClaimBarrier[] claimBarriers;
+  private final LostInputBarrier lostInput;
   private final Checkpointer checkpointer;
   private final PageServer pages;
 
@@ -97,6 +98,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     this.outputs = new SinkOutput[sinks.length];
     Arrays.setAll(
         outputs, mark -> new SinkOutput(context, store, ownedRows, sinks[mark], mark, metadata));
+    this.lostInput = new LostInputBarrier(context, deltas, outputs);
     this.checkpointer = new Checkpointer(context, store, this);
     this.pages =
         new PageServer(
@@ -110,6 +112,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public void start() {
     deltas.start();
+    lostInput.start();
     if (expiry != null) {
       expiry.getReplication().start();
     }
@@ -168,9 +171,11 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     }
     if (isPublishing()) {
       completeThrough.startPublishing(nowNanos);
+      deadline = Math.min(deadline, lostInput.step(nowNanos));
     }
     if (pages.hasQueries()
         && isPublishingAllKeys()
+        && lostInput.permitsReads()
         && !completeThrough.isPending(completeThrough.getTaskMillis())
         && (expiry == null || expiry.isSettled())) {
       deadline = Math.min(deadline, pages.step(nowNanos, completeThrough.getTaskMillis()));
@@ -196,7 +201,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   @Override
   public boolean isCurrent() {
-    return partialInput.hasCaughtUp();
+    return partialInput.hasCaughtUp() && !lostInput.isWaitingForSinks();
   }
 
   @Override
@@ -367,7 +372,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   private ReadResult readKey(byte[] key) {
     long completeThroughMillis = completeThrough.getKeyMillis(key);
     ReadResult result = ownedRows.readKey(key, completeThroughMillis);
-    return isPublishing() && !completeThrough.isPending(completeThroughMillis)
+    return isPublishing()
+            && !completeThrough.isPending(completeThroughMillis)
+            && lostInput.permitsReads()
         ? result
         : ReadResult.UNAVAILABLE;
   }

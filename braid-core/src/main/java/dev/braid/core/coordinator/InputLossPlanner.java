@@ -24,12 +24,7 @@ final class InputLossPlanner {
         }
       }
     }
-    state.getJobs().stream()
-        .flatMap(job -> job.listPlacements().stream())
-        .map(reports::findReport)
-        .filter(
-            report -> report != null && InputLoss.isInputLoss(report.task(), report.diagnosis()))
-        .forEach(report -> maybeStoreLoss(draft, state, report));
+    reports.listInputLossReports(state).forEach(report -> maybeStoreLoss(draft, state, report));
   }
 
   private static void maybeStoreLoss(StateDraft draft, ClusterState state, TaskReport report) {

@@ -5,6 +5,7 @@ import dev.braid.core.control.ControlMessage.TaskReports;
 import dev.braid.core.control.ControlMessage.UnheardSession;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TaskPlacement;
@@ -33,6 +34,9 @@ final class ReportTable {
 
   /** The tasks that have asked for a record of their checkpoints. */
   private final Set<Long> checkpointRecordKeys = new TreeSet<>();
+
+  /** The tasks whose last failure is an {@link InputLoss}. */
+  private final Map<Long, TaskReport> inputLossReports = new LinkedHashMap<>();
 
   private final Map<Integer, Long> receivedSequences = new HashMap<>();
 
@@ -131,6 +135,20 @@ final class ReportTable {
     return endReports.values();
   }
 
+  /** Returns the reports of lost input, after dropping those of the epochs before {@code state}. */
+  Collection<TaskReport> listInputLossReports(ClusterState state) {
+    inputLossReports
+        .values()
+        .removeIf(
+            report -> {
+              JobState job = state.findJob(report.jobId());
+              return job == null
+                  ? isJobRemoved(report.jobId(), state)
+                  : job.getEpoch(report.task()) > report.epoch();
+            });
+    return inputLossReports.values();
+  }
+
   /** Returns the tasks whose current epoch waits for a handover to feed an added sink. */
   List<TaskPlacement> listHandoverRequests(ClusterState state) {
     return listRequests(handoverKeys, state);
@@ -206,6 +224,9 @@ final class ReportTable {
       checkpointRecordKeys.add(key);
     } else {
       checkpointRecordKeys.remove(key);
+    }
+    if (InputLoss.isInputLoss(report.task(), report.diagnosis())) {
+      inputLossReports.put(key, report);
     }
     if (isEndReport(report)) {
       endReports.put(key, report);
