@@ -247,6 +247,10 @@ paths:
       security: [{}, { adminToken: [] }]
       parameters:
         - { $ref: "#/components/parameters/instance" }
+        - name: resume_count
+          in: query
+          description: The `resume_count` of the job's status. A job that has been resumed since gets 409.
+          schema: { type: integer, minimum: 0 }
         - name: delete_state
           in: query
           description: Also delete its checkpoints, and free its name.
@@ -562,6 +566,7 @@ components:
               view: { type: string }
               lag_ms: { $ref: "#/components/schemas/OptionalCount" }
         instance: { type: string, description: What tells this job from earlier and later jobs with its name. }
+        resume_count: { type: integer, description: How often the job has been resumed. }
         consumer_group: { type: string, description: The Kafka group that holds the checkpointed offsets. }
         task_count: { type: integer }
         running_task_count: { type: integer }

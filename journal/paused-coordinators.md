@@ -38,6 +38,13 @@ nothing on disk, so only the store or its peers can tell it.
 | The same, and confirm only what a majority knows | The knowledge can be as outdated as the confirmation, so two restarts in turn give the same schedule. |
 | The same, and the peers drop the predecessor's confirmations when they answer | A replacement of B that neither A nor C has heard of can still hold one. |
 | Keep the state on the local disk | An old disk looks like a current one, and a node with an old disk must catch up before it votes. |
-| Confirmations that expire, and a wait before the copy | Possibly safe. But the admission of replacements rests on lasting statements too, so it changes most of R12. It was not modelled or built. |
+| Confirmations that expire, and a wait before the copy | Chosen. The statements that admit a replacement must expire too. |
 
-Only the first row was model-checked. So a coordinator that restarts during a store outage counts as down until the store returns.
+A status echoes a stamp of its receiver, and counts toward a majority for 3 s after that stamp. A restarted coordinator waits 3.3 s before it asks its peers.
+Any majority that counted its predecessor was therefore complete before the copy, and its other members know the same.
+
+My first model failed. A replacement that no peer knew could be that other member, restart too, and copy from peers of which only one had since heard of it. So all
+answers must have the same generations, the copy takes no change until the store has been read, and it grants nothing to a worker that knows a later generation.
+`specs/restart.pml` checks the result with three slots.
+
+The process grants, but is not ready until it has read the store. Otherwise a rolling restart with wrong credentials would go through all coordinators.

@@ -10,7 +10,7 @@ warning.
 **Fix.** The command succeeds only if a node has recorded a complete shutdown, or if no process was running. Both commands exit
 with code 1 after an incomplete stop.
 
-**Test.** `FinalCheckpointIT.clusterDownFailsAfterAllWorkersWereKilled`. The teardown of the system tests now accepts that one
-failure, since tests leave failed tasks behind.
+**Test.** `FinalCheckpointIT.clusterDownFailsAfterAllWorkersWereKilled`. The teardown of the system tests accepts that failure only
+if a node was dead or a job was unhealthy before the stop.
 
 **Cost.** Scripts that stop a damaged cluster or cancel a failed job must expect exit code 1.

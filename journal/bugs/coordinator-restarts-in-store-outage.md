@@ -7,15 +7,12 @@
 
 **Cause:** A coordinator granted only after it had read the store.
 
-**Fix:** A paused coordinator [resumes without the store](../paused-coordinators.md#the-pause).
+**Fix:** A paused coordinator [resumes without the store](../paused-coordinators.md#the-pause). A restarted one
+[copies the state from all its peers](../paused-coordinators.md#the-restart), once its predecessor's confirmations have expired.
 
-**Test:** `PausedCoordinatorTest`. Its case of two restarts is expected to fail.
+**Test:** `PausedCoordinatorTest` and `specs/restart.pml`.
 
-**Cost:** None.
+**Cost:** A status has eight more bytes for each coordinator. A confirmation that takes over 3 s for its round trip does not count.
 
-**What remains:** A restarted coordinator still waits for the store, because it must know every revocation that its predecessor
-confirmed. Copying the state from its peers [fails the model check](../paused-coordinators.md#the-restart).
-
-One more variant was reasoned through, and not built: a confirmation counts only if its receiver knew of the revocation before it
-was sent. That is unsafe too. A and an unadmitted replacement of B confirm. A then restarts without the store, and copies the
-state of C and the old B, which know neither fact. A and C then grant a lease to a fenced session.
+**What remains:** The copy needs every other coordinator. If two of three restart together, or the only one does, they may have confirmed a revocation that
+only the store knows. No protocol without a trusted disk can then grant safely. `coordinatorsThatRestartTogetherGrantLeases` is the expected failure.

@@ -2,7 +2,6 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
@@ -27,6 +26,7 @@ class ShutdownScheduleTest {
   private final Simulation simulation = job.simulation;
   private final List<CoordinatorProcess> coordinators = simulation.getCluster().listCoordinators();
   private final List<WorkerProcess> workers = simulation.getCluster().listWorkers();
+  private long exitTimeoutNanos = 20 * SECOND;
 
   @BeforeEach
   void publishEvents() {
@@ -132,13 +132,36 @@ class ShutdownScheduleTest {
   void shutdownWaitsForOneSlowCheckpoint() {
     var puts = job.holdStoreRequests(job.owner, "put", "");
     simulation.getContext().scheduler().schedule(19 * SECOND, puts::releaseItems);
+    // The upload's next retry and the second checkpoint follow those 19 s.
+    exitTimeoutNanos = 25 * SECOND;
 
     StopOutcome outcome = runShutdown(coordinators.get(0));
 
-    expectFailure(
-        "A cluster's shutdown gives up on one slow checkpoint or sink",
-        "INCOMPLETE_CHECKPOINTS",
-        () -> assertThat(outcome).isEqualTo(StopOutcome.COMPLETE));
+    assertThat(outcome).isEqualTo(StopOutcome.COMPLETE);
+  }
+
+  @Test
+  void shutdownWaitsForASinkThatKeepsWriting() {
+    ScriptedJob slowJob = new ScriptedJob(options -> options.maxFrameBytes = 200);
+    var commits = slowJob.holdKafkaRequests(slowJob.sink, "commit");
+    slowJob.produceColdEvents(1, 2000);
+    slowJob.simulation.runFor(2 * SECOND);
+    CoordinatorProcess process = slowJob.simulation.getCluster().listCoordinators().get(0);
+    AtomicReference<StopOutcome> outcome = new AtomicReference<>(StopOutcome.PENDING);
+    long startNanos = slowJob.getNanos();
+
+    // Each commit of that sink takes 2 s.
+    for (int poll = 0; poll < 3000 && outcome.get() == StopOutcome.PENDING; poll++) {
+      if (poll % 20 == 0) {
+        commits.releaseItems();
+        commits = slowJob.holdKafkaRequests(slowJob.sink, "commit");
+      }
+      process.callCoordinator(coordinator -> outcome.set(coordinator.prepareShutdown()));
+      slowJob.simulation.runFor(100 * MILLISECOND);
+    }
+
+    assertThat(outcome.get()).isEqualTo(StopOutcome.COMPLETE);
+    assertThat(slowJob.getNanos() - startNanos).isGreaterThan(30 * SECOND);
   }
 
   private void crashCoordinators() {
@@ -182,7 +205,7 @@ class ShutdownScheduleTest {
   }
 
   private void pollUntil(Runnable poll, BooleanSupplier isFinished) {
-    long deadlineNanos = job.getNanos() + 20 * SECOND;
+    long deadlineNanos = job.getNanos() + exitTimeoutNanos;
     while (!isFinished.getAsBoolean()) {
       assertThat(job.getNanos()).as("time until the exit").isLessThan(deadlineNanos);
       poll.run();

@@ -91,6 +91,9 @@ public interface TaskStore {
   /** Returns the bytes of the restored checkpoint that are not downloaded yet. */
   long getPendingBytes();
 
+  /** Returns whether a checkpoint has been captured and is not stored yet. */
+  boolean isWritingCheckpoint();
+
   /**
    * Until the download has verified the restored segments, one of them may prove corrupt. The next
    * epoch then falls back behind all checkpoints of this one, so none of them is durable.

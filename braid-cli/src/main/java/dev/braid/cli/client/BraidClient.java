@@ -171,15 +171,20 @@ public final class BraidClient {
 
   /** Stops a job. Unless its state is deleted, submitting it again resumes it. */
   public JsonNode cancelJob(String job, boolean deleteState) {
-    return cancelJob(job, findInstance(job), deleteState, false);
+    return cancelJob(job, getJob(job), deleteState, false);
   }
 
-  /** Stops the job only if it is {@code instance}. {@code isForced} skips the final checkpoints. */
-  public JsonNode cancelJob(
-      String job, Optional<String> instance, boolean deleteState, boolean isForced) {
+  /**
+   * Stops the job unless it was replaced or resumed after {@code status}. {@code isForced} skips
+   * the final checkpoints.
+   */
+  public JsonNode cancelJob(String job, JsonNode status, boolean deleteState, boolean isForced) {
     String target =
         formatJobPath(job)
-            + formatQuery(instance, "delete_state=" + deleteState, "force=" + isForced);
+            + formatQuery(findInstance(status), "delete_state=" + deleteState, "force=" + isForced)
+            + (status.has("resume_count")
+                ? "&resume_count=" + status.path("resume_count").asInt()
+                : "");
     // Without a body, HttpURLConnection repeats a request whose connection breaks.
     return transport.sendRequest(
         new ApiRequest("DELETE", target, "", !deleteState && !isForced, CHANGE_TIMEOUT));
@@ -190,7 +195,7 @@ public final class BraidClient {
     return findInstance(getJob(job));
   }
 
-  public static Optional<String> findInstance(JsonNode status) {
+  private static Optional<String> findInstance(JsonNode status) {
     return Optional.ofNullable(status.path("instance").textValue());
   }
 

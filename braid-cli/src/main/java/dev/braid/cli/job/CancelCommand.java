@@ -10,7 +10,6 @@ import dev.braid.cli.output.OutputOptions;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -81,10 +80,10 @@ public final class CancelCommand implements Runnable {
   /** A request times out long before {@link #timeout}, while the cancellation continues. */
   private JsonNode cancelJob(BraidClient client) {
     Deadline deadline = new Deadline(timeout);
-    Optional<String> instance = BraidClient.findInstance(requestStatus(client));
+    JsonNode status = requestStatus(client);
     while (true) {
       try {
-        return client.cancelJob(job, instance, deleteState, isForced);
+        return client.cancelJob(job, status, deleteState, isForced);
       } catch (ApiException e) {
         if (e.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE
             || !isCancelling(client)

@@ -87,6 +87,17 @@ class BraidClientTest {
   }
 
   @Test
+  void cancellationIsRepeatedOnlyForTheSameResumeCount() {
+    first.addResponse(200, "{'instance':'job-1','resume_count':2}");
+    first.addResponse(503, "{'error':'timeout','may_take_effect':true}");
+    second.addResponse(200, "{}");
+
+    client.cancelJob("job", false);
+
+    assertThat(second.listRequests()).singleElement().asString().endsWith("&resume_count=2");
+  }
+
+  @Test
   void refusedRepairIsRepeatedOnlyOnTheSameInstance() {
     first.addResponse(200, "{'instance':'job-1'}");
     first.addResponse(503, "{'error':'the coordinator is not ready'}");

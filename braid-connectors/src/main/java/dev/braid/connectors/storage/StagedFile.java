@@ -29,8 +29,8 @@ final class StagedFile implements AutoCloseable {
   /** No object name contains a tilde, so no listing covers this directory. */
   static final String DIRECTORY_NAME = "~staging";
 
-  /** The hash of the object's name, the creation time in milliseconds, and a unique suffix. */
-  private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]+)_([0-9]{1,18})_.+");
+  /** The hash of the object's name, the creation time for earlier releases, and a unique suffix. */
+  private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]+)_[0-9]{1,18}_.+");
 
   private static final long MAX_AGE_MILLIS = TimeUnit.HOURS.toMillis(1);
 
@@ -61,16 +61,26 @@ final class StagedFile implements AutoCloseable {
 
   /** Deletes the other staged files of this object, and those that killed writers left behind. */
   void abortCompetitors() throws IOException {
-    long oldestMillis = System.currentTimeMillis() - MAX_AGE_MILLIS;
+    // The file system stamps all files, so the writers' clocks may differ.
+    long oldestMillis = readModifiedMillis(file) - MAX_AGE_MILLIS;
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       for (Path entry : entries) {
         Matcher parts = FILE_NAME.matcher(entry.getFileName().toString());
         if (!entry.equals(file)
             && parts.matches()
-            && (parts.group(1).equals(nameHash) || Long.parseLong(parts.group(2)) < oldestMillis)) {
+            && (parts.group(1).equals(nameHash) || readModifiedMillis(entry) < oldestMillis)) {
           Files.deleteIfExists(entry);
         }
       }
+    }
+  }
+
+  /** Returns 0 if another writer has deleted or renamed {@code path}. */
+  private static long readModifiedMillis(Path path) throws IOException {
+    try {
+      return Files.getLastModifiedTime(path).toMillis();
+    } catch (NoSuchFileException absent) {
+      return 0;
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,9 +62,18 @@ class DirectoryObjectStoreTest {
   @Test
   void oldStagedFileOfAnotherObjectIsDeleted() throws IOException {
     Path staging = Files.createDirectory(root.resolve(StagedFile.DIRECTORY_NAME));
-    Files.createFile(staging.resolve("abc_1000_x"));
+    Files.setLastModifiedTime(
+        Files.createFile(staging.resolve("abc_1000_x")), FileTime.fromMillis(1000));
     store.put("a", new byte[0]);
     assertThat(staging).isEmptyDirectory();
+  }
+
+  @Test
+  void newStagedFileOfAWriterWhoseClockIsBehindIsKept() throws IOException {
+    Path staging = Files.createDirectory(root.resolve(StagedFile.DIRECTORY_NAME));
+    Path staged = Files.createFile(staging.resolve("abc_1000_x"));
+    store.put("a", new byte[0]);
+    assertThat(staged).exists();
   }
 
   @Test

@@ -121,6 +121,8 @@ public sealed interface ControlMessage {
    * @param unheardSessions the active sessions that the sender has not heard for seconds
    * @param confirmedSessions revoked sessions whose last grant from the sender's slot has expired
    * @param exitingSlots the slots, the sender's included, that it knows to be about to exit
+   * @param stamps the sender's current stamp in its own slot, and the last that it has received
+   *     from each other slot
    */
   record PeerStatus(
       int slot,
@@ -131,12 +133,19 @@ public sealed interface ControlMessage {
       List<UnheardSession> unheardSessions,
       List<Integer> suspectedSessions,
       List<Integer> confirmedSessions,
-      List<Integer> exitingSlots)
+      List<Integer> exitingSlots,
+      List<Long> stamps)
       implements ControlMessage {
     public boolean isExiting() {
       return exitingSlots.contains(slot);
     }
   }
+
+  /** A coordinator that has restarted and cannot read the store asks a peer for its state. */
+  record StateCopyRequest(long stamp) implements ControlMessage {}
+
+  /** A coordinator that grants leases answers the request with {@code stamp}. */
+  record StateCopy(long stamp, StateChange snapshot) implements ControlMessage {}
 
   /** A session of which a coordinator has every task report up to {@code receivedSequence}. */
   record UnheardSession(int session, long receivedSequence) {}

@@ -75,6 +75,11 @@ public record ControlSettings(
     return 4 * takeoverDelayNanos;
   }
 
+  /** Returns for how long the confirmations of a status count toward a majority. */
+  public long getStatusLifetimeNanos() {
+    return takeoverDelayNanos;
+  }
+
   /** Returns the pause after which a coordinator reads the store before it grants again. */
   public long getPauseThresholdNanos() {
     return takeoverDelayNanos / 3;

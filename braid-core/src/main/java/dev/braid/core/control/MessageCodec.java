@@ -18,6 +18,8 @@ import dev.braid.core.control.ControlMessage.RelayedStatus;
 import dev.braid.core.control.ControlMessage.RuleSwitchRequest;
 import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlMessage.ShutdownNotice;
+import dev.braid.core.control.ControlMessage.StateCopy;
+import dev.braid.core.control.ControlMessage.StateCopyRequest;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.StoredChange;
@@ -157,6 +159,17 @@ public final class MessageCodec {
                       reader.readVarLong(), FieldCodec.readEnum(reader, StopOutcome.class))),
           new Format<>(CrashReport.class, MessageCodec::writeCrash, MessageCodec::readCrash),
           new Format<>(PeerStatus.class, MessageCodec::writeStatus, MessageCodec::readStatus),
+          new Format<>(
+              StateCopyRequest.class,
+              (writer, request) -> writer.writeLong(request.stamp()),
+              reader -> new StateCopyRequest(reader.readLong())),
+          new Format<>(
+              StateCopy.class,
+              (writer, copy) -> {
+                writer.writeLong(copy.stamp());
+                StateCodec.writeChange(writer, copy.snapshot());
+              },
+              reader -> new StateCopy(reader.readLong(), StateCodec.readChange(reader))),
           new Format<>(
               RelayedStatus.class,
               (writer, relayed) -> {
@@ -363,6 +376,7 @@ public final class MessageCodec {
     FieldCodec.writeIntegers(writer, status.suspectedSessions());
     FieldCodec.writeIntegers(writer, status.confirmedSessions());
     FieldCodec.writeIntegers(writer, status.exitingSlots());
+    FieldCodec.writeList(writer, status.stamps(), ByteWriter::writeLong);
   }
 
   private static PeerStatus readStatus(ByteReader reader) {
@@ -376,6 +390,7 @@ public final class MessageCodec {
             reader, element -> new UnheardSession(element.readVarInt(), element.readVarLong())),
         FieldCodec.readIntegers(reader),
         FieldCodec.readIntegers(reader),
-        FieldCodec.readIntegers(reader));
+        FieldCodec.readIntegers(reader),
+        FieldCodec.readList(reader, ByteReader::readLong));
   }
 }

@@ -5,6 +5,7 @@ import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition.Phase;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,15 +14,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class CancelOperation implements Operation<Boolean> {
   private final String jobName;
-  private final @Nullable String uniqueName;
+  private final CancelTarget requested;
+  private final BooleanSupplier hasChangedDuringPause;
   private final CancelMode mode;
   private final CancelPlanner planner;
   private @Nullable JobState target;
 
   CancelOperation(
-      String jobName, @Nullable String uniqueName, CancelMode mode, CancelPlanner planner) {
-    this.jobName = jobName;
-    this.uniqueName = uniqueName;
+      CancelTarget requested,
+      CancelMode mode,
+      CancelPlanner planner,
+      BooleanSupplier hasChangedDuringPause) {
+    this.jobName = requested.jobName();
+    this.requested = requested;
+    this.hasChangedDuringPause = hasChangedDuringPause;
     this.mode = mode;
     this.planner = planner;
   }
@@ -49,10 +55,7 @@ final class CancelOperation implements Operation<Boolean> {
       }
       return false;
     }
-    if (uniqueName != null && !uniqueName.equals(job.getTopology().uniqueName())) {
-      throw new OperationException(
-          Reason.CONFLICT, "job " + jobName + " is not the instance " + uniqueName);
-    }
+    checkTarget(job);
     target = job;
     Phase phase = job.getDefinition().phase();
     Phase requestedPhase =
@@ -67,5 +70,32 @@ final class CancelOperation implements Operation<Boolean> {
       return phase == Phase.CANCELLED_AFTER_CHECKPOINT || phase == Phase.CANCELLED_AFTER_DELIVERY;
     }
     return null;
+  }
+
+  /** A delayed or repeated request must not stop a job that was submitted or resumed after it. */
+  private void checkTarget(JobState job) {
+    String uniqueName = requested.uniqueName();
+    if (uniqueName != null && !uniqueName.equals(job.getTopology().uniqueName())) {
+      throw new OperationException(
+          Reason.CONFLICT, "job " + jobName + " is not the instance " + uniqueName);
+    }
+
+    int resumeCount = job.getDefinition().resumeCount();
+    Integer requestedCount = requested.resumeCount();
+    if ((requestedCount != null && requestedCount != resumeCount)
+        || (target != null && target.getDefinition().resumeCount() != resumeCount)) {
+      throw new OperationException(
+          Reason.CONFLICT,
+          "job %s has been resumed since the request; its resume_count is %d"
+              .formatted(jobName, resumeCount));
+    }
+    if (target == null
+        && (uniqueName == null || requestedCount == null)
+        && hasChangedDuringPause.getAsBoolean()) {
+      throw new OperationException(
+          Reason.UNAVAILABLE,
+          "job %s was submitted or resumed while this coordinator was paused, so the request may be for an earlier one"
+              .formatted(jobName));
+    }
   }
 }

@@ -15,6 +15,8 @@ import dev.braid.core.control.ControlMessage.RelayedReports;
 import dev.braid.core.control.ControlMessage.RelayedStatus;
 import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlMessage.ShutdownNotice;
+import dev.braid.core.control.ControlMessage.StateCopy;
+import dev.braid.core.control.ControlMessage.StateCopyRequest;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
@@ -70,6 +72,7 @@ public final class Coordinator {
   private final StatePublisher publisher;
   private final PredecessorCheck predecessorCheck;
   private final Membership membership;
+  private final StateCopier stateCopier;
   private final GrantLog grants = new GrantLog();
   private final RestoreBudget restoreBudget;
   private final FailureDetector detector;
@@ -126,6 +129,9 @@ public final class Coordinator {
             replica,
             messenger,
             this::haltProcess);
+    StatusClock statusClock = new StatusClock(environment);
+    peers = new PeerTracker(clock, settings, statusClock);
+    stateCopier = new StateCopier(environment, statusClock, messenger, node, identityToken);
     membership =
         new Membership(
             environment,
@@ -133,10 +139,10 @@ public final class Coordinator {
             coordinatorAddresses.size(),
             identityToken,
             predecessorCheck,
+            peers,
             this::haltProcess);
     restoreBudget = new RestoreBudget(coordinatorSettings);
     detector = new FailureDetector(clock, settings);
-    peers = new PeerTracker(clock, settings);
     pauseGuard = new PauseGuard(clock, settings, replica, peers);
     fenceNotifier = new FenceNotifier(messenger);
     reports = new ReportTable(clock);
@@ -160,8 +166,12 @@ public final class Coordinator {
     statusView = new StatusView(detector, peers, reports, preloads, planner::isQuarantined);
   }
 
-  /** Returns whether this process holds its slot and grants leases. */
+  /** Returns whether this process has read the store, holds its slot and grants leases. */
   public boolean isReady() {
+    return isGranting() && replica.hasReadStore();
+  }
+
+  private boolean isGranting() {
     return !isHalted && membership.isRegistered() && pauseGuard.permitsGrants();
   }
 
@@ -204,6 +214,8 @@ public final class Coordinator {
           && envelope.clusterId() == getClusterState().getClusterId()) {
         predecessorCheck.recordClusterMessage();
         requestRound();
+      } else if (!replica.hasReadStore()) {
+        copyState(envelope);
       }
       return;
     }
@@ -219,6 +231,11 @@ public final class Coordinator {
     } else if (message instanceof PeerStatus status) {
       handlePeerStatus(status, /* isRelayed= */ false);
       reportRelay.sendReports(sender, status.unheardSessions());
+    } else if (message instanceof StateCopyRequest request) {
+      if (isGranting() && listPeerAddresses().contains(sender)) {
+        messenger.sendMessage(
+            sender, new StateCopy(request.stamp(), getClusterState().createSnapshot()));
+      }
     } else if (message instanceof RelayedStatus relayed) {
       handleRelayedStatus(sender, relayed);
     } else if (message instanceof RelayedReports relayed && listPeerAddresses().contains(sender)) {
@@ -313,14 +330,18 @@ public final class Coordinator {
    * result tells whether its state covers all that it has published.
    */
   public void cancelJob(String jobName, CancelMode mode, Callback<Boolean> callback) {
-    cancelJob(jobName, null, mode, callback);
+    cancelJob(new CancelTarget(jobName, null, null), mode, callback);
   }
 
-  /** With a {@code uniqueName}, it refuses any other job that has {@code jobName}. */
-  public void cancelJob(
-      String jobName, @Nullable String uniqueName, CancelMode mode, Callback<Boolean> callback) {
+  public void cancelJob(CancelTarget target, CancelMode mode, Callback<Boolean> callback) {
+    long arrivalNanos = clock.getNanos();
     addOperation(
-        new CancelOperation(jobName, uniqueName, mode, new CancelPlanner(reports)), callback);
+        new CancelOperation(
+            target,
+            mode,
+            new CancelPlanner(reports),
+            () -> pauseGuard.hasJobChangedDuringPause(target.jobName(), arrivalNanos)),
+        callback);
   }
 
   /** Gives a task that has reported {@link TaskState#FAILED} a new epoch. */
@@ -417,6 +438,20 @@ public final class Coordinator {
     return job == null ? List.of() : recoveries.listRecoveries(job.getId(), getClusterState());
   }
 
+  private void copyState(Envelope envelope) {
+    if (envelope.message() instanceof PeerStatus) {
+      stateCopier.maybeRequestCopy(envelope.senderAddress());
+    } else if (envelope.message() instanceof StateCopy copy) {
+      stateCopier.recordCopy(envelope.senderAddress(), copy).ifPresent(replica::adoptCopy);
+    }
+  }
+
+  /** A replacement of which no peer knew may have confirmed a revocation that the copy lacks. */
+  private boolean isCopyOutdated(Heartbeat heartbeat) {
+    return !replica.hasReadStore()
+        && heartbeat.lease().knowsGenerationAbove(membership.getGenerations());
+  }
+
   /** Grants from memory, so a slow or unreachable store costs no lease. */
   private void handleHeartbeat(String sender, Heartbeat heartbeat) {
     ClusterState state = getClusterState();
@@ -424,7 +459,10 @@ public final class Coordinator {
     detector.recordHeartbeat(sessionId, heartbeat.health().isStarved());
     planner.recordHealth(heartbeat, state);
     boolean isRefused =
-        !isReady() || !state.isSessionActive(sessionId) || updatePartitionRefusal(heartbeat);
+        !isGranting()
+            || !state.isSessionActive(sessionId)
+            || isCopyOutdated(heartbeat)
+            || updatePartitionRefusal(heartbeat);
     detector.recordLeaseStatus(sessionId, !isRefused, heartbeat.lease().wasValid());
     if (isRefused) {
       messenger.sendMessage(sender, new VersionNotice(state.getVersion()));
@@ -489,14 +527,14 @@ public final class Coordinator {
     }
 
     handlePeerStatus(relayed.status(), /* isRelayed= */ true);
-    if (relayed.needsReply() && isReady() && lastStatus != null) {
+    if (relayed.needsReply() && isGranting() && lastStatus != null) {
       statusRelay.sendReply(workerAddress, relayed, lastStatus);
     }
   }
 
   private void handlePeerStatus(PeerStatus status, boolean isRelayed) {
     peers.recordStatus(status, isRelayed, getClusterState());
-    membership.handlePeerStatus(status);
+    peers.updateConfirmations(membership.getSlot(), getClusterState());
     if (status.stateVersion() > getClusterState().getVersion() && replica.isStoreReachable()) {
       replica.requestRead();
     }
@@ -551,13 +589,17 @@ public final class Coordinator {
     if (isHalted) {
       return;
     }
-    if (!probe.hasSucceeded()) {
+    if (probe.hasSucceeded()) {
+      replica.maybeStartRead();
+    } else {
       probe.maybeStartAttempt();
-      return;
+      if (!membership.isRegistered()) {
+        return;
+      }
     }
-    replica.maybeStartRead();
+
     pauseGuard.maybeResumeWithoutRead(membership.getSlot());
-    if (isReady()) {
+    if (isGranting()) {
       publishStatus(isTick);
       sendFenceNotices();
     }
@@ -586,7 +628,10 @@ public final class Coordinator {
 
   private void updateShutdown() {
     ShutdownNotice notice =
-        shutdown.updateOutcome(getClusterState(), peers.hasMajorityStatus(getClusterState()));
+        shutdown.updateOutcome(
+            getClusterState(),
+            peers.hasMajorityStatus(getClusterState()),
+            replica.isStoreReachable());
     if (notice != null) {
       messenger.broadcastMessage(listPeerAddresses(), notice);
     }
@@ -606,9 +651,11 @@ public final class Coordinator {
             reportRelay.listUnheardSessions(),
             detector.listSuspectedSessions(),
             grants.listConfirmedSessions(membership.getAdmissionNanos(), clock.getNanos()),
-            peers.listExitingSlots(membership.getSlot(), isExiting));
+            peers.listExitingSlots(membership.getSlot(), isExiting),
+            peers.listStamps(membership.getSlot(), state));
     lastStatus = status;
     peers.recordStatus(status, /* isRelayed= */ false, state);
+    peers.updateConfirmations(membership.getSlot(), state);
     if (isTick
         || previous == null
         || !status.suspectedSessions().equals(previous.suspectedSessions())
@@ -656,6 +703,7 @@ public final class Coordinator {
     @Override
     public void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
       messenger.setClusterId(current.getClusterId());
+      stateCopier.clearCopies();
       if (membership.isRegistered()) {
         grants.recordNewSessions(previous, current, clock.getNanos());
       }

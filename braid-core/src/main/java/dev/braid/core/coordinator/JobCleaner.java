@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
@@ -12,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,10 +23,14 @@ final class JobCleaner {
   private static final int MAX_CONCURRENT_DELETES = 16;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A listing that fails only after this time may have too many pages for the store's timeout. */
+  private static final long SLOW_LISTING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final ObjectStore store;
   private final Clock clock;
   private final Runnable onProgress;
   private final Deque<String> remainingNames = new ArrayDeque<>();
+  private final Deque<String> remainingPrefixes = new ArrayDeque<>();
   private final SweepSchedule sweeps;
   private int requestCount;
   private long nextListingNanos;
@@ -53,14 +59,16 @@ final class JobCleaner {
         .filter(JobState::isFullyStopped)
         .findFirst()
         .filter(job -> job.getId() != cleanedJobId)
-        .ifPresent(
-            job -> listObjects(job.getTopology().uniqueName(), () -> cleanedJobId = job.getId()));
+        .ifPresent(this::listJobObjects);
   }
 
   /** Every coordinator does this, because one that has restarted has forgotten the deleted jobs. */
   void maybeDeleteLateObjects() {
     if (requestCount == 0) {
-      sweeps.pollDueJob().ifPresent(uniqueName -> listObjects(uniqueName, () -> {}));
+      sweeps
+          .pollDueJob()
+          .ifPresent(
+              uniqueName -> listObjects(formatPrefix(uniqueName), () -> {}, this::handleFailure));
     }
   }
 
@@ -71,11 +79,32 @@ final class JobCleaner {
     }
   }
 
-  private void listObjects(String uniqueName, Runnable onEmpty) {
+  private static String formatPrefix(String uniqueName) {
+    return "jobs/" + uniqueName + "/";
+  }
+
+  /** If the job's listing times out, its tasks are deleted separately before the next one. */
+  private void listJobObjects(JobState job) {
+    JobTopology topology = job.getTopology();
+    long startNanos = clock.getNanos();
+    listObjects(
+        formatPrefix(topology.uniqueName()),
+        () -> cleanedJobId = job.getId(),
+        failure -> {
+          if (clock.getNanos() - startNanos < SLOW_LISTING_NANOS) {
+            handleFailure(failure);
+          } else {
+            topology
+                .listTasks()
+                .forEach(task -> remainingPrefixes.add(topology.getStoragePrefix(task)));
+            completeRequest();
+          }
+        });
+  }
+
+  private void listObjects(String prefix, Runnable onEmpty, Consumer<Exception> onFailure) {
     requestCount++;
-    store.list(
-        "jobs/" + uniqueName + "/",
-        Callback.of(objects -> handleListing(objects, onEmpty), this::handleFailure));
+    store.list(prefix, Callback.of(objects -> handleListing(objects, onEmpty), onFailure));
   }
 
   private void handleListing(List<ObjectSummary> objects, Runnable onEmpty) {
@@ -89,6 +118,7 @@ final class JobCleaner {
   private void handleFailure(Exception failure) {
     LOG.warn("Cannot delete the objects of a job, retrying: {}", failure.toString());
     remainingNames.clear();
+    remainingPrefixes.clear();
     nextListingNanos = clock.getNanos() + RETRY_DELAY_NANOS;
     completeRequest();
   }
@@ -99,6 +129,9 @@ final class JobCleaner {
       requestCount++;
       store.delete(
           remainingNames.remove(), Callback.of(name -> completeRequest(), this::handleFailure));
+    }
+    while (requestCount < MAX_CONCURRENT_DELETES && !remainingPrefixes.isEmpty()) {
+      listObjects(remainingPrefixes.remove(), () -> {}, this::handleFailure);
     }
     if (requestCount == 0) {
       onProgress.run();

@@ -3,7 +3,8 @@ package dev.braid.core.coordinator;
 import dev.braid.core.job.JobTopology;
 
 /** A job and a summary of its tasks. */
-public record JobStatus(JobTopology topology, State state, int taskCount, int runningTaskCount) {
+public record JobStatus(
+    JobTopology topology, State state, int taskCount, int runningTaskCount, int resumeCount) {
   /** The life cycle of a job. */
   public enum State {
     /** Some task is not running yet, and none has had a second epoch. */

@@ -12,8 +12,6 @@ import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.TopicClaim;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -34,9 +32,7 @@ final class Membership {
   private final String identityToken;
   private final Consumer<String> onFatalError;
   private final PredecessorCheck predecessorCheck;
-
-  /** The generation of each other slot that has shown that it knows of this process. */
-  private final Map<Integer, Integer> informedGenerations = new TreeMap<>();
+  private final PeerTracker peers;
 
   private int slot = -1;
   private int generation;
@@ -51,6 +47,7 @@ final class Membership {
       int coordinatorCount,
       String identityToken,
       PredecessorCheck predecessorCheck,
+      PeerTracker peers,
       Consumer<String> onFatalError) {
     if (coordinatorCount != 1 && coordinatorCount != 3 && coordinatorCount != 5) {
       throw new IllegalArgumentException(
@@ -62,6 +59,7 @@ final class Membership {
     this.identityToken = identityToken;
     this.onFatalError = onFatalError;
     this.predecessorCheck = predecessorCheck;
+    this.peers = peers;
   }
 
   boolean isRegistered() {
@@ -110,12 +108,6 @@ final class Membership {
     } else if (own.admission() == Admission.TAKEOVER && takeoverNanos == Clock.NEVER) {
       // Until now the predecessor was allowed to run without the store, so the delay starts here.
       takeoverNanos = environment.clock().getNanos();
-    }
-  }
-
-  void handlePeerStatus(ControlMessage.PeerStatus status) {
-    if (status.stateVersion() >= registrationVersion) {
-      informedGenerations.merge(status.slot(), status.generation(), Math::max);
     }
   }
 
@@ -219,9 +211,11 @@ final class Membership {
   private boolean isAdmissionDue(ClusterState state) {
     List<CoordinatorRecord> records = state.getCoordinators();
     int informedCount = coordinatorCount - records.size();
-    for (int index = 0; index < records.size(); index++) {
-      CoordinatorRecord other = records.get(index);
-      if (other.isAdmitted() && informedGenerations.getOrDefault(index, -1) == other.generation()) {
+    for (ControlMessage.PeerStatus status : peers.listValidStatuses(slot)) {
+      CoordinatorRecord other = records.get(status.slot());
+      if (other.isAdmitted()
+          && status.generation() == other.generation()
+          && status.stateVersion() >= registrationVersion) {
         informedCount++;
       }
     }

@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 final class PauseGuard {
   private static final Logger LOG = LoggerFactory.getLogger(PauseGuard.class);
 
+  /** The requests that have waited in a paused process's sockets arrive within this time. */
+  private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final Clock clock;
   private final ControlSettings settings;
   private final StateReplica replica;
@@ -26,6 +30,8 @@ final class PauseGuard {
   private long pausedNanos;
 
   private long wakeNanos;
+  private long backlogEndNanos = Long.MIN_VALUE;
+  private ClusterState stateBeforePause = ClusterState.EMPTY;
 
   PauseGuard(Clock clock, ControlSettings settings, StateReplica replica, PeerTracker peers) {
     this.clock = clock;
@@ -37,7 +43,26 @@ final class PauseGuard {
   void recordPause(long durationNanos) {
     pausedNanos = (permitsGrants() ? 0 : pausedNanos) + durationNanos;
     wakeNanos = clock.getNanos();
+    if (wakeNanos >= backlogEndNanos || stateBeforePause.getVersion() == 0) {
+      stateBeforePause = replica.getState();
+    }
+    backlogEndNanos = wakeNanos + BACKLOG_NANOS;
     readBeforeGrant = replica.requestRead();
+  }
+
+  /**
+   * Returns whether a request that arrived at {@code arrivalNanos} may have waited through a pause,
+   * since whose start the job was submitted or resumed.
+   */
+  boolean hasJobChangedDuringPause(String jobName, long arrivalNanos) {
+    JobState current = replica.getState().findJob(jobName);
+    if (current == null || arrivalNanos >= backlogEndNanos || stateBeforePause.getVersion() == 0) {
+      return false;
+    }
+
+    JobState earlier = stateBeforePause.findJob(current.getId());
+    return earlier == null
+        || earlier.getDefinition().resumeCount() != current.getDefinition().resumeCount();
   }
 
   boolean permitsGrants() {

@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,24 +22,26 @@ final class PeerTracker {
   private static final int TIMEOUT_HEARTBEAT_COUNT = 3;
 
   private final Clock clock;
+  private final StatusClock statusClock;
   private final long timeoutNanos;
   private final Map<Integer, Peer> peers = new TreeMap<>();
 
-  /** The slots that have confirmed each revoked session. A confirmation never expires. */
-  private final Map<Integer, BitSet> confirmations = new TreeMap<>();
+  /** The sessions that the valid statuses of a majority have confirmed at one time. */
+  private final Set<Integer> confirmedSessionIds = new TreeSet<>();
 
   /** By slot, when its last status arrived without a relay. */
   private final Map<Integer, Long> directArrivalNanos = new TreeMap<>();
 
   private record Peer(PeerStatus status, long arrivalNanos) {}
 
-  PeerTracker(Clock clock, ControlSettings settings) {
+  PeerTracker(Clock clock, ControlSettings settings, StatusClock statusClock) {
+    this.statusClock = statusClock;
     this.clock = clock;
     timeoutNanos = TIMEOUT_HEARTBEAT_COUNT * settings.heartbeatIntervalNanos();
   }
 
   void handleState(ClusterState state) {
-    confirmations.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
+    confirmedSessionIds.removeIf(sessionId -> state.findSession(sessionId) == null);
   }
 
   void recordStatus(PeerStatus status, boolean isRelayed, ClusterState state) {
@@ -45,11 +50,6 @@ final class PeerTracker {
     if (slot >= records.size() || status.generation() < records.get(slot).generation()) {
       return;
     }
-    for (int sessionId : status.confirmedSessions()) {
-      if (state.findSession(sessionId) != null) {
-        confirmations.computeIfAbsent(sessionId, key -> new BitSet()).set(slot);
-      }
-    }
     if (!isRelayed) {
       directArrivalNanos.put(slot, clock.getNanos());
     }
@@ -57,6 +57,36 @@ final class PeerTracker {
     if (previous == null || status.sequence() > previous.sequence()) {
       peers.put(slot, new Peer(status, clock.getNanos()));
     }
+  }
+
+  /** Call it after each recorded status. */
+  void updateConfirmations(int ownSlot, ClusterState state) {
+    Map<Integer, BitSet> confirmations = new TreeMap<>();
+    for (PeerStatus status : listValidStatuses(ownSlot)) {
+      for (int sessionId : status.confirmedSessions()) {
+        BitSet slots = confirmations.computeIfAbsent(sessionId, key -> new BitSet());
+        slots.set(status.slot());
+        if (slots.cardinality() >= state.getMajorityCount()
+            && state.findSession(sessionId) != null) {
+          confirmedSessionIds.add(sessionId);
+        }
+      }
+    }
+  }
+
+  /** Returns the last status of each slot, if it still counts toward a majority. */
+  List<PeerStatus> listValidStatuses(int ownSlot) {
+    return peers.values().stream()
+        .map(Peer::status)
+        .filter(status -> statusClock.isValid(status, ownSlot))
+        .toList();
+  }
+
+  /** Returns the {@link PeerStatus#stamps} for the next status of {@code ownSlot}. */
+  List<Long> listStamps(int ownSlot, ClusterState state) {
+    return IntStream.range(0, state.getCoordinators().size())
+        .mapToObj(slot -> slot == ownSlot ? statusClock.createStamp() : findLastStamp(slot))
+        .toList();
   }
 
   void recordClosedConnection(String address, ClusterState state) {
@@ -175,11 +205,16 @@ final class PeerTracker {
 
   /** Returns the revoked sessions that a majority has confirmed, which fences them. */
   List<Integer> listConfirmedSessions(ClusterState state) {
-    return confirmations.entrySet().stream()
-        .filter(entry -> entry.getValue().cardinality() >= state.getMajorityCount())
-        .map(Map.Entry::getKey)
+    return confirmedSessionIds.stream()
         .filter(sessionId -> !state.isSessionActive(sessionId))
         .toList();
+  }
+
+  private long findLastStamp(int slot) {
+    Peer peer = peers.get(slot);
+    return peer == null || slot >= peer.status().stamps().size()
+        ? 0
+        : peer.status().stamps().get(slot);
   }
 
   private Stream<PeerStatus> streamRecentStatuses() {

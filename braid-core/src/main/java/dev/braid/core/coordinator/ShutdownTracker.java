@@ -9,9 +9,12 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerSession;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -34,15 +37,23 @@ final class ShutdownTracker {
   /** Without a majority there are no leases, and so no checkpoints. */
   private static final long MAJORITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Tasks repeat their uploads during a store outage, and report that as activity. */
+  private static final long STORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final Clock clock;
   private final ReportTable reports;
   private final Set<Integer> exitingSessionIds = new TreeSet<>();
+
+  /** By task key, the last {@link StopProgress#activityCount} in this shutdown. */
+  private final Map<Long, Integer> activityCounts = new HashMap<>();
+
   private long highestRequestId;
   private long requestId;
   private long expiryNanos = Long.MIN_VALUE;
   private long highestProgress;
   private long progressNanos;
   private long majorityNanos;
+  private long storeContactNanos;
 
   /** It outlasts the shutdown until a task runs again, for the nodes that exit later. */
   private StopOutcome outcome = StopOutcome.PENDING;
@@ -61,8 +72,10 @@ final class ShutdownTracker {
     if (!isActive()) {
       requestId = ++highestRequestId;
       highestProgress = 0;
+      activityCounts.clear();
       progressNanos = nowNanos;
       majorityNanos = nowNanos;
+      storeContactNanos = nowNanos;
       if (outcome != StopOutcome.COMPLETE || hasTaskOnLaterSession(state)) {
         outcome = StopOutcome.PENDING;
       }
@@ -111,6 +124,13 @@ final class ShutdownTracker {
     if (answeredId == StopProgress.NO_REQUEST && report.state().isPublishing()) {
       outcome = StopOutcome.PENDING;
     }
+
+    int activityCount = report.stopProgress().activityCount();
+    long key = TaskPlacement.packKey(report.jobId(), report.task());
+    if (isActive()
+        && activityCount != Objects.requireNonNullElse(activityCounts.put(key, activityCount), 0)) {
+      progressNanos = clock.getNanos();
+    }
   }
 
   /** Drains even the last worker, so that the others stop moving their tasks to it. */
@@ -125,7 +145,8 @@ final class ShutdownTracker {
   }
 
   /** Returns the notice of the outcome, if this call has determined it. */
-  @Nullable ShutdownNotice updateOutcome(ClusterState state, boolean reachesMajority) {
+  @Nullable ShutdownNotice updateOutcome(
+      ClusterState state, boolean reachesMajority, boolean reachesStore) {
     if (!isActive() || outcome != StopOutcome.PENDING) {
       return null;
     }
@@ -141,11 +162,13 @@ final class ShutdownTracker {
       progressNanos = nowNanos;
     }
     majorityNanos = reachesMajority ? nowNanos : majorityNanos;
+    storeContactNanos = reachesStore ? nowNanos : storeContactNanos;
     Optional<String> awaitedStep =
         stops.stream().flatMap(stop -> stop.describeAwaitedStep().stream()).findFirst();
     if (awaitedStep.isPresent()) {
       if (nowNanos - progressNanos < PROGRESS_TIMEOUT_NANOS
-          && nowNanos - majorityNanos < MAJORITY_TIMEOUT_NANOS) {
+          && nowNanos - majorityNanos < MAJORITY_TIMEOUT_NANOS
+          && nowNanos - storeContactNanos < STORE_TIMEOUT_NANOS) {
         return null;
       }
       LOG.warn("The shutdown has timed out while waiting for {}", awaitedStep.get());

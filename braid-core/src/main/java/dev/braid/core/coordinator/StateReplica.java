@@ -41,6 +41,9 @@ final class StateReplica {
   private ChangeHistory history = ChangeHistory.EMPTY;
   private @Nullable String tag;
 
+  /** The version that was copied from the peers before the first read, or 0. */
+  private long copiedVersion;
+
   /** The newest state version that was read in the format of an earlier release, or -1. */
   private long earlierReleaseVersion = -1;
 
@@ -102,9 +105,23 @@ final class StateReplica {
         && clock.getNanos() >= nextWriteNanos;
   }
 
+  /** Takes the peers' state, which does not change and is not written until a read succeeds. */
+  void adoptCopy(StateChange snapshot) {
+    LOG.info(
+        "Copied version {} of {} from the other coordinators",
+        snapshot.version(),
+        StoredState.OBJECT_NAME);
+    copiedVersion = snapshot.version();
+    applyChange(snapshot);
+  }
+
+  boolean hasReadStore() {
+    return succeededRead > 0;
+  }
+
   /** Applies a change that another coordinator has stored. */
   void handlePeerChange(StateChange change, String newTag) {
-    if (succeededRead > 0 && state.canApply(change)) {
+    if (hasReadStore() && state.canApply(change)) {
       tag = newTag;
       applyChange(change);
     } else if (change.version() > state.getVersion()) {
@@ -181,7 +198,7 @@ final class StateReplica {
     store.get(
         StoredState.OBJECT_NAME,
         Callback.of(
-            object -> handleObject(object, minimumVersion),
+            object -> handleObject(object, Math.max(minimumVersion, copiedVersion)),
             failure -> failRead(failure.toString())));
   }
 

@@ -64,7 +64,8 @@ final class StatusView {
               job.isFullyStopped() ? JobStatus.State.CANCELLED : JobStatus.State.CANCELLING;
           case DELETING -> JobStatus.State.DELETING;
         };
-    return new JobStatus(job.getTopology(), jobState, tasks.size(), runningCount);
+    return new JobStatus(
+        job.getTopology(), jobState, tasks.size(), runningCount, job.getDefinition().resumeCount());
   }
 
   List<TaskStatus> describeTasks(ClusterState state, JobState job) {

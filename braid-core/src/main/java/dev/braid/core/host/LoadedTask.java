@@ -65,6 +65,10 @@ final class LoadedTask {
     return store == null ? 0 : store.getRestoredBytes();
   }
 
+  boolean isWritingCheckpoint() {
+    return store != null && store.isWritingCheckpoint();
+  }
+
   long getStateBytes() {
     return store == null ? 0 : store.getStateBytes();
   }

@@ -11,32 +11,41 @@ import dev.braid.core.task.FinalCheckpoint;
  * @param requestId the {@link TaskAssignment#stopRequestId} that it answers. A task continues after
  *     an abandoned shutdown, so an answer to an earlier request proves nothing.
  * @param offsetSum the sum of the input offsets that a complete {@code checkpoint} covers, or 0
+ * @param activityCount rises every few seconds while the task works, also within one stage
  */
-public record StopProgress(long requestId, FinalCheckpoint checkpoint, long offsetSum) {
+public record StopProgress(
+    long requestId, FinalCheckpoint checkpoint, long offsetSum, int activityCount) {
   public static final long NO_REQUEST = 0;
 
   /** A cancellation is never withdrawn, so its answers count for every shutdown too. */
   public static final long CANCELLATION = Long.MAX_VALUE;
 
-  public static final StopProgress NONE = new StopProgress(NO_REQUEST, FinalCheckpoint.PENDING, 0);
+  public static final StopProgress NONE =
+      new StopProgress(NO_REQUEST, FinalCheckpoint.PENDING, 0, 0);
 
   public static StopProgress readFrom(ByteReader reader) {
     return new StopProgress(
         reader.readVarLong(),
         FieldCodec.readEnum(reader, FinalCheckpoint.class),
-        reader.readSignedVarLong());
+        reader.readSignedVarLong(),
+        reader.readVarInt());
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(requestId);
     FieldCodec.writeEnum(writer, checkpoint);
     writer.writeSignedVarLong(offsetSum);
+    writer.writeVarLong(activityCount);
   }
 
   /** Returns the same progress as an answer to {@code newRequestId}. */
   StopProgress withRequestId(long newRequestId) {
     return newRequestId == NO_REQUEST
         ? NONE
-        : new StopProgress(newRequestId, checkpoint, offsetSum);
+        : new StopProgress(newRequestId, checkpoint, offsetSum, activityCount);
+  }
+
+  StopProgress countActivity() {
+    return new StopProgress(requestId, checkpoint, offsetSum, activityCount + 1);
   }
 }

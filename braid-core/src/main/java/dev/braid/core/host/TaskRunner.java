@@ -53,6 +53,7 @@ final class TaskRunner {
   private @Nullable String endCause;
   private Diagnosis diagnosis = Diagnosis.EXTERNAL;
   private StopProgress stopProgress = StopProgress.NONE;
+  private @Nullable StopActivity stopActivity;
   private List<ResultLoss> resultLosses = List.of();
   private long deadlineNanos;
   private long holdEndNanos;
@@ -250,6 +251,7 @@ final class TaskRunner {
     long taskDeadline = task.step(nowNanos);
     updateResultLosses(task);
     updateFinalCheckpoint(task);
+    updateStopActivity(current, nowNanos);
     deadlineNanos = Math.min(deadlineNanos, taskDeadline);
     if (needsCheckpointRecord != task.needsCheckpointRecord()) {
       needsCheckpointRecord = !needsCheckpointRecord;
@@ -268,7 +270,26 @@ final class TaskRunner {
     }
     FinalCheckpoint progress = task.prepareFinalCheckpoint();
     long offsetSum = progress.compareTo(FinalCheckpoint.COMPLETE) < 0 ? 0 : task.sumInputOffsets();
-    setStopProgress(new StopProgress(assignment.stopRequestId(), progress, offsetSum));
+    setStopProgress(
+        new StopProgress(
+            assignment.stopRequestId(), progress, offsetSum, stopProgress.activityCount()));
+  }
+
+  private void updateStopActivity(LoadedTask current, long nowNanos) {
+    if (!assignment.needsFinalCheckpoint()) {
+      stopActivity = null;
+      return;
+    }
+
+    StopActivity activity =
+        stopActivity == null ? new StopActivity(nowNanos, collectStatistics()) : stopActivity;
+    stopActivity = activity;
+    if (nowNanos >= activity.getNextCheckNanos()
+        && (activity.checkActivity(nowNanos, collectStatistics())
+            || current.isWritingCheckpoint())) {
+      setStopProgress(stopProgress.countActivity());
+    }
+    deadlineNanos = Math.min(deadlineNanos, activity.getNextCheckNanos());
   }
 
   private void setStopProgress(StopProgress progress) {

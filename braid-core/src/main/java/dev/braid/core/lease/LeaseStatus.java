@@ -1,6 +1,7 @@
 package dev.braid.core.lease;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What a heartbeat reports about its session's lease.
@@ -12,6 +13,11 @@ import java.util.List;
  */
 public record LeaseStatus(boolean wasValid, List<Integer> generations, long confirmedWallMillis) {
   public static final LeaseStatus UNKNOWN = new LeaseStatus(false, List.of(), 0);
+
+  public boolean knowsGenerationAbove(List<Integer> otherGenerations) {
+    return IntStream.range(0, otherGenerations.size())
+        .anyMatch(slot -> knowsGeneration(slot, otherGenerations.get(slot) + 1));
+  }
 
   public boolean knowsGeneration(int slot, int generation) {
     return slot < generations.size() && generations.get(slot) >= generation;

@@ -15,6 +15,7 @@ import java.util.List;
  * @param topologyJson the stored form of {@code topology}, which is kept so that it is encoded once
  * @param claims the claims by sink index. Sinks beyond its end have {@link TopicClaim#INITIAL}.
  * @param inputLosses the losses that no repair has accepted, at most one for each task
+ * @param resumeCount how often the job has run again after a cancellation
  */
 public record JobDefinition(
     JobTopology topology,
@@ -22,7 +23,8 @@ public record JobDefinition(
     Phase phase,
     List<TopicClaim> claims,
     List<InputLoss> inputLosses,
-    List<TopicRetention> retentions) {
+    List<TopicRetention> retentions,
+    int resumeCount) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final ObjectReader READER = MAPPER.readerFor(JobTopology.class);
   private static final ObjectWriter WRITER = MAPPER.writerFor(JobTopology.class);
@@ -52,7 +54,7 @@ public record JobDefinition(
   public static JobDefinition of(JobTopology topology, Phase phase) {
     try {
       return new JobDefinition(
-          topology, WRITER.writeValueAsString(topology), phase, List.of(), List.of(), List.of());
+          topology, WRITER.writeValueAsString(topology), phase, List.of(), List.of(), List.of(), 0);
     } catch (JsonProcessingException failure) {
       throw new IllegalArgumentException("cannot encode job " + topology.name(), failure);
     }
@@ -63,17 +65,25 @@ public record JobDefinition(
       Phase phase,
       List<TopicClaim> claims,
       List<InputLoss> inputLosses,
-      List<TopicRetention> retentions) {
+      List<TopicRetention> retentions,
+      int resumeCount) {
     try {
       return new JobDefinition(
-          READER.readValue(topologyJson), topologyJson, phase, claims, inputLosses, retentions);
+          READER.readValue(topologyJson),
+          topologyJson,
+          phase,
+          claims,
+          inputLosses,
+          retentions,
+          resumeCount);
     } catch (JsonProcessingException failure) {
       throw new FormatException("malformed job topology: " + failure.getOriginalMessage());
     }
   }
 
   public JobDefinition withPhase(Phase newPhase) {
-    return new JobDefinition(topology, topologyJson, newPhase, claims, inputLosses, retentions);
+    return new JobDefinition(
+        topology, topologyJson, newPhase, claims, inputLosses, retentions, resumeCount);
   }
 
   public TopicClaim getClaim(int sinkIndex) {
@@ -81,11 +91,26 @@ public record JobDefinition(
   }
 
   JobDefinition withClaims(List<TopicClaim> newClaims) {
-    return new JobDefinition(topology, topologyJson, phase, newClaims, inputLosses, retentions);
+    return new JobDefinition(
+        topology, topologyJson, phase, newClaims, inputLosses, retentions, resumeCount);
+  }
+
+  /** Returns this edit of {@code stored}, with its count and a resumption if the edit is one. */
+  JobDefinition countResumptions(JobDefinition stored) {
+    boolean isResumed = phase == Phase.RUNNING && stored.phase != Phase.RUNNING;
+    return new JobDefinition(
+        topology,
+        topologyJson,
+        phase,
+        claims,
+        inputLosses,
+        retentions,
+        stored.resumeCount + (isResumed ? 1 : 0));
   }
 
   JobDefinition withInputLosses(List<InputLoss> newLosses) {
-    return new JobDefinition(topology, topologyJson, phase, claims, newLosses, retentions);
+    return new JobDefinition(
+        topology, topologyJson, phase, claims, newLosses, retentions, resumeCount);
   }
 
   public TopicRetention getRetention(String topicId) {
@@ -96,6 +121,7 @@ public record JobDefinition(
   }
 
   JobDefinition withRetentions(List<TopicRetention> newRetentions) {
-    return new JobDefinition(topology, topologyJson, phase, claims, inputLosses, newRetentions);
+    return new JobDefinition(
+        topology, topologyJson, phase, claims, inputLosses, newRetentions, resumeCount);
   }
 }

@@ -146,6 +146,7 @@ public final class StateCodec {
     FieldCodec.writeList(writer, job.claims(), StateCodec::writeClaim);
     FieldCodec.writeList(writer, job.inputLosses(), StateCodec::writeInputLoss);
     FieldCodec.writeList(writer, job.retentions(), StateCodec::writeRetention);
+    writer.writeVarLong(job.resumeCount());
   }
 
   private static JobDefinition readJob(ByteReader reader, int formatVersion) {
@@ -154,7 +155,8 @@ public final class StateCodec {
         FieldCodec.readEnum(reader, JobDefinition.Phase.class),
         formatVersion >= 4 ? FieldCodec.readList(reader, StateCodec::readClaim) : List.of(),
         formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readInputLoss) : List.of(),
-        formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readRetention) : List.of());
+        formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readRetention) : List.of(),
+        formatVersion >= 5 ? reader.readVarInt() : 0);
   }
 
   private static void writeInputLoss(ByteWriter writer, InputLoss loss) {

@@ -139,6 +139,7 @@ public final class StateDraft {
         stored == null
             ? definition
             : definition
+                .countResumptions(stored.getDefinition())
                 .withClaims(findEditedJob(stored).claims())
                 .withInputLosses(findEditedJob(stored).inputLosses())
                 .withRetentions(findEditedJob(stored).retentions()));

@@ -105,7 +105,8 @@ class MessageCodecTest {
             List.of(new ControlMessage.UnheardSession(8, 9)),
             List.of(5),
             List.of(6, 7),
-            List.of(2));
+            List.of(2),
+            List.of(-1L, 1L << 60, 0L));
     return List.of(
         heartbeat,
         new ControlMessage.Grant(
@@ -149,7 +150,7 @@ class MessageCodecTest {
                     0,
                     null,
                     Diagnosis.EXTERNAL,
-                    new StopProgress(StopProgress.CANCELLATION, FinalCheckpoint.DELIVERED, -7),
+                    new StopProgress(StopProgress.CANCELLATION, FinalCheckpoint.DELIVERED, -7, 5),
                     2,
                     true,
                     true,
@@ -159,6 +160,8 @@ class MessageCodecTest {
         new ControlMessage.PreloadedTasks(9, List.of(1L << 40, 3L)),
         new ControlMessage.CrashReport(9, 1, task, 3, "cause"),
         new ControlMessage.StoredChange(change, "tag"),
+        new ControlMessage.StateCopyRequest(-3),
+        new ControlMessage.StateCopy(-3, change),
         status,
         new ControlMessage.RelayedStatus("origin:1", "target:1", status, true),
         new ControlMessage.RelayedReports(

@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.core.coordinator.OperationException.Reason;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
@@ -10,10 +11,14 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.testsupport.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class JobOperationsTest {
   private final TestCluster cluster = TestCluster.startWithJob(3, 4);
@@ -110,11 +115,72 @@ class JobOperationsTest {
             cluster.<Boolean>runOperation(
                 (coordinator, callback) ->
                     coordinator.cancelJob(
-                        topology.name(), topology.uniqueName(), CancelMode.DELETE_STATE, callback)),
+                        new CancelTarget(topology.name(), topology.uniqueName(), null),
+                        CancelMode.DELETE_STATE,
+                        callback)),
         Reason.CONFLICT,
         "is not the instance");
 
     cluster.awaitRunningJob(2000);
+  }
+
+  @Test
+  void jobIsDeletedAlthoughTheListingOfAllItsObjectsTimesOut() {
+    topology
+        .listTasks()
+        .forEach(
+            each ->
+                cluster.store.putObject(topology.getStoragePrefix(each) + "a.run", new byte[1]));
+    cluster.store.maxListingSize = 10;
+
+    assertRefused(() -> cluster.cancelJob(true), Reason.UNAVAILABLE, "may still take effect");
+
+    cluster.runUntil(() -> cluster.getCoordinator().listJobs().isEmpty(), 60_000);
+    assertThat(cluster.store.objects.keySet()).noneMatch(name -> name.startsWith("jobs/"));
+  }
+
+  @Test
+  void repeatedCancellationSparesTheResumedJob() {
+    cluster.cancelJob(false);
+    cluster.submitJob(submission);
+    cluster.restartCoordinator(2);
+    cluster.awaitRunningJob(3000);
+    IntFunction<Boolean> cancelJob =
+        resumeCount ->
+            cluster.runOperation(
+                (coordinator, callback) ->
+                    coordinator.cancelJob(
+                        new CancelTarget(topology.name(), topology.uniqueName(), resumeCount),
+                        CancelMode.CHECKPOINT,
+                        callback));
+
+    assertRefused(() -> cancelJob.apply(0), Reason.CONFLICT, "has been resumed");
+
+    cluster.assertHoldsFor(1000, cluster::isJobRunning);
+    assertThat(cancelJob.apply(1)).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CHECKPOINT", "DELETE_STATE"})
+  void requestThatWaitedInAPausedCoordinatorSparesALaterJob(CancelMode mode) {
+    TestCoordinator paused = cluster.coordinators.get(1);
+    List<Object> outcomes = new ArrayList<>();
+    Runnable request =
+        () ->
+            paused.coordinator.cancelJob(
+                topology.name(), mode, Callback.of(outcomes::add, outcomes::add));
+    paused.pauseProcess(10_000);
+    paused.submitAction(0, request);
+    cluster.cancelJob(mode == CancelMode.DELETE_STATE);
+    cluster.submitJob(submission);
+    cluster.awaitRunningJob(3000);
+
+    cluster.assertHoldsFor(20_000, cluster::isJobRunning);
+
+    assertThat(outcomes).singleElement().isInstanceOf(OperationException.class);
+    paused.submitAction(0, request);
+    cluster.runFor(3000);
+    assertThat(outcomes).last().isInstanceOf(Boolean.class);
   }
 
   @Test

@@ -1,11 +1,18 @@
 package dev.braid.core.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.control.ControlMessage.PeerStatus;
+import dev.braid.core.control.MessageCodec;
+import dev.braid.core.placement.WorkerSession;
 import dev.braid.testsupport.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Coordinators that are paused while the store is unreachable. */
+/** Coordinators that are paused or restart while the store is unreachable. */
 class PausedCoordinatorTest {
   @ParameterizedTest
   @ValueSource(longs = {1600, 20_000})
@@ -55,17 +62,77 @@ class PausedCoordinatorTest {
     cluster.awaitRunningJob(1000);
   }
 
-  @Test
-  void restartsOfTwoCoordinatorsInTurnInterruptNoLease() {
-    TestCluster cluster = startWithStoreOutage(3);
-
-    for (int index = 0; index < 2; index++) {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void restartsOfAllCoordinatorsInTurnInterruptNoLease(int coordinatorCount) {
+    TestCluster cluster = startWithStoreOutage(coordinatorCount);
+    for (int index = 0; index < coordinatorCount; index++) {
       cluster.restartCoordinator(index);
-      cluster.runFor(10_000);
+      cluster.assertHoldsFor(10_000, () -> hasAllLeases(cluster));
     }
+    assertThat(cluster.coordinators).noneMatch(process -> process.coordinator.isReady());
+
+    cluster.store.isUnreachable = process -> false;
+    cluster.awaitRunningJob(2000);
+    assertThat(cluster.listEpochs()).containsOnly(1);
+    cluster.workers.get(0).isAlive = false;
+    cluster.awaitRunningJob(3000);
+  }
+
+  /** The first coordinator confirms a revocation that only it knows, and then forgets it. */
+  @Test
+  void confirmationOfARestartedCoordinatorsPredecessorExpires() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    TestWorker victim = cluster.workers.get(0);
+    TestCoordinator first = cluster.coordinators.get(0);
+    TestCoordinator second = cluster.coordinators.get(1);
+    List<byte[]> delayedMessages = new ArrayList<>();
+    cluster.network.addProcess(
+        new TestProcess(cluster, second.node) {
+          @Override
+          void handleMessage(byte[] message) {
+            if (MessageCodec.decodeEnvelope(message).message() instanceof PeerStatus status
+                && !status.confirmedSessions().isEmpty()) {
+              delayedMessages.add(message);
+            }
+          }
+
+          @Override
+          long step() {
+            return NEVER;
+          }
+        });
+    cluster.store.isUnreachable = process -> process != first;
+    cluster.network.cutLinks(
+        (from, to) -> from == first && (to instanceof TestCoordinator || to instanceof TestWorker));
+    for (TestCoordinator process : cluster.coordinators) {
+      process.submitAction(
+          0, () -> process.coordinator.handleConnectionClosed(victim.node.address()));
+    }
+    cluster.runUntil(() -> !delayedMessages.isEmpty(), 2000);
+    cluster.restartCoordinator(0);
+    cluster.runFor(5000);
+
+    cluster.network.cutLinks(
+        (from, to) -> from == second && (to instanceof TestCoordinator || to == victim));
+    cluster.store.isUnreachable = process -> process != second;
+    cluster.runFor(2000);
+    second.submitAction(0, () -> second.handleMessage(delayedMessages.get(0)));
+
+    cluster.assertHoldsFor(5000, victim.agent::isReady);
+    assertThat(second.coordinator.getClusterState().getSessions())
+        .anyMatch(WorkerSession::isRevoked);
+  }
+
+  @Test
+  void coordinatorsThatRestartTogetherGrantLeases() {
+    TestCluster cluster = startWithStoreOutage(3);
+    cluster.restartCoordinator(0);
+    cluster.restartCoordinator(1);
+    cluster.runFor(20_000);
 
     ExpectedFailure.expectFailure(
-        "A coordinator that restarts during a store outage grants no lease",
+        "A coordinator that restarts during a store outage needs all its peers",
         "condition after 0 ms",
         () -> cluster.assertHoldsFor(1000, () -> hasAllLeases(cluster)));
   }

@@ -23,6 +23,9 @@ final class TestStore {
   /** The probability with which a request reports a failure and takes effect up to 5 s later. */
   double faultProbability;
 
+  /** A longer listing times out after 30 s. */
+  int maxListingSize = Integer.MAX_VALUE;
+
   boolean ignoresConditions;
   int stateWriteCount;
 
@@ -88,6 +91,14 @@ final class TestStore {
 
     @Override
     public void list(String prefix, Callback<List<ObjectSummary>> callback) {
+      if (objects.keySet().stream().filter(name -> name.startsWith(prefix)).count()
+          > maxListingSize) {
+        process.submitAction(
+            TestScheduler.toNanos(30_000),
+            () -> callback.handleFailure(new IOException("timeout")));
+        return;
+      }
+
       runRequest(
           () ->
               objects.keySet().stream()

@@ -173,7 +173,7 @@ final class TestWorker extends TestProcess {
             cause,
             Diagnosis.EXTERNAL,
             task.needsFinalCheckpoint() && state == TaskState.RUNNING
-                ? new StopProgress(task.stopRequestId(), FinalCheckpoint.DELIVERED, 0)
+                ? new StopProgress(task.stopRequestId(), FinalCheckpoint.DELIVERED, 0, 0)
                 : StopProgress.NONE,
             0,
             false,

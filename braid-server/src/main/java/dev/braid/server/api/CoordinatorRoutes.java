@@ -2,6 +2,7 @@ package dev.braid.server.api;
 
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.core.coordinator.CancelMode;
+import dev.braid.core.coordinator.CancelTarget;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.function.FunctionLibrary;
@@ -138,10 +139,15 @@ public final class CoordinatorRoutes {
         request.getBooleanParameter("force") ? CancelMode.FORCE : CancelMode.CHECKPOINT;
     CancelMode mode =
         request.getBooleanParameter("delete_state") ? CancelMode.DELETE_STATE : modeWithState;
+    long resumeCount = request.getLongParameter(Routes.RESUME_COUNT, -1, Integer.MAX_VALUE);
+    CancelTarget target =
+        new CancelTarget(
+            name,
+            request.findParameter(Routes.INSTANCE),
+            resumeCount < 0 ? null : (int) resumeCount);
     return access
         .<Boolean>runOperation(
-            (coordinator, callback) ->
-                coordinator.cancelJob(name, request.findParameter(Routes.INSTANCE), mode, callback))
+            (coordinator, callback) -> coordinator.cancelJob(target, mode, callback))
         .thenCompose(
             hasFinalCheckpoint ->
                 access.submitQuery(

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 record JobReport(
     String name,
     String instance,
+    int resumeCount,
     String state,
     List<Delivery.Problem> problems,
     List<String> views,
@@ -81,6 +82,7 @@ record JobReport(
     return new JobReport(
         job.name(),
         job.uniqueName(),
+        snapshot.status().resumeCount(),
         delivery.formatState(snapshot.status().state()),
         delivery.problems(),
         Labels.listViewNames(job),

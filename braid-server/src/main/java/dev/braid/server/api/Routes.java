@@ -18,6 +18,8 @@ final class Routes {
   /** The query parameter that tells a job from earlier and later ones with its name. */
   static final String INSTANCE = "instance";
 
+  static final String RESUME_COUNT = "resume_count";
+
   static final Route GET_ROW =
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/rows/{key}")
           .withParameters("min_version", "timeout_ms");
@@ -40,7 +42,8 @@ final class Routes {
   static final Route GET_JOB = Route.ofQuery(GET, "/v1/jobs/{job}");
   static final Route GET_OVERVIEW = Route.ofQuery(GET, "/v1/jobs/{job}/overview");
   static final Route CANCEL_JOB =
-      Route.ofCommand(DELETE, "/v1/jobs/{job}").withParameters("force", "delete_state", INSTANCE);
+      Route.ofCommand(DELETE, "/v1/jobs/{job}")
+          .withParameters("force", "delete_state", INSTANCE, RESUME_COUNT);
   static final Route LIST_TASKS = Route.ofQuery(GET, "/v1/jobs/{job}/tasks");
   static final Route RESTART_TASK =
       Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart").withParameters("hold_ms");

@@ -19,6 +19,7 @@ final class LogStructuredStore implements TaskStore {
   private Optional<ObjectName> newestListedCheckpoint = Optional.empty();
   private int lastStoredEpoch;
   private boolean isClosed;
+  private boolean isWritingCheckpoint;
 
   LogStructuredStore(StoreContext context) {
     this.context = context;
@@ -86,7 +87,14 @@ final class LogStructuredStore implements TaskStore {
 
   @Override
   public void writeCheckpoint(byte[] metadata, Runnable onStored) {
-    getRestored().writeCheckpoint(metadata, onStored);
+    isWritingCheckpoint = true;
+    getRestored()
+        .writeCheckpoint(
+            metadata,
+            () -> {
+              isWritingCheckpoint = false;
+              onStored.run();
+            });
   }
 
   @Override
@@ -142,6 +150,11 @@ final class LogStructuredStore implements TaskStore {
   @Override
   public long getPendingBytes() {
     return context.getPendingBytes();
+  }
+
+  @Override
+  public boolean isWritingCheckpoint() {
+    return isWritingCheckpoint;
   }
 
   @Override
