@@ -122,8 +122,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Failover
 
-- A coordinator that restarts during a store outage grants no lease until the store returns, so a second coordinator's fault stops the cluster even if the
-  two do not overlap. The same holds after a pause of 3 s or more if the others form no majority ([paused coordinators](paused-coordinators.md)).
+- A coordinator that restarts during a store outage grants no lease until the store returns, if another coordinator is down or
+  restarts too. The same holds after a pause of 3 s or more if the others form no majority ([paused coordinators](paused-coordinators.md)).
 - Only sources replay before a silent worker is revoked. Owners and partial tasks just load their checkpoints ([silent workers](silent-workers.md)).
 - A worker that goes silent within 10 s of getting tasks, or after stalls or starvation, is revoked only after 1.8 to 3.6 s, which misses the goal of 1.4 s.
 - A cut between workers that flaps with outages below the timeout (1.5 s, or 2.5 s for one pair) is never resolved, and keys can be 7 s late. With the next entry,
@@ -162,7 +162,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - Objects that a paused worker stores after their job was deleted stay in the store, if all coordinators have restarted in between.
 - A task that has stopped for a planned move stays stopped if the store fails before its next epoch has loaded ([why](bugs/store-outage-stops-moving-task.md)).
 - While a sink works off a spilled backlog or a fill, a busy key can get rows more often than `commit_interval_ms`.
-- A cluster's shutdown gives up, and reports that, if one checkpoint or one sink's backlog takes over 15 s while no other task advances.
+- A cluster's shutdown gives up, and reports that, if a task stays `restoring` for 15 s while no other task advances.
 - `braid drain`, unlike SIGTERM, waits for a held or failed source or partial task before it moves the tasks that depend on that one.
 - Placement by speed is tested only with reported values, and not on machines with different cores.
 

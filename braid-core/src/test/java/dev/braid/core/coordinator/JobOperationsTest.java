@@ -154,7 +154,8 @@ class JobOperationsTest {
                         CancelMode.CHECKPOINT,
                         callback));
 
-    assertRefused(() -> cancelJob.apply(0), Reason.CONFLICT, "has been resumed");
+    assertRefused(
+        () -> assertThat(cancelJob.apply(0)).isNotNull(), Reason.CONFLICT, "has been resumed");
 
     cluster.assertHoldsFor(1000, cluster::isJobRunning);
     assertThat(cancelJob.apply(1)).isTrue();
