@@ -22,6 +22,9 @@ final class SegmentCache {
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_RUNNING_BATCHES = 4;
 
+  /** Lookups must not starve compactions, without which each lookup reads ever more runs. */
+  private static final int MIN_BACKGROUND_BATCHES = 2;
+
   /** A segment that is only on the disk counts as lost after this many failed reads. */
   private static final int MAX_LOCAL_READ_ATTEMPTS = 20;
 
@@ -29,13 +32,18 @@ final class SegmentCache {
 
   private final StoreContext context;
   private final DiskCache disk;
-  private final FetchQueue<Read<?>> queuedReads = new FetchQueue<>();
-  private int runningBatchCount;
+  private final ReadQueue urgentReads = new ReadQueue();
+  private final ReadQueue backgroundReads = new ReadQueue();
 
   /** These run one at a time, so that a lookup's read finds a free background thread. */
   private final ArrayDeque<Read<?>> queuedLargeReads = new ArrayDeque<>(0);
 
   private boolean isLargeReadRunning;
+
+  private static final class ReadQueue {
+    final FetchQueue<Read<?>> reads = new FetchQueue<>();
+    int runningBatchCount;
+  }
 
   /** A read of a range. One whose priority was raised is in the queue twice, and runs once. */
   static final class Read<T> {
@@ -91,35 +99,16 @@ final class SegmentCache {
 
   void raisePriority(@Nullable Read<?> read, LookupPriority priority) {
     if (read != null && read.isQueued) {
-      queuedReads.addFetch(priority, read);
+      urgentReads.reads.addFetch(priority, read);
     }
   }
 
   /** Submits the queued reads in batches, since a hand-over costs more than a small read. */
   void submitReads() {
-    while (!queuedReads.isEmpty() && runningBatchCount < MAX_RUNNING_BATCHES) {
-      List<Supplier<Runnable>> batch = new ArrayList<>();
-      long batchBytes = 0;
-      while (!queuedReads.isEmpty()
-          && batch.size() < MAX_BATCH_READS
-          && batchBytes < MAX_BATCH_BYTES) {
-        Read<?> read = queuedReads.removeFirst();
-        if (claimRead(read)) {
-          batch.add(prepareRead(read));
-          batchBytes += read.range.length();
-        }
-      }
-      if (batch.isEmpty()) {
-        break;
-      }
-      runningBatchCount++;
-      context.runInBackground(
-          () -> batch.stream().map(Supplier::get).toList(),
-          continuations -> {
-            runningBatchCount--;
-            continuations.forEach(Runnable::run);
-          });
-    }
+    submitBatches(urgentReads, MAX_RUNNING_BATCHES);
+    submitBatches(
+        backgroundReads,
+        Math.max(MIN_BACKGROUND_BATCHES, MAX_RUNNING_BATCHES - urgentReads.runningBatchCount));
     while (!queuedLargeReads.isEmpty() && !isLargeReadRunning) {
       Read<?> read = queuedLargeReads.remove();
       if (!claimRead(read)) {
@@ -174,14 +163,44 @@ final class SegmentCache {
         deleted -> {});
   }
 
+  private void submitBatches(ReadQueue queue, int maxBatchCount) {
+    while (!queue.reads.isEmpty() && queue.runningBatchCount < maxBatchCount) {
+      List<Supplier<Runnable>> batch = new ArrayList<>();
+      long batchBytes = 0;
+      while (!queue.reads.isEmpty()
+          && batch.size() < MAX_BATCH_READS
+          && batchBytes < MAX_BATCH_BYTES) {
+        Read<?> read = queue.reads.removeFirst();
+        if (claimRead(read)) {
+          batch.add(prepareRead(read));
+          batchBytes += read.range.length();
+        }
+      }
+      if (batch.isEmpty()) {
+        break;
+      }
+      queue.runningBatchCount++;
+      context.runInBackground(
+          () -> batch.stream().map(Supplier::get).toList(),
+          continuations -> {
+            queue.runningBatchCount--;
+            continuations.forEach(Runnable::run);
+          });
+    }
+  }
+
   private void queueRead(Read<?> read, LookupPriority priority) {
     read.isQueued = read.segment.mayBeCached;
     if (!read.isQueued) {
       read.onMiss.run();
     } else if (read.range.length() > MAX_BATCH_BYTES) {
       queuedLargeReads.add(read);
+    } else if (priority != LookupPriority.BACKGROUND) {
+      urgentReads.reads.addFetch(priority, read);
     } else {
-      queuedReads.addFetch(priority, read);
+      // A compaction or an upload waits for each whole segment, so it precedes queued blocks.
+      boolean isWhole = read.range.length() >= read.segment.descriptor.dataBytes();
+      backgroundReads.reads.addFetch(isWhole ? LookupPriority.ACTIVE : priority, read);
     }
   }
 
