@@ -5,7 +5,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Decoding
 
-- `APPROX_COUNT_DISTINCT` can [fall while its version rises](bugs/distinct-count-falls.md).
+- In a view of an earlier release, `APPROX_COUNT_DISTINCT` can [fall while its version rises](bugs/distinct-count-falls.md).
 - Without `timestamp_unit`, [milliseconds of early 1970](bugs/cast-takes-seconds-as-milliseconds.md) are read as seconds.
 - The job's `rejected_count` omits records that only an added view rejected before an upgrade to checkpoint version 3, since the earlier
   checkpoints do not say which of their records other views rejected too. During that upgrade, a record that only one version of the rules
@@ -30,8 +30,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Jobs and clusters
 
-- A task that ends its worker without a report is never failed: a native crash, `Runtime.halt`, the kernel's OOM killer, or a leak that is slower than the other
-  tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)). A function that hangs on a background thread is not detected.
+- A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
+  tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it ([details](bugs/second-cluster-displaces-earlier-release.md)).
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
 - A crash report that arrives after the second revocation costs a third worker before the task fails.
@@ -107,13 +107,13 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - With more active keys than fit one batch, an event of a hopping view still costs nearly one delta for each window ([panes](panes.md)).
 - No account covers [free rows in pages](store-overhead.md). A table's first page, of up to 128 KiB, is freed only when it is empty.
 - [Hot-key samples](bugs/hopping-samples-exhaust-heap.md) take up to 102 KB for each hopping view and partition, outside the budget.
-- [Sink tasks](bugs/many-sink-tasks-exhaust-heap.md#what-remains) encode without a reservation, so many of them exceed their area.
+- [Wide rows](bugs/repeated-lookup-requests-exhaust-heap.md#what-remains) can exceed the `state` area by up to 40%.
 - An [upgrade](bugs/upgrade-exhausts-first-worker.md) loads small resident tables without a limit, and a large one after 30 s even without room.
 - Segment metadata cannot be evicted, and nothing refuses the state that makes it fill a heap. By calculation, that takes over 600 GB on a worker of 512 MiB.
 
 ## State store
 
-- A task deletes nothing until its restore is complete, and each restart abandons its compactions. Under the soak's kills the store grew to 16 GB, where the rows' keys have 5.4 GB,
+- The soak run was not repeated since tasks [delete garbage during a restore](bugs/restarts-fill-store.md). Before that, under the soak's kills the store grew to 16 GB, where the rows' keys have 5.4 GB,
   and [filled its file system](soak-runs.md#the-second-hour). A full store takes no checkpoint, so nothing is deleted until it gets more space.
 - After a restore, a scan for spilled rows waits for nearly the whole download ([catching up](sink-catch-up.md)).
 - In one simulated run with 4 KiB of state memory and 600 segments, a few keys stayed unavailable for 20 s during the download after a
@@ -182,7 +182,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Security
 
-- A client without a token can [use up a port's connections](bugs/idle-connections-fill-port.md), and [test guesses of the cluster secret](bugs/offline-guesses-of-secret.md) offline.
+- A client without a token can [test guesses of the cluster secret](bugs/offline-guesses-of-secret.md) offline.
 
 ## Limits of Kafka and the store
 
