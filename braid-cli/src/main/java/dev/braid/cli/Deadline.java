@@ -13,6 +13,11 @@ public final class Deadline {
     expiryNanos = System.nanoTime() + timeout.toNanos();
   }
 
+  /** Returns the time until the deadline, which is negative after it. */
+  public Duration getRemainingTime() {
+    return Duration.ofNanos(expiryNanos - System.nanoTime());
+  }
+
   /** Polls {@code condition} at least once, and returns whether it held before the deadline. */
   public boolean waitUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {

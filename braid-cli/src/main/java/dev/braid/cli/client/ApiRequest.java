@@ -27,6 +27,12 @@ record ApiRequest(
     return new ApiRequest("GET", target, null, true, timeout);
   }
 
+  /** Shortens the timeout to {@code limit}, but not below a second. */
+  ApiRequest limitTimeout(Duration limit) {
+    long millis = Math.min(timeout.toMillis(), Math.max(1000, limit.toMillis() + 1));
+    return new ApiRequest(method, target, body, isIdempotent, Duration.ofMillis(millis));
+  }
+
   Response sendTo(URI node, Credentials credentials) throws IOException {
     URI uri = URI.create(node.toString().replaceFirst("/$", "") + target);
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);

@@ -171,14 +171,19 @@ public final class BraidClient {
 
   /** Stops a job. Unless its state is deleted, submitting it again resumes it. */
   public JsonNode cancelJob(String job, boolean deleteState) {
-    return cancelJob(job, getJob(job), deleteState, false);
+    return cancelJob(job, getJob(job), deleteState, false, null);
   }
 
   /**
    * Stops the job unless it was replaced or resumed after {@code status}. {@code isForced} skips
    * the final checkpoints.
    */
-  public JsonNode cancelJob(String job, JsonNode status, boolean deleteState, boolean isForced) {
+  public JsonNode cancelJob(
+      String job,
+      JsonNode status,
+      boolean deleteState,
+      boolean isForced,
+      @Nullable Deadline deadline) {
     String target =
         formatJobPath(job)
             + formatQuery(findInstance(status), "delete_state=" + deleteState, "force=" + isForced)
@@ -187,7 +192,7 @@ public final class BraidClient {
                 : "");
     // Without a body, HttpURLConnection repeats a request whose connection breaks.
     return transport.sendRequest(
-        new ApiRequest("DELETE", target, "", !deleteState && !isForced, CHANGE_TIMEOUT));
+        new ApiRequest("DELETE", target, "", !deleteState && !isForced, CHANGE_TIMEOUT), deadline);
   }
 
   /** Returns what tells the job from others with its name. Nodes before 0.4.0 do not report it. */

@@ -41,6 +41,11 @@ final class FailoverTransport {
    * fails at once if all refuse the connection.
    */
   JsonNode sendRequest(ApiRequest request) {
+    return sendRequest(request, null);
+  }
+
+  /** Like {@link #sendRequest(ApiRequest)}, but no attempt lasts beyond {@code callerDeadline}. */
+  JsonNode sendRequest(ApiRequest request, @Nullable Deadline callerDeadline) {
     Deadline deadline = new Deadline(RETRY_TIMEOUT);
     while (true) {
       ApiException transientFailure = null;
@@ -49,8 +54,13 @@ final class FailoverTransport {
       for (int attempt = 0; attempt < nodes.size(); attempt++) {
         int index = (firstIndex + attempt) % nodes.size();
         URI node = nodes.get(index);
+        Duration remainingTime =
+            callerDeadline == null ? request.timeout() : callerDeadline.getRemainingTime();
+        if (transientFailure != null && remainingTime.isNegative()) {
+          throw transientFailure;
+        }
         try {
-          Response response = probeAndSend(node, request);
+          Response response = probeAndSend(node, request.limitTimeout(remainingTime));
           if (response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE) {
             preferredIndex = index;
             return parseResponse(node, response);
@@ -74,7 +84,8 @@ final class FailoverTransport {
         throw new ApiException(
             ApiException.UNREACHABLE, "cannot reach a node at " + nodes + ": " + connectionFailure);
       }
-      if (!deadline.waitForRetry()) {
+      boolean isOverdue = callerDeadline != null && callerDeadline.getRemainingTime().isNegative();
+      if (isOverdue || !deadline.waitForRetry()) {
         throw transientFailure;
       }
     }

@@ -132,11 +132,9 @@ public final class LocalCluster {
                 role == NodeRole.COORDINATOR ? COORDINATOR_EXIT_TIMEOUT : EXIT_TIMEOUT);
           }
         });
-    return runningNodes.isEmpty()
-        ? StopOutcome.COMPLETE
-        : readBestOutcome(runningNodes)
-            .or(() -> readBestOutcome(nodes))
-            .orElse(StopOutcome.INCOMPLETE_CHECKPOINTS);
+    return readBestOutcome(runningNodes)
+        .or(() -> readBestOutcome(nodes))
+        .orElse(StopOutcome.INCOMPLETE_CHECKPOINTS);
   }
 
   /** Ends all nodes without final checkpoints. */

@@ -83,12 +83,22 @@ public final class CancelCommand implements Runnable {
     JsonNode status = requestStatus(client);
     while (true) {
       try {
-        return client.cancelJob(job, status, deleteState, isForced);
+        return client.cancelJob(
+            job, status, deleteState, isForced, deleteState || isForced ? null : deadline);
       } catch (ApiException e) {
-        if (e.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE
-            || !isCancelling(client)
-            || !deadline.waitForRetry()) {
+        boolean isOverdue = !deadline.waitForRetry();
+        boolean isTimeout =
+            e.getStatusCode() == HttpURLConnection.HTTP_UNAVAILABLE
+                || (isOverdue && e.getStatusCode() == ApiException.UNREACHABLE);
+        if (!isTimeout || !isCancelling(client)) {
           throw e;
+        }
+        if (isOverdue) {
+          problemMessages.forEach(this::printWarning);
+          throw new CommandException(
+              "the cancellation of job %s has not ended within %s s, and continues: %s"
+                  .formatted(job, timeout.toSeconds(), e.getMessage()),
+              e);
         }
         printWarning("Still waiting: " + e.getMessage());
       }

@@ -3,6 +3,7 @@ package dev.braid.cli.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.cli.Deadline;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -59,6 +60,19 @@ class BraidClientTest {
 
     assertThat(first.listRequests()).hasSize(2);
     assertThat(second.listRequests()).hasSize(3);
+  }
+
+  @Test
+  void cancellationGoesToNoFurtherNodeAfterItsDeadline() {
+    first.addResponse(200, "{}");
+    first.addResponse(503, "{'error':'the job is still cancelling'}");
+    second.addResponse(200, "{}");
+    Deadline deadline = new Deadline(Duration.ZERO);
+
+    assertThatThrownBy(() -> client.cancelJob("job", client.getJob("job"), false, false, deadline))
+        .hasMessage("the job is still cancelling");
+
+    assertThat(second.listRequests()).isEmpty();
   }
 
   @Test

@@ -40,6 +40,7 @@ class FinalCheckpointIT {
     PaymentJob job = PaymentJob.startJob(CLUSTER, "stopped");
 
     CLUSTER.runClusterCommand("down").expectSuccess();
+    CLUSTER.runClusterCommand("down").expectSuccess();
 
     assertResumesWithoutItsInput(job, "stopped");
   }
@@ -63,9 +64,11 @@ class FinalCheckpointIT {
     CLUSTER.openNodes().killNode("worker-1");
 
     BraidScript.Result result = CLUSTER.runClusterCommand("down");
+    BraidScript.Result repeatedResult = CLUSTER.runClusterCommand("down");
     CLUSTER.runClusterCommand("up").expectSuccess();
 
     assertThat(result.expectFailure()).contains("Not all tasks wrote a final checkpoint");
+    assertThat(repeatedResult.expectFailure()).contains("Not all tasks wrote a final checkpoint");
     job.assertExactTotals();
   }
 
