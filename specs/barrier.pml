@@ -18,7 +18,7 @@
  * CHECK OWNER_FAILURES=2 DIRECT_PREDECESSOR_ONLY NO_OWNER_BARRIER NO_SNAPSHOT_WAIT
  * CHECK PARTIAL_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=4 NO_ROW_LEASE
  * CHECK SOURCE_FAILURES=2,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS ANY_EMIT_LIMIT LIMIT_BINDS_LATE LIMIT_BELOW_HEAD
- * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS,DELETIONS LIMIT_RISES_AFTER_ONE_CHECKPOINT
+ * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS,DELETIONS LIMIT_RISES_BEFORE_RELEASE RELEASED_LIMIT_IS_TRUSTED
  * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS,REPLAYS HEAD_IGNORES_REPLAY REPLAY_OUTLIVES_START REPLAY_PASSES_SOURCE_HEAD
  * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=2,REPLAYS REPLAY_BEFORE_FENCE REPLAY_BESIDE_LIVE_SOURCE
  * CHECK SOURCE_FAILURES=2,OWNER_FAILURES=1,EVENT_COUNT=1,REPLAYS REPLAY_OUTLIVES_EPOCH
@@ -71,7 +71,15 @@ byte replayedOffset[EPOCH_COUNT];
 /* The source's newest manifest. */
 byte storedLimit = NONE;
 byte storedLimitEpoch;
-byte previousLimit = NONE; /* That of the checkpoint before, if it is of the same epoch. */
+byte previousLimit = NONE; /* The lowest of that epoch's earlier checkpoints. */
+
+/* The cluster state has released the limits below this offset. Only DELETIONS needs that rule. */
+byte releasedEnd;
+#ifdef RELEASED_LIMIT_IS_TRUSTED
+#define isTrusted(epoch) (storedLimitEpoch == epoch - 1)
+#else
+#define isTrusted(epoch) (storedLimitEpoch == epoch - 1 && storedLimit >= releasedEnd)
+#endif
 
 /* The highest row that a partial task has sent, which an owner's checkpoint may hold. */
 byte sentRow;
@@ -98,7 +106,8 @@ byte publishedRow;
 #endif
 
 proctype Source(byte epoch) {
-  byte retainedLimit = NONE, confirmedLimit = NONE, issuedLimit = NONE;
+  byte confirmedLimit = NONE, issuedLimit = NONE;
+  byte bindingLimits; /* A bit for each confirmed limit. */
   bool isPutPending, isUnconfirmed;
 
 end:
@@ -110,7 +119,7 @@ end:
     initialHead[epoch] = (epoch == 0 -> 0 : min(endOffset, storedLimit))
 #else
     initialHead[epoch] =
-        (epoch == 0 -> 0 : min(endOffset, (storedLimitEpoch == epoch - 1 -> storedLimit : NONE)))
+        (epoch == 0 -> 0 : min(endOffset, (isTrusted(epoch) -> storedLimit : NONE)))
 #endif
 #ifndef HEAD_IGNORES_REPLAY
     initialHead[epoch] = max(initialHead[epoch], replayedOffset[epoch]);
@@ -128,8 +137,8 @@ endLoop:
 #ifndef LIMIT_BINDS_LATE
        sentOffset[epoch] < issuedLimit &&
 #endif
-#ifndef LIMIT_RISES_AFTER_ONE_CHECKPOINT
-       sentOffset[epoch] < retainedLimit &&
+#ifndef LIMIT_RISES_BEFORE_RELEASE
+       (sentOffset[epoch] < releasedEnd || !(bindingLimits & (1 << sentOffset[epoch]))) &&
 #endif
        sentOffset[epoch] < min(endOffset, confirmedLimit);
        sentOffset[epoch]++;
@@ -138,12 +147,12 @@ endLoop:
 #endif
      }
 #ifdef EMIT_LIMITS
-  :: d_step { /* Issues the PUT that sets a limit, or one of the two that lift it. */
+  :: d_step { /* Issues the PUT that sets a limit, or the one that lifts it. */
        hasLease(SOURCE, epoch) && !isUnconfirmed;
 #ifdef LIMIT_BELOW_HEAD
-       issuedLimit = (min(retainedLimit, issuedLimit) == NONE -> sentOffset[epoch] : NONE);
+       issuedLimit = (issuedLimit == NONE -> sentOffset[epoch] : NONE);
 #else
-       issuedLimit = (min(retainedLimit, issuedLimit) == NONE -> getHead(epoch) : NONE);
+       issuedLimit = (issuedLimit == NONE -> getHead(epoch) : NONE);
 #endif
        isUnconfirmed = true;
        isPutPending = true
@@ -153,7 +162,7 @@ endLoop:
        isPutPending = false;
 #ifdef DELETIONS
        if
-       :: storedLimitEpoch == epoch -> previousLimit = storedLimit
+       :: storedLimitEpoch == epoch -> previousLimit = min(previousLimit, storedLimit)
        :: storedLimitEpoch < epoch -> previousLimit = NONE
        :: else
        fi;
@@ -166,12 +175,18 @@ endLoop:
   :: d_step {
        hasLease(SOURCE, epoch) && !isPutPending && isUnconfirmed;
        isUnconfirmed = false;
-       retainedLimit = confirmedLimit;
+#ifdef DELETIONS
+       bindingLimits = bindingLimits | (1 << issuedLimit);
+#endif
        confirmedLimit = issuedLimit
      }
 #endif
 #ifdef DELETIONS
-  :: d_step { /* The newest checkpoint of an ended epoch is deleted. */
+  :: d_step { /* A coordinator releases a limit of the current epoch. */
+       currentEpoch[SOURCE] == epoch && releasedEnd < min(confirmedLimit, EVENT_COUNT);
+       releasedEnd++
+     }
+  :: d_step { /* The newest checkpoints of an ended epoch are deleted, or a backup replaces them. */
        !hasLease(SOURCE, epoch) && !isPutPending && storedLimitEpoch == epoch;
        storedLimit = previousLimit
      }

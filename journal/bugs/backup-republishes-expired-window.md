@@ -13,7 +13,7 @@ A report of a later horizon stops it until all have reported. Without any [sign 
 waits for the first report for at most 500 ms.
 
 **Test:** `BackupScheduleTest.backupThatNoSourceCanRefuseReturnsNoExpiredWindow`.
-`recentBackupReturnsNoExpiredWindowWhileAllPartialTasksAreSilent` is expected to fail.
+`recentBackupReturnsNoExpiredWindowWhileAllPartialTasksAreSilent` tests the second fix.
 
 **Cost:** An owner of a view with a retention recovers one round trip later, or up to 500 ms later if all its partial tasks are
 down.
@@ -21,5 +21,5 @@ down.
 **Other attempts:** Waiting without a timeout closed the last case, but failed
 `MarkerScheduleTest.unsplitKeyRecoversWhileAllPartialTasksAreDown` (P3).
 
-**What remains:** An expired window can return if a backup of the directly preceding epoch replaces the objects of a task that has
-not failed, no source refuses it, and no partial task reports within 500 ms.
+**Second fix:** A window still returned if a backup of the directly preceding epoch was restored while no partial task reported within 500 ms.
+The cluster state now [records each horizon](../checkpoint-records.md), and an owner whose seal precedes the record waits for all reports.

@@ -15,6 +15,6 @@ Otherwise the receiver fails with `STATE_PRECEDES_GAP`, and the repair names tho
 
 **Cost:** None.
 
-**What remains:** A source that has lost its own state has no trim offset until all its receivers have checkpointed again. A
-backup that is restored meanwhile loses the events of the source's gaps without a second acceptance.
-`BackupScheduleTest` has an expected failure for that case.
+**Second fix:** A source that had lost its own state had no trim offset until all its receivers had checkpointed again, so a backup could
+still cross its gaps. A [record in the cluster state](source-and-owner-backups-skip-gap.md) now decides without the source.
+`backupFromBeforeASourcesGapNeedsAnAcceptedLossWhileAnotherOwnerIsHeld` tests that.

@@ -17,6 +17,9 @@ valid head. The limit of an added sink's fill had the same fault, and follows th
 **Cost:** A source with a backlog and an owner with a fill write two checkpoints for each step of their limit instead of one. The
 effect on throughput was not measured.
 
-**What remains:** If both retained checkpoints are deleted while an older one of the same epoch is still there, its limit is
-trusted.
-`BackupScheduleTest` has an expected failure for that case.
+**Second fix:** An older checkpoint's limit was still trusted after both retained ones were deleted, and so was a backup's. A source now passes
+a stored limit only once the cluster state has [released](../checkpoint-records.md) it, and no successor trusts a released limit. That write
+replaces the source's second checkpoint. `versionsDoNotFallAfterBothRetainedCheckpointsOfASourceWereDeleted` tests it.
+
+**What remains:** The limit of a fill still relies on two checkpoints. By reading the code, an added sink can repeat a row if both are deleted
+during its fill while an older one remains.

@@ -8,8 +8,11 @@ window that had expired with version 200 returned with 250, in reads and in the 
 **Cause:** Only the owner and its partial tasks store the horizon. Their backups agree with each other, so no report reveals that a
 later horizon had taken effect.
 
-**Fix:** None has been tried, and the bug is open. The horizon cannot be restored, because every copy is gone. The repair could name
-the loss, as it does when all those tasks are rebuilt, but only for backups that a source refuses. The others need a record of the
-horizon outside those tasks.
+**Fix:** A horizon takes effect only once the cluster state has [recorded](../checkpoint-records.md) it. An owner whose checkpoint and partial tasks
+all precede the record stops with `EXPIRY_LOST`. After the acceptance it adopts the recorded horizon, so only `expired_count` is lost, and no
+window returns. The same holds when all those tasks are rebuilt.
 
-**Test:** `reproductions/operator/owner-and-partial-backups-return-expired-window` is expected to fail.
+**Test:** `BackupScheduleTest.backupsOfAnOwnerAndAllItsPartialTasksReturnNoExpiredWindow`, `specs/expiry-deletion.pml`, and
+`reproductions/operator/owner-and-partial-backups-return-expired-window`.
+
+**Cost:** Each step of a horizon waits for a write of the cluster state, which all owners share.

@@ -15,5 +15,7 @@ owner's newest checkpoint, or the lack of one, until the next periodic checkpoin
 
 **Cost:** Up to one more checkpoint of each owner for each reset.
 
-**What remains:** An owner that starts between the repair and that checkpoint can still need the second acceptance. It cannot know
-before its replay whether those offsets had split events.
+**Second fix:** An owner that started between the repair and that checkpoint could still need the second acceptance. It now stops only if the
+cluster state [records](../checkpoint-records.md) that its checkpoints had passed the reset, if a source refuses it, or if it has no checkpoint.
+`ownerThatIsDownDuringAPartialTasksResetNeedsNoSecondRepair` tests that. A reset of an earlier release is recorded when the owner first runs
+after the upgrade.

@@ -15,7 +15,11 @@ its next periodic checkpoint.
 
 **Cost:** One more checkpoint of each owner for each reset.
 
-**What remains:** An owner that restarts between the partial task's failure and that checkpoint loses what the partial task had
-sent since the owner's previous checkpoint. Those offsets are inside the accepted gap, but docs/operations.md promises that owners keep them.
-A complete fix needs a replay of those events to the owner, and so the offsets that each slot covers, which no slot stores.
-`ownerThatRestartsBeforeAPartialTasksResetKeepsTheEarlierSplitEvents` is expected to fail.
+**Second fix:** An owner that restarted between the partial task's failure and the repair still lost those events. An owner now checkpoints within
+about a second of the restart of a partial task whose rows it has not saved.
+`ownerThatRestartsBeforeAPartialTasksResetKeepsTheEarlierSplitEvents` tests that. It costs the owners of hot keys one checkpoint for each such restart.
+
+**What remains:** An owner that crashes together with the partial task loses what that task had sent since the owner's last checkpoint.
+Those offsets are inside the accepted gap. A complete fix needs a replay of those events for each owner from the exact offsets that its slots
+cover. Slots are no consistent cut while rows are in flight, and a subscription cannot end at a given offset, so that was not built.
+`ownerThatRestartsWithAnUnreadablePartialTaskKeepsTheEarlierSplitEvents` is expected to fail.

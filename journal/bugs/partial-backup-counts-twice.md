@@ -14,5 +14,6 @@ earlier release is refused because its cursors precede the reset.
 
 **Cost:** None.
 
-**What remains:** A backup of an earlier release is still accepted if no input arrived between it and the reset.
-`BackupScheduleTest` has an expected failure for that case.
+**Second fix:** An earlier release's backup was still accepted if no input had arrived between it and the reset. A reset task is empty at the
+offsets of its reset, so it now refuses a checkpoint that has rows at exactly those cursors.
+`partialTaskRefusesAnEarlierReleasesBackupFromJustBeforeItsReset` tests that.

@@ -12,12 +12,13 @@ may or may not have taken effect.
 horizon has passed them.
 
 **Test:** `ExpiryScheduleTest.ownerThatHadTooManyWindowsIsRebuiltExactlyOnceTheyHaveExpired`.
-`AcceptedLossTest.addedSinkGetsASealedWindowWhoseOwnerIsRebuiltBeforeTheFill` is expected to fail.
+`AcceptedLossTest.addedSinkGetsASealedWindowWhoseOwnerIsRebuiltBeforeTheFill` tests the second fix.
 
 **Cost:** Checkpoint metadata of version 4 has one more time.
 
 **What remains:** The count cannot be restored while merged windows are live, nor after a checkpoint of version 1 or 2 or one that
 had already discarded its counters.
 
-The added sink's windows have no exact repair. They were sealed, and a replay cannot tell which events came before the seal, so
-new rows could differ from the final ones in other topics. Each of these cases needs `--accept-loss`.
+**Second fix:** The cluster state now [records](../checkpoint-records.md) which horizon has taken effect. A rebuilt owner with an added sink adopts
+only that one, so the sink gets the later windows, unless the rebuild lacks input. A replay cannot tell which events came before their seal, so
+they also take their late events, and the repair still needs `--accept-loss` for `expired_count`.

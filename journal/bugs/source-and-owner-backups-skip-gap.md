@@ -9,7 +9,14 @@ an owner were then restored from older backups. The job ran without a second `--
 source's backup has a trim offset that is as old as the owner's cursor. The rebuild of another receiver also lowers the trim offset
 for all receivers, which the script shows with `--rebuild`.
 
-**Fix:** None has been tried, and the bug is open. Checking every cursor would also stop the receivers that cross the gap for the
-first time. A gap would have to store each receiver's acknowledged cursor at its acceptance, which changes the cluster state.
+**Fix:** Each receiver has the cluster state [record](../checkpoint-records.md) how many gaps both its retained checkpoints have passed. A successor
+whose cursors precede one of those stops, whatever its sources know. The repair names all gaps of the task's replay again, also those that were
+accepted for an earlier backup, and clears the record.
 
-**Test:** `reproductions/operator/source-and-owner-backups-skip-gap` is expected to fail.
+**Test:** `BackupScheduleTest.backupsOfASourceAndAnOwnerNeedAnAcceptedLossEachTimeTheyCrossAGap`, and
+`reproductions/operator/source-and-owner-backups-skip-gap`, also with `--rebuild`.
+
+**Cost:** Each receiver writes up to two more checkpoints for each gap, and the coordinators store its record.
+
+**Limit:** The record follows a receiver's crossing of the gap by about 3 s. A backup that is restored before then needs no second acceptance.
+The first one has named those records, "unless a checkpoint covers them".

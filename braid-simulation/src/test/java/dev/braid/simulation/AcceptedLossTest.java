@@ -138,16 +138,8 @@ class AcceptedLossTest {
     rows.dropItems();
     repairUntilConverged();
 
-    expectFailure(
-        "A sink lacks the expiring windows of an aggregate task that is rebuilt during its fill",
-        "but was: 0L",
-        () ->
-            assertThat(
-                    job.simulation
-                        .getCheckers()
-                        .getExactlyOnce()
-                        .getLastResultVersion(0, windowKey))
-                .isEqualTo(1L));
+    assertThat(job.simulation.getCheckers().getExactlyOnce().getLastResultVersion(0, windowKey))
+        .isOne();
   }
 
   /** The source's checkpoint is at offset 4, so only the cursors reveal a later truncation. */

@@ -126,10 +126,89 @@ class BackupScheduleTest {
     job.simulation.runFor(10 * SECOND);
 
     assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isPositive();
+    assertKeyHasAllEvents();
+  }
+
+  @Test
+  void ownerThatIsDownDuringAPartialTasksResetNeedsNoSecondRepair() {
+    startJobWithLongCheckpointInterval();
+    resetPartialTask();
+    job.holdStoreRequests(job.owner, "put", "");
+    restartOwner(1);
+    job.faults.restartTask(job.owner, 5 * SECOND);
+    job.simulation.runFor(SECOND);
+    job.produceColdEvents(0, 50);
+
+    startRepairing(true);
+    job.simulation.runFor(15 * SECOND);
+
+    assertThat(listGapEnds(job.partials.get(0))).isNotEmpty();
+    assertThat(listGapEnds(job.owner)).isEmpty();
+    assertKeyHasAllEvents();
+  }
+
+  @Test
+  void ownerThatRestartsWithAnUnreadablePartialTaskKeepsTheEarlierSplitEvents() {
+    startJobWithLongCheckpointInterval();
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(1);
+
+    job.faults.restartTask(job.owner, 2 * SECOND);
+    rebuildTask(job.partials.get(0));
+    startRepairing(true);
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isPositive();
     expectFailure(
-        "An owner that restarts while its partial task is failed loses earlier split events",
+        "An owner that crashes together with an unreadable partial task loses earlier split events",
         "version of the split key",
         this::assertKeyHasAllEvents);
+  }
+
+  @Test
+  void backupsOfASourceAndAnOwnerNeedAnAcceptedLossEachTimeTheyCrossAGap() {
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+    startRepairing(true);
+    Map<String, byte[]> ownerBackup = job.copyObjects(job.owner);
+    Map<String, byte[]> sourceBackup = job.copyObjects(SOURCE);
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+    long gapEndOffset = job.getInputLog().getEndOffset();
+    job.getInputLog().deleteRecordsBefore(gapEndOffset);
+    rebuildTask(SOURCE);
+
+    for (int restoreCount = 1; restoreCount <= 2; restoreCount++) {
+      job.faults.restartTask(job.owner, 3 * SECOND);
+      job.simulation.runFor(SECOND);
+      replaceObjects(job.owner, ownerBackup);
+      restoreBackup(SOURCE, sourceBackup);
+      job.simulation.runFor(15 * SECOND);
+
+      assertThat(listGapEnds(job.owner)).hasSize(restoreCount).containsOnly(gapEndOffset);
+    }
+    job.assertConverges();
+  }
+
+  @Test
+  void backupsOfAnOwnerAndAllItsPartialTasksReturnNoExpiredWindow() {
+    KeyHistory windowKey = startJobWithOldWindow();
+    List<TaskId> tasks = List.of(job.owner, job.partials.get(0), job.partials.get(1));
+    List<Map<String, byte[]>> backups = tasks.stream().map(job::copyObjects).toList();
+    expireWindow(windowKey);
+
+    tasks.forEach(task -> job.faults.restartTask(task, 3 * SECOND));
+    job.simulation.runFor(SECOND);
+    tasks.forEach(task -> replaceObjects(task, backups.get(tasks.indexOf(task))));
+    startRepairing(true);
+
+    for (int readCount = 0; readCount < 150; readCount++) {
+      job.simulation.runFor(SECOND / 10);
+      assertThat(job.readKey(job.getLoop(job.owner), windowKey).row().version()).isZero();
+    }
+    assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isTrue();
+    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
+    job.assertConverges();
   }
 
   @Test
@@ -379,10 +458,7 @@ class BackupScheduleTest {
 
   @Test
   void recentBackupReturnsNoExpiredWindowWhileAllPartialTasksAreSilent() {
-    expectFailure(
-        "A recent backup that replaces a running task's objects can return expired windows",
-        "follows the window's expiry",
-        () -> restoreBackupOfExpiredWindow(MissingTrimOffset.OTHER_RECEIVER_HELD, 2));
+    restoreBackupOfExpiredWindow(MissingTrimOffset.OTHER_RECEIVER_HELD, 2);
   }
 
   @Test
@@ -399,10 +475,9 @@ class BackupScheduleTest {
 
     restoreBackup(partial, backup);
 
-    expectFailure(
-        "A partial task's backup of an earlier release can count events twice",
-        " repeats ",
-        this::splitKeyAndCheckpoint);
+    splitKeyAndCheckpoint();
+    job.assertConverges();
+    assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isEqualTo(2);
   }
 
   @Test
@@ -425,10 +500,7 @@ class BackupScheduleTest {
     job.restartTasks(SOURCE, job.owner, job.partials.get(0), job.partials.get(1));
     puts.dropItems();
 
-    expectFailure(
-        "Versions can fall if both retained checkpoints of a source are deleted",
-        "ForwardOnlyChecker",
-        job::readUntilKeyIsCurrent);
+    job.readUntilKeyIsCurrent();
   }
 
   @Test
@@ -448,13 +520,10 @@ class BackupScheduleTest {
     job.simulation.runFor(10 * SECOND);
 
     assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isOne();
-    expectFailure(
-        "A backup can cross a rebuilt source's gap without notice",
-        "not to be empty",
-        () -> assertThat(listGapEnds(job.owner)).isNotEmpty());
+    assertThat(listGapEnds(job.owner)).isNotEmpty();
   }
 
-  private void restoreBackupOfExpiredWindow(MissingTrimOffset cause, int silentPartialCount) {
+  private KeyHistory startJobWithOldWindow() {
     job =
         new ScriptedJob(
             options -> {
@@ -466,17 +535,26 @@ class BackupScheduleTest {
     producer.produceEvent(0, List.of(job.key), false, WINDOW_MILLIS);
     producer.produceEvent(1, List.of(job.key), false, WINDOW_MILLIS);
     job.simulation.runFor(5 * SECOND);
-    Map<String, byte[]> backup = job.copyObjects(job.owner);
-    TaskId otherOwner = new TaskId(job.owner.kind(), 0, 1 - job.owner.index());
-    if (cause == MissingTrimOffset.OTHER_RECEIVER_HELD) {
-      job.faults.restartTask(otherOwner, 45 * SECOND);
-    }
+    return windowKey;
+  }
+
+  private void expireWindow(KeyHistory windowKey) {
     for (int second = 0; second < 30; second++) {
       job.produceColdEvents(0, 3);
       job.produceColdEvents(1, 3);
       job.simulation.runFor(SECOND);
     }
     assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isTrue();
+  }
+
+  private void restoreBackupOfExpiredWindow(MissingTrimOffset cause, int silentPartialCount) {
+    KeyHistory windowKey = startJobWithOldWindow();
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    TaskId otherOwner = new TaskId(job.owner.kind(), 0, 1 - job.owner.index());
+    if (cause == MissingTrimOffset.OTHER_RECEIVER_HELD) {
+      job.faults.restartTask(otherOwner, 45 * SECOND);
+    }
+    expireWindow(windowKey);
     if (cause != MissingTrimOffset.OTHER_RECEIVER_HELD) {
       Damage.loseState(job.simulation, SOURCE, false);
       Damage.loseState(job.simulation, TaskId.ofSource(1), false);
@@ -559,12 +637,16 @@ class BackupScheduleTest {
 
   /** Replaces the objects under the task's current prefix, and restarts the task. */
   private void restoreBackup(TaskId task, Map<String, byte[]> backup) {
+    replaceObjects(task, backup);
+    job.restartTasks(task);
+  }
+
+  private void replaceObjects(TaskId task, Map<String, byte[]> backup) {
     var bucket = job.simulation.getBucket();
     String prefix = job.simulation.getTopology().getStoragePrefix(task);
     job.simulation.getCheckers().getTaskFailure().expectRepairs();
     job.copyObjects(task).keySet().forEach(bucket::deleteObject);
     backup.forEach((name, content) -> bucket.putObject(prefix + parseName(name), content));
-    job.restartTasks(task);
   }
 
   private void deleteNewestCheckpoint(TaskId task) {

@@ -10,6 +10,7 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowReceiver;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -114,7 +115,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     deltas.start();
     lostInput.start();
     if (expiry != null) {
-      expiry.getReplication().start();
+      expiry.start();
     }
     partials.startWithClosedEdges();
   }
@@ -235,8 +236,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   }
 
   @Override
-  public boolean needsCheckpointRecord() {
-    return expiry != null && expiry.needsCheckpointRecord();
+  public CheckpointRecord describeCheckpoints() {
+    CheckpointRecord record = deltas.describeCheckpoints();
+    return expiry == null ? record : record.mergeRecord(expiry.describeCheckpoints());
   }
 
   @Override
@@ -265,7 +267,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   @Override
   public Checkpointer.Urgency getUrgency() {
-    if (hasUncapturedReset || deltas.hasReachedResetSinceCapture()) {
+    if (hasUncapturedReset) {
       return Checkpointer.Urgency.IMMEDIATE;
     }
     for (SinkOutput output : outputs) {
@@ -277,6 +279,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       if (output.needsCheckpoint()) {
         return Checkpointer.Urgency.BY_VOLUME;
       }
+    }
+    if (partialInput.hasUncapturedRowsOfEndedEpoch()) {
+      return Checkpointer.Urgency.BY_VOLUME;
     }
     return expiry == null
         ? deltas.getUrgency()

@@ -7,6 +7,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryBackup.Version;
 import dev.braid.core.channel.ExpiryReport;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
@@ -43,10 +44,17 @@ final class ExpiryReplication {
 
   private boolean isRestoring;
 
-  /** What the reports so far say of the restored checkpoint. No source refuses a recent backup. */
+  /**
+   * What the record and the reports say of the restored checkpoint. No source refuses a recent
+   * backup.
+   */
   private boolean isSealConfirmed;
 
   private boolean isSealOutdated;
+
+  /** Whether this rebuilt owner is replacing a backup whose horizon never took effect. */
+  private boolean hasRejectedBackup;
+
   private final boolean hasCheckpoint;
   private long reportDeadlineNanos = Long.MIN_VALUE;
 
@@ -81,7 +89,9 @@ final class ExpiryReplication {
         unused -> Checkpointer.getMetadataVersion(store) >= BACKUP_METADATA_VERSION);
   }
 
-  void start() {
+  /** {@code sealedMillis} is that of the restored checkpoint. */
+  void start(long sealedMillis) {
+    isSealOutdated = getRecordedHorizonMillis() > sealedMillis;
     if (hasCheckpoint) {
       reportDeadlineNanos = context.getNanos() + REPORT_TIMEOUT_NANOS;
     }
@@ -110,11 +120,15 @@ final class ExpiryReplication {
   }
 
   /**
-   * Returns whether a successor would notice the deletion of all this owner's objects. Until then
-   * it would start as a new task, so no horizon takes effect.
+   * Returns the horizon in the cluster state. No higher one takes effect, so a successor knows
+   * which windows may have expired even if all checkpoints were deleted or replaced.
    */
-  boolean areCheckpointsRecorded() {
-    return context.getPlacement().hasCheckpoints(context.getId());
+  long getRecordedHorizonMillis() {
+    return context.getPlacement().getCheckpointRecord(context.getId()).horizonMillis();
+  }
+
+  private boolean areCheckpointsRecorded() {
+    return context.getPlacement().getCheckpointRecord(context.getId()).hasCheckpoints();
   }
 
   @Nullable ExpiryBackup getBackup() {
@@ -156,7 +170,7 @@ final class ExpiryReplication {
    * to that time that may take effect.
    */
   long replicateHorizon(long nextHorizonMillis) {
-    if (backup == null || !areCheckpointsRecorded()) {
+    if (backup == null) {
       return Horizon.NO_TIME;
     }
     raiseBackup(nextHorizonMillis);
@@ -194,24 +208,31 @@ final class ExpiryReplication {
             .filter(Objects::nonNull)
             .reduce((first, second) -> second.version().isAfter(first.version()) ? second : first);
     long backupMillis = newest.orElse(ExpiryBackup.INITIAL).version().horizonMillis();
-    if (appliedMillis > Math.max(sealedMillis, backupMillis)
+    long effectiveMillis = Math.max(appliedMillis, getRecordedHorizonMillis());
+    if (effectiveMillis > Math.max(sealedMillis, backupMillis)
         || (newest.isEmpty() && isRestoring && backup == null)) {
       checkLossIsAccepted("none of its partial tasks has a backup of its horizon");
-      if (appliedMillis > sealedMillis) {
-        expiredCount.restartCount();
-      }
-      return appliedMillis;
+      return adoptWithoutCounts(effectiveMillis, sealedMillis);
     }
     // A backup needs a durable seal, so only a rebuilt or outdated owner has a lower seal.
-    if (backupMillis <= sealedMillis) {
+    if (backupMillis <= sealedMillis || hasRejectedBackup) {
       return appliedMillis;
     }
-    if (backupMillis > appliedMillis && newest.orElseThrow().sinkCount() < sinkCount) {
+    boolean precedesSink =
+        backupMillis > appliedMillis && newest.orElseThrow().sinkCount() < sinkCount;
+    if (precedesSink) {
       checkLossIsAccepted("an added sink may lack the windows that were about to expire");
     }
     byte[] resultState = newest.orElseThrow().resultState();
     if (resultState.length > 0) {
       lossDetector.restoreState(new ByteReader(resultState));
+    }
+    if (precedesSink
+        && effectiveMillis < backupMillis
+        && isRebuiltFromAllInput(newest.orElseThrow())) {
+      // The windows after effectiveMillis have not expired, and the added sink needs their rows.
+      hasRejectedBackup = true;
+      return adoptWithoutCounts(effectiveMillis, sealedMillis);
     }
     long[] includedCounts = newest.orElseThrow().includedCounts();
     if (includedCounts.length == 0 || !expiredCount.hasIncludedCounts(backupMillis)) {
@@ -221,6 +242,24 @@ final class ExpiryReplication {
       expiredCount.restoreIncludedCounts(backupMillis, includedCounts);
     }
     return backupMillis;
+  }
+
+  private long adoptWithoutCounts(long horizonMillis, long sealedMillis) {
+    if (horizonMillis > sealedMillis) {
+      expiredCount.restartCount();
+    }
+    return horizonMillis;
+  }
+
+  /** Returns whether the owner was rebuilt after {@code stored}, and its replay has no gap. */
+  private boolean isRebuiltFromAllInput(ExpiryBackup stored) {
+    JobTopology job = context.getTopology();
+    return stored.version().rebuildCount() < rebuildCount
+        && !job.repairs()
+            .hasGapAfter(
+                job.findGroup(context.getId().stage()),
+                context.getId(),
+                new long[job.countSources()]);
   }
 
   private void raiseBackup(long horizonMillis) {

@@ -21,6 +21,7 @@ import dev.braid.state.TaskStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -75,6 +76,9 @@ final class PartialInput implements RowReceiver.Listener {
 
   /** For each open edge, the last {@link RowFrame#coveredCursors}, or null. */
   private final long[] @Nullable [] coveredCursors;
+
+  /** The candidates whose slots have changed since the last capture. */
+  private final BitSet uncapturedCandidates = new BitSet();
 
   private ExpiryBackup.Version sentBackupVersion = ExpiryBackup.INITIAL.version();
   private boolean hasCaughtUp;
@@ -155,7 +159,14 @@ final class PartialInput implements RowReceiver.Listener {
         .allMatch(
             edge ->
                 !hasMarkers(candidatesByEdge[edge])
-                    || Arrays.equals(coveredCursors[edge], cursors));
+                    || coversCursors(coveredCursors[edge], cursors));
+  }
+
+  /** A partial task that was reset can be ahead of a stopped source. */
+  private static boolean coversCursors(long @Nullable [] covered, long[] cursors) {
+    return covered != null
+        && covered.length == cursors.length
+        && IntStream.range(0, cursors.length).allMatch(index -> covered[index] >= cursors[index]);
   }
 
   CompleteThroughTimes getCompleteThroughTimes() {
@@ -173,7 +184,23 @@ final class PartialInput implements RowReceiver.Listener {
     claimBarriers.forEach(ClaimBarrier::handlePlacement);
   }
 
+  /**
+   * Returns whether no checkpoint has the last rows of a partial task that is restarting. If its
+   * state proves unreadable, the slots are the only copy of those rows.
+   */
+  boolean hasUncapturedRowsOfEndedEpoch() {
+    for (int edge = 0; edge < candidatesByEdge.length; edge++) {
+      if (uncapturedCandidates.get(candidatesByEdge[edge])
+          && reportedEpochs[edge] > 0
+          && reportedEpochs[edge] != getSenderEpoch(edge)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void captureMetadata(ByteWriter metadata) {
+    uncapturedCandidates.clear();
     metadata.writeSizedWords(coveredStamps);
     markers.captureMarkers().writeTo(metadata);
   }
@@ -351,6 +378,7 @@ final class PartialInput implements RowReceiver.Listener {
     }
     Slots.Replacement outcome = slots.replaceSlot(candidate, key, row.words(), row.blobs());
     if (outcome == Slots.Replacement.REPLACED) {
+      uncapturedCandidates.set(candidate);
       if (expiry != null) {
         expiry.recordSlotChange(key);
       }

@@ -3,12 +3,16 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowSender;
+import dev.braid.core.job.CheckpointRecord;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -20,6 +24,7 @@ import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -87,6 +92,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
     this.owners = output.getSender();
     this.checkpointer = new Checkpointer(context, store, this);
     ResidentRowMigration.drainRows(store, layout.view(), 1, this::applyDelta);
+    checkRowsFollowReset(store);
   }
 
   @Override
@@ -169,6 +175,11 @@ public final class PartialTask implements Task, Checkpointer.Subject {
   }
 
   @Override
+  public CheckpointRecord describeCheckpoints() {
+    return deltas.describeCheckpoints();
+  }
+
+  @Override
   public void collectStatistics(TaskStatistics statistics) {
     deltas.collectStatistics(statistics);
     checkpointer.collectStatistics(statistics);
@@ -196,6 +207,27 @@ public final class PartialTask implements Task, Checkpointer.Subject {
     deltas.handleConfirmation();
     if (expiry != null) {
       expiry.handleConfirmation();
+    }
+  }
+
+  /**
+   * A reset task is empty at the offsets of its reset. Rows at those cursors come from an earlier
+   * release's backup, which has no state name, and the owners have them in frozen slots.
+   */
+  private void checkRowsFollowReset(TaskStore store) {
+    JobTopology job = context.getTopology();
+    TaskId task = context.getId();
+    if (job.repairs().countResets(task) == 0
+        || (changes.countKeys() == 0 && store.getStateBytes() == 0)) {
+      return;
+    }
+    List<Long> resetOffsets =
+        job.repairs()
+            .listInitialCursors(task, job.getGroup(job.findGroup(task.stage())).startOffsets());
+    if (Arrays.stream(deltas.copyCursors()).boxed().toList().equals(resetOffsets)) {
+      throw new PermanentFailureException(
+          "the task's saved state has rows from before its rebuild, which its owners have already counted",
+          Diagnosis.ofKind(Diagnosis.Kind.STATE_LOST));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.connector.ResultPosition;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  *       late PUT of this epoch may have sealed them with fewer events.
  *   <li><em>Sealed</em>, once the announcement is durable: further events count as expired.
  *   <li>The <em>horizon</em>, once the seal and the sinks' confirmation of the last rows are
- *       durable: reads answer expired, and the owner and its partial tasks discard the rows.
+ *       durable, and the cluster state has recorded it: reads answer expired, and the owner and its
+ *       partial tasks discard the rows.
  * </ol>
  *
  * <p>The horizon stops once the view has a sink that this epoch does not feed, so the next epoch
@@ -101,6 +103,9 @@ final class WindowExpiry {
   private long horizonMillis;
   private long storeHorizonMillis = Horizon.NO_TIME;
 
+  /** The horizon that the cluster state is to record. */
+  private long requestedHorizonMillis = Horizon.NO_TIME;
+
   /** The windows that end by this time are sealed, and the sinks have confirmed their last rows. */
   private long writtenMillis = Horizon.NO_TIME;
 
@@ -163,6 +168,14 @@ final class WindowExpiry {
             TimeUnit.NANOSECONDS.toMillis(context.getSettings().getExpiryLagNanos()));
   }
 
+  void start() {
+    replication.start(restoredSealedMillis);
+    restoredMaxHorizonMillis =
+        Math.max(
+            restoredMaxHorizonMillis,
+            Math.min(restoredSealedMillis, replication.getRecordedHorizonMillis()));
+  }
+
   /**
    * Returns whether the key's window takes {@code eventCount} more events, or counts them as
    * expired.
@@ -217,8 +230,8 @@ final class WindowExpiry {
     return horizonMillis < restoredMaxHorizonMillis;
   }
 
-  boolean needsCheckpointRecord() {
-    return hasDurableCheckpoints && !replication.areCheckpointsRecorded();
+  CheckpointRecord describeCheckpoints() {
+    return CheckpointRecord.ofExpiry(hasDurableCheckpoints, requestedHorizonMillis);
   }
 
   long getEndMillis(byte[] key, int length) {
@@ -279,6 +292,10 @@ final class WindowExpiry {
     if (isBackupUrgent() && replication.computeDurableHorizonMillis() > previousDurableMillis) {
       nextAttemptNanos = context.getNanos();
     }
+    if (requestedHorizonMillis < horizonMillis) {
+      // A horizon from an earlier release or from a partial task's backup may have no record yet.
+      requestedHorizonMillis = Math.min(horizonMillis, replication.computeDurableHorizonMillis());
+    }
     if (report.progressMillis() != Horizon.NO_TIME) {
       partialProgressMillis[candidate] = report.progressMillis();
     }
@@ -305,14 +322,20 @@ final class WindowExpiry {
     if (!isAdvancing(computeBoundMillis())) {
       lastAdvanceNanos = nowNanos;
     }
-    if (horizonMillis < durable.sealedMillis() && nowNanos >= nextAttemptNanos) {
+    boolean hasNewRecord =
+        horizonMillis < requestedHorizonMillis
+            && horizonMillis < replication.getRecordedHorizonMillis();
+    if (horizonMillis < durable.sealedMillis() && (hasNewRecord || nowNanos >= nextAttemptNanos)) {
       nextAttemptNanos = nowNanos + context.getSettings().progressIntervalNanos();
       long limitMillis =
           Math.min(durable.sealedMillis(), owner.findFirstUnconfirmedTime(windowEnd) - 1);
       writtenMillis = Math.max(writtenMillis, window.findLatestStart(limitMillis));
       if (!owner.lacksSinkOutput()) {
         long replicatedMillis = replication.replicateHorizon(window.findLatestStart(limitMillis));
-        raiseHorizon(Math.min(replicatedMillis, computeDurableWrittenMillis()));
+        requestedHorizonMillis = Math.min(replicatedMillis, computeDurableWrittenMillis());
+        raiseHorizon(Math.min(requestedHorizonMillis, replication.getRecordedHorizonMillis()));
+      } else {
+        requestedHorizonMillis = Math.min(requestedHorizonMillis, horizonMillis);
       }
     }
     // A manifest that is being written must reference every row above the horizon in its metadata.
@@ -378,6 +401,9 @@ final class WindowExpiry {
       durable = confirmed;
       hasDurableCheckpoints = true;
       withheldMillis = Horizon.NO_TIME;
+      if (isBackupUrgent()) {
+        nextAttemptNanos = context.getNanos();
+      }
     }
     confirmed = unconfirmed;
     unconfirmed = null;

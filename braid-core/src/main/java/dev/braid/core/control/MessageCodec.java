@@ -30,6 +30,7 @@ import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
@@ -319,7 +320,7 @@ public final class MessageCodec {
     report.stopProgress().writeTo(writer);
     writer.writeVarLong(report.knownSinkCount());
     writer.writeBoolean(report.needsHandover());
-    writer.writeBoolean(report.needsCheckpointRecord());
+    report.checkpoints().writeTo(writer);
     ResultLoss.writeList(report.resultLosses(), writer);
   }
 
@@ -339,7 +340,7 @@ public final class MessageCodec {
         StopProgress.readFrom(reader),
         reader.readVarInt(),
         reader.readBoolean(),
-        reader.readBoolean(),
+        CheckpointRecord.readFrom(reader),
         ResultLoss.readList(reader));
   }
 

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 final class Planner {
   private final PeerTracker peers;
   private final ReportTable reports;
+  private final CheckpointRecordPlanner checkpointRecords;
   private final HealthTracker health;
   private final SessionPlanner sessions;
   private final LoadTable loads;
@@ -48,6 +49,7 @@ final class Planner {
     ControlSettings settings = environment.settings();
     this.peers = peers;
     this.reports = reports;
+    checkpointRecords = new CheckpointRecordPlanner(clock, reports);
     this.shutdown = shutdown;
     health = new HealthTracker(clock);
     sessions = new SessionPlanner(clock, settings, detector, peers, health);
@@ -68,6 +70,7 @@ final class Planner {
   void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
 
     crashes.handleChange(change);
+    checkpointRecords.handleStateChange(previous, change);
     cleaner.handleStateChange(previous, current);
     sessions.handleStateChange(previous, current, change);
     tasks.handleStateChange(previous, current);
@@ -138,9 +141,7 @@ final class Planner {
     earlySuccessors.editDraft(draft);
     tasks.editDraft(draft, state, crashes::isAwaitingReport);
     ruleSwitches.editDraft(draft, state);
-    reports
-        .listCheckpointRecordRequests(draft.getState())
-        .forEach(placement -> draft.putTask(placement.withCheckpoints(true)));
+    checkpointRecords.editDraft(draft, state);
     if (rank == 0) {
       // Moves are not urgent, and a single planner cannot disagree with another.
       moves.editDraft(draft, tasks::listCandidates, health.getImpairedSessions());

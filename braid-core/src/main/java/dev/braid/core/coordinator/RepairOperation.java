@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
@@ -69,15 +70,22 @@ final class RepairOperation implements Operation<JobTopology> {
         draft.putInputLoss(job, failure.task(), null);
       }
       TaskPlacement placement = job.getPlacement(failure.task());
-      boolean isRebuilt = failure.diagnosis().kind() == Diagnosis.Kind.STATE_LOST;
       draft.putTask(
           placement
               .permitAttempt()
-              .withCheckpoints(placement.hasCheckpoints() && !isRebuilt)
+              .withCheckpoints(repairRecord(placement.checkpoints(), failure.diagnosis().kind()))
               .withSuccessor(null)
               .startNextEpoch(placement.session(), placement.loop()));
     }
     return null;
+  }
+
+  private static CheckpointRecord repairRecord(CheckpointRecord record, Diagnosis.Kind cause) {
+    return switch (cause) {
+      case STATE_LOST -> record.withoutCheckpoints();
+      case STATE_PRECEDES_GAP, SPLIT_EVENTS_LOST -> record.withoutPassedGaps();
+      default -> record;
+    };
   }
 
   private static List<String> listResultTopicIds(JobTopology job) {

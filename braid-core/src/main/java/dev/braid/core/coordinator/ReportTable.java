@@ -5,6 +5,7 @@ import dev.braid.core.control.ControlMessage.TaskReports;
 import dev.braid.core.control.ControlMessage.UnheardSession;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -69,19 +71,21 @@ final class ReportTable {
     return receivedSequences.getOrDefault(sessionId, 0L);
   }
 
-  /** Records an active session's reports, and returns whether an epoch has ended. */
+  /** Records an active session's reports, and returns whether one may need a state change. */
   boolean recordReports(TaskReports message, ClusterState state) {
     if (message.afterSequence() <= getReceivedSequence(message.session())) {
       receivedSequences.merge(message.session(), message.lastSequence(), Math::max);
     }
     boolean hasEndReport = false;
+    boolean hasCheckpointRecord = false;
     for (TaskReport report : message.reports()) {
       if (!isJobRemoved(report.jobId(), state)) {
         recordReport(report, message.session(), message.lastSequence());
         hasEndReport |= isEndReport(report);
+        hasCheckpointRecord |= !report.checkpoints().equals(CheckpointRecord.NONE);
       }
     }
-    return hasEndReport;
+    return hasEndReport || hasCheckpointRecord;
   }
 
   /** Returns one message for each of {@code sessions}, with the reports that a peer lacks. */
@@ -154,11 +158,21 @@ final class ReportTable {
     return listRequests(handoverKeys, state);
   }
 
-  /** Returns the tasks whose current epoch has checkpoints that {@code state} has yet to record. */
+  /** Returns the placements whose current epoch has reported a higher record, with that record. */
   List<TaskPlacement> listCheckpointRecordRequests(ClusterState state) {
-    return listRequests(checkpointRecordKeys, state).stream()
-        .filter(placement -> !placement.hasCheckpoints())
-        .toList();
+    List<TaskPlacement> requests = new ArrayList<>();
+    for (TaskPlacement placement : listRequests(checkpointRecordKeys, state)) {
+      CheckpointRecord merged =
+          placement
+              .checkpoints()
+              .mergeRecord(Objects.requireNonNull(findReport(placement)).checkpoints());
+      if (merged.equals(placement.checkpoints())) {
+        checkpointRecordKeys.remove(placement.getKey());
+      } else {
+        requests.add(placement.withCheckpoints(merged));
+      }
+    }
+    return requests;
   }
 
   /** Returns the job's tasks whose current epoch is held. */
@@ -220,7 +234,7 @@ final class ReportTable {
     } else {
       handoverKeys.remove(key);
     }
-    if (report.needsCheckpointRecord()) {
+    if (!report.checkpoints().equals(CheckpointRecord.NONE)) {
       checkpointRecordKeys.add(key);
     } else {
       checkpointRecordKeys.remove(key);

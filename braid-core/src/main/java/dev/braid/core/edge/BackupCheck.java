@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
  * not be exact.
  *
  * <p>A source refuses a cursor below its trim offset, unless a repair permits it. That misses a
- * backup if the source's own state is missing or was replaced too.
+ * backup if the source's own state is missing or was replaced too. {@link PassedGaps} does not
+ * depend on the source.
  */
 final class BackupCheck {
   private final TaskContext context;
@@ -67,23 +68,9 @@ final class BackupCheck {
     }
   }
 
-  /**
-   * Returns whether the last checkpoint precedes a reset, and a new one would not. A successor that
-   * restores the last one can fail in {@link #checkResets}.
-   */
-  boolean hasReachedResetSinceCapture() {
-    boolean precedesReset = false;
-    for (int partition = 0; partition < resetOffsets.length; partition++) {
-      if (cursors.get(partition) < resetOffsets[partition]) {
-        return false;
-      }
-      precedesReset |= cursors.getCaptured(partition) < resetOffsets[partition];
-    }
-    return precedesReset;
-  }
-
+  /** An owner's newest checkpoint may precede a reset, so {@link PassedGaps} checks its cursors. */
   void checkAtStart() {
-    if (mayBeOutdated || !hasCheckpoint) {
+    if (context.getId().kind() == TaskKind.PARTIAL || !hasCheckpoint) {
       checkResets();
     }
   }
@@ -92,7 +79,6 @@ final class BackupCheck {
   void handleReplay(SourceProgress progress) {
     if (hasCheckpoint && !mayBeOutdated && progress.completeThroughMillis() == 0) {
       mayBeOutdated = true;
-      checkResets();
     }
   }
 

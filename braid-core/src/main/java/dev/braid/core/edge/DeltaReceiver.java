@@ -18,6 +18,7 @@ import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.channel.Subscription;
 import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
@@ -65,6 +66,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private final Subscriptions subscriptions;
   private final Cursors cursors;
   private final BackupCheck backupCheck;
+  private final PassedGaps passedGaps;
   private final String viewName;
 
   /** Null unless the view has a retention. */
@@ -146,6 +148,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
             .map(ByteReader::readVarLong)
             .orElse(0L);
     this.backupCheck = new BackupCheck(context, store, cursors, group);
+    this.passedGaps = new PassedGaps(context, cursors, group);
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
     handlePlacement();
   }
@@ -153,6 +156,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   /** Takes the barrier. Heads count only on the subscriptions that are opened from here on. */
   public void start() {
     backupCheck.checkAtStart();
+    passedGaps.checkRestoredCursors(store.getRestoredCheckpoint().isPresent());
     laggingPartitions.set(0, cursors.size(), !context.isFirstEpoch());
     barrier = new Barrier(cursors.size());
     subscriptions.subscribeAll(cursors.size());
@@ -168,9 +172,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     return backupCheck.mayBeOutdated();
   }
 
-  /** See {@link BackupCheck#hasReachedResetSinceCapture}. */
-  public boolean hasReachedResetSinceCapture() {
-    return backupCheck.hasReachedResetSinceCapture();
+  public CheckpointRecord describeCheckpoints() {
+    return CheckpointRecord.ofPassedGaps(passedGaps.getCount());
   }
 
   /** Returns whether a truncation before this epoch's barrier has yet to be excluded. */
@@ -259,6 +262,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       isRestoreVerified = true;
       subscriptions.sendAllStatuses();
     }
+    if (isStarted() && isRestoreVerified) {
+      passedGaps.updateCount();
+    }
     deferredFrames.applyFrames();
     if (restoredTimeNanos == Clock.NEVER && hasPassedBarrier()) {
       Cadence cadence = context.getCadence();
@@ -330,7 +336,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         backlogPartitions.nextClearBit(0) == cursors.size()
             ? replayVolume / BACKLOG_REPLAY_FACTOR > context.getSettings().replayBudget()
             : replayVolume > context.getCadence().getReplayBudget();
-    if (isOverBudget) {
+    if (isOverBudget || passedGaps.needsCheckpoint()) {
       return Urgency.BY_VOLUME;
     }
     return cursors.isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;

@@ -1,6 +1,7 @@
 package dev.braid.core.host;
 
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskId;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param diagnosis has a meaning only in the state {@link TaskState#FAILED}
  * @param knownSinkCount the number of sinks in the task's copy of the job
  * @param needsHandover whether the task publishes, and needs a new epoch to feed an added sink
- * @param needsCheckpointRecord whether the cluster state is to record that the task has checkpoints
+ * @param checkpoints what the cluster state is to record of the task's checkpoints
  * @param resultLosses the losses that an owner has found, and the operator has yet to accept
  */
 public record TaskReport(
@@ -27,7 +28,7 @@ public record TaskReport(
     StopProgress stopProgress,
     int knownSinkCount,
     boolean needsHandover,
-    boolean needsCheckpointRecord,
+    CheckpointRecord checkpoints,
     List<ResultLoss> resultLosses) {
   public TaskReport(
       int jobId,
@@ -47,7 +48,7 @@ public record TaskReport(
         StopProgress.NONE,
         0,
         false,
-        false,
+        CheckpointRecord.NONE,
         List.of());
   }
 

@@ -6,6 +6,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskKind;
@@ -48,7 +49,7 @@ final class TaskRunner {
   private boolean isLoadedAfterFence;
   private boolean isCheckingNewest;
   private boolean hasBeenRunning;
-  private boolean needsCheckpointRecord;
+  private CheckpointRecord reportedCheckpoints = CheckpointRecord.NONE;
   private long restoredBytes;
   private @Nullable String endCause;
   private Diagnosis diagnosis = Diagnosis.EXTERNAL;
@@ -253,8 +254,9 @@ final class TaskRunner {
     updateFinalCheckpoint(task);
     updateStopActivity(current, nowNanos);
     deadlineNanos = Math.min(deadlineNanos, taskDeadline);
-    if (needsCheckpointRecord != task.needsCheckpointRecord()) {
-      needsCheckpointRecord = !needsCheckpointRecord;
+    CheckpointRecord checkpoints = task.describeCheckpoints();
+    if (!checkpoints.equals(reportedCheckpoints)) {
+      reportedCheckpoints = checkpoints;
       sendReport();
     }
     if (state != TaskState.RESTORING && task.isPublishing()) {
@@ -446,7 +448,7 @@ final class TaskRunner {
                 stopProgress,
                 placement.getTopology().results().size(),
                 needsHandover(),
-                needsCheckpointRecord,
+                reportedCheckpoints,
                 resultLosses));
   }
 

@@ -31,8 +31,7 @@ public interface JobPlacement {
     return listInputLosses().stream().filter(loss -> loss.task().equals(task)).findFirst();
   }
 
-  /** Returns whether the cluster state records that {@code task} has checkpoints (R13). */
-  default boolean hasCheckpoints(TaskId task) {
-    return false;
+  default CheckpointRecord getCheckpointRecord(TaskId task) {
+    return CheckpointRecord.NONE;
   }
 }

@@ -29,7 +29,7 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
    * Returns the ranges that {@code source} omits, and that no gap names for {@code receiver}. The
    * operator accepted them while that task's checkpoints may have covered them.
    */
-  public List<AcceptedGap> listUnacceptedGaps(TaskId receiver, TaskId source) {
+  private List<AcceptedGap> listUnacceptedGaps(TaskId receiver, TaskId source) {
     long acceptedOffset =
         streamGaps(receiver, source.index())
             .filter(gap -> gap.cause() != Diagnosis.Kind.SPLIT_EVENTS_LOST)

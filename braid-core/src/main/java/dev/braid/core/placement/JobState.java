@@ -1,5 +1,6 @@
 package dev.braid.core.placement;
 
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobPlacement;
@@ -39,8 +40,8 @@ public final class JobState implements JobPlacement {
   }
 
   @Override
-  public boolean hasCheckpoints(TaskId task) {
-    return tasks.hasCheckpoints(task);
+  public CheckpointRecord getCheckpointRecord(TaskId task) {
+    return tasks.getCheckpointRecord(task);
   }
 
   @Override
@@ -90,7 +91,7 @@ public final class JobState implements JobPlacement {
         tasks.getUnfencedSessions(task),
         tasks.getSuccessor(task),
         tasks.getCrashes().get(task.pack()),
-        hasCheckpoints(task));
+        getCheckpointRecord(task));
   }
 
   /** Returns the placements of all tasks, in the order of {@link JobTopology#listTasks}. */

@@ -4,8 +4,10 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.TaskId;
+import dev.braid.state.Horizon;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -225,7 +227,7 @@ public final class StateCodec {
       writer.writeLong(crash.wallMillis());
       writer.writeString(crash.cause());
     }
-    writer.writeBoolean(placement.hasCheckpoints());
+    placement.checkpoints().writeTo(writer);
   }
 
   private static TaskPlacement readTask(ByteReader reader, int formatVersion) {
@@ -238,7 +240,10 @@ public final class StateCodec {
         FieldCodec.readIntegers(reader),
         readSuccessor(reader),
         formatVersion >= 3 && reader.readBoolean() ? readCrash(reader) : null,
-        formatVersion >= 4 && reader.readBoolean());
+        formatVersion >= 5
+            ? CheckpointRecord.readFrom(reader)
+            : CheckpointRecord.ofExpiry(
+                formatVersion == 4 && reader.readBoolean(), Horizon.NO_TIME));
   }
 
   private static CrashRecord readCrash(ByteReader reader) {

@@ -39,6 +39,17 @@ final class TaskChunk {
     return value;
   }
 
+  /** Returns the value that takes {@code field} and the next field. */
+  long getLongField(int taskIndex, int field) {
+    return (long) getField(taskIndex, field + 1) << Integer.SIZE
+        | Integer.toUnsignedLong(getField(taskIndex, field));
+  }
+
+  void setLongField(int taskIndex, int field, long value) {
+    setField(taskIndex, field, (int) value);
+    setField(taskIndex, field + 1, (int) (value >>> Integer.SIZE));
+  }
+
   void setField(int taskIndex, int field, int value) {
     for (int number = 0; number < Integer.BYTES; number++) {
       int planeIndex = field * Integer.BYTES + number;

@@ -1,5 +1,6 @@
 package dev.braid.core.placement;
 
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.TaskId;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param unfencedSessions the revoked sessions that may still run an earlier epoch (R6)
  * @param successor never a revoked or draining session
  * @param crash null unless an epoch of the task has ended a worker
- * @param hasCheckpoints whether the task has lost its state if its storage prefix has no
- *     checkpoint. It is recorded only for owners of a view with a retention (R13).
+ * @param checkpoints what the task's checkpoints are known to hold
  */
 public record TaskPlacement(
     int jobId,
@@ -25,7 +25,7 @@ public record TaskPlacement(
     List<Integer> unfencedSessions,
     @Nullable Successor successor,
     @Nullable CrashRecord crash,
-    boolean hasCheckpoints) {
+    CheckpointRecord checkpoints) {
 
   /** Returns a key that is unique among the tasks of all jobs. */
   public static long packKey(int jobId, TaskId task) {
@@ -63,17 +63,17 @@ public record TaskPlacement(
 
   public TaskPlacement withSuccessor(@Nullable Successor newSuccessor) {
     return new TaskPlacement(
-        jobId, task, epoch, session, loop, unfencedSessions, newSuccessor, crash, hasCheckpoints);
+        jobId, task, epoch, session, loop, unfencedSessions, newSuccessor, crash, checkpoints);
   }
 
   public TaskPlacement withCrash(CrashRecord newCrash) {
     return new TaskPlacement(
-        jobId, task, epoch, session, loop, unfencedSessions, successor, newCrash, hasCheckpoints);
+        jobId, task, epoch, session, loop, unfencedSessions, successor, newCrash, checkpoints);
   }
 
-  public TaskPlacement withCheckpoints(boolean newHasCheckpoints) {
+  public TaskPlacement withCheckpoints(CheckpointRecord newCheckpoints) {
     return new TaskPlacement(
-        jobId, task, epoch, session, loop, unfencedSessions, successor, crash, newHasCheckpoints);
+        jobId, task, epoch, session, loop, unfencedSessions, successor, crash, newCheckpoints);
   }
 
   /** Lets a task that has ended workers run again, until it ends one more. */
@@ -85,19 +85,19 @@ public record TaskPlacement(
   public TaskPlacement startNextEpoch(int newSession, int newLoop) {
     Successor next = newSession == session ? successor : null;
     return new TaskPlacement(
-        jobId, task, epoch + 1, newSession, newLoop, unfencedSessions, next, crash, hasCheckpoints);
+        jobId, task, epoch + 1, newSession, newLoop, unfencedSessions, next, crash, checkpoints);
   }
 
   /** Returns this task without a worker, after its worker has reported that the epoch ended. */
   public TaskPlacement unassignStopped() {
     return new TaskPlacement(
-        jobId, task, epoch, WorkerSession.NONE, 0, unfencedSessions, null, crash, hasCheckpoints);
+        jobId, task, epoch, WorkerSession.NONE, 0, unfencedSessions, null, crash, checkpoints);
   }
 
   /** Returns this task without a worker, after its session has been revoked. */
   public TaskPlacement unassignRevoked() {
     List<Integer> sessions = Stream.concat(unfencedSessions.stream(), Stream.of(session)).toList();
     return new TaskPlacement(
-        jobId, task, epoch, WorkerSession.NONE, 0, sessions, successor, crash, hasCheckpoints);
+        jobId, task, epoch, WorkerSession.NONE, 0, sessions, successor, crash, checkpoints);
   }
 }

@@ -1,6 +1,8 @@
 package dev.braid.core.placement;
 
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.TaskId;
+import dev.braid.state.Horizon;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,7 +26,11 @@ final class TaskTable {
   private static final int SUCCESSOR_LOOP = 4;
   private static final int SUCCESSOR_PHASE = 5;
   private static final int HAS_CHECKPOINTS = 6;
-  private static final int FIELD_COUNT = 7;
+  private static final int PASSED_GAP_COUNT = 7;
+  // These two are longs, and take two fields each.
+  private static final int HORIZON = 8;
+  private static final int RELEASED_EMIT_LIMIT = 10;
+  private static final int FIELD_COUNT = 12;
   private static final Successor.Phase[] PHASES = Successor.Phase.values();
   private static final TaskChunk EMPTY_CHUNK = new TaskChunk(FIELD_COUNT);
   private static final TaskChunk[] EMPTY_STAGE = {};
@@ -98,8 +104,14 @@ final class TaskTable {
     return getField(task, LOOP);
   }
 
-  boolean hasCheckpoints(TaskId task) {
-    return getField(task, HAS_CHECKPOINTS) != 0;
+  CheckpointRecord getCheckpointRecord(TaskId task) {
+    TaskChunk chunk = getChunk(getStageKey(task), task.index() / TaskChunk.TASK_COUNT);
+    int offset = task.index() % TaskChunk.TASK_COUNT;
+    return new CheckpointRecord(
+        chunk.getField(offset, HAS_CHECKPOINTS) != 0,
+        chunk.getField(offset, PASSED_GAP_COUNT),
+        chunk.getLongField(offset, HORIZON) + Horizon.NO_TIME,
+        chunk.getLongField(offset, RELEASED_EMIT_LIMIT));
   }
 
   List<Integer> getUnfencedSessions(TaskId task) {
@@ -176,7 +188,11 @@ final class TaskTable {
     chunk.setField(offset, EPOCH, placement.epoch());
     chunk.setField(offset, SESSION, placement.session());
     chunk.setField(offset, LOOP, placement.loop());
-    chunk.setField(offset, HAS_CHECKPOINTS, placement.hasCheckpoints() ? 1 : 0);
+    CheckpointRecord checkpoints = placement.checkpoints();
+    chunk.setField(offset, HAS_CHECKPOINTS, checkpoints.hasCheckpoints() ? 1 : 0);
+    chunk.setField(offset, PASSED_GAP_COUNT, checkpoints.passedGapCount());
+    chunk.setLongField(offset, HORIZON, checkpoints.horizonMillis() - Horizon.NO_TIME);
+    chunk.setLongField(offset, RELEASED_EMIT_LIMIT, checkpoints.releasedEmitLimit());
     chunk.setField(offset, SUCCESSOR_SESSION, placement.getSuccessorSession());
     if (successor != null) {
       chunk.setField(offset, SUCCESSOR_LOOP, successor.loop());

@@ -10,8 +10,10 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.routing.KeyRouter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Finds the events that a receiver's lost state had counted, and that its replay lacks because of
@@ -22,7 +24,7 @@ final class ReplayLosses {
 
   private final JobTopology job;
   private final Repairs repairs;
-  private final Map<Loss, List<TaskId>> receiversByLoss = new LinkedHashMap<>();
+  private final Map<Loss, Set<TaskId>> receiversByLoss = new LinkedHashMap<>();
 
   private ReplayLosses(JobTopology job, List<AcceptedGap> gaps) {
     this.job = job;
@@ -44,7 +46,7 @@ final class ReplayLosses {
             newGaps.add(
                 AcceptedGap.ofReceivers(
                     loss.source(),
-                    receivers,
+                    List.copyOf(receivers),
                     loss.fromOffset(),
                     loss.toOffset(),
                     loss.cause(),
@@ -78,8 +80,12 @@ final class ReplayLosses {
     }
   }
 
+  /** Names even the ranges that were accepted for the receiver, since its backup may be older. */
   private void addOmittedRanges(TaskId receiver, TaskId source) {
-    for (AcceptedGap gap : repairs.listUnacceptedGaps(receiver, source)) {
+    for (AcceptedGap gap : repairs.gaps()) {
+      if (!gap.source().equals(source) || !gap.omitsRecordsFor(source.stage(), receiver)) {
+        continue;
+      }
       // A rebuilt source omits deleted records. For a receiver, STATE_LOST would mean a rebuild.
       Kind cause = gap.cause() == Kind.STATE_LOST ? Kind.DELETED : gap.cause();
       addLoss(receiver, new Loss(source, gap.fromOffset(), gap.toOffset(), cause));
@@ -87,6 +93,6 @@ final class ReplayLosses {
   }
 
   private void addLoss(TaskId receiver, Loss loss) {
-    receiversByLoss.computeIfAbsent(loss, absent -> new ArrayList<>()).add(receiver);
+    receiversByLoss.computeIfAbsent(loss, absent -> new LinkedHashSet<>()).add(receiver);
   }
 }

@@ -3,6 +3,8 @@ package dev.braid.core.source;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.RestoredCheckpoint;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * An offset that a lagging source stores and does not read past (R7). Its successor can then use
@@ -12,7 +14,11 @@ final class EmitLimit {
   static final long NONE = Long.MAX_VALUE;
 
   private final TaskSettings settings;
-  private long retainedLimit = NONE;
+
+  /** The confirmed limits of this epoch that the cluster state has not released. */
+  private final NavigableSet<Long> bindingLimits = new TreeSet<>();
+
+  private long releasableLimit;
   private long confirmedLimit = NONE;
   private long capturedLimit = NONE;
   private boolean hasWaitedAtLimit;
@@ -37,18 +43,28 @@ final class EmitLimit {
   }
 
   /**
-   * A lower limit binds once its PUT is issued, and a higher one once two confirmed checkpoints
-   * hold it. A successor cannot tell that the newest checkpoint was deleted, so the one before it
-   * must be valid too.
+   * A lower limit binds once its PUT is issued, and until the cluster state has released it. A
+   * successor cannot tell from the store that later checkpoints were deleted or replaced.
    */
   long getLimit() {
-    return Math.min(retainedLimit, Math.min(confirmedLimit, capturedLimit));
+    return Math.min(bindingLimits.isEmpty() ? NONE : bindingLimits.first(), capturedLimit);
+  }
+
+  /** Returns the highest limit that a higher one in a confirmed checkpoint has replaced, or 0. */
+  long getReleasableLimit() {
+    return releasableLimit;
+  }
+
+  /**
+   * Takes the cluster state's record that no successor trusts a limit up to {@code releasedLimit}.
+   */
+  void releaseLimits(long releasedLimit, long position) {
+    hasWaitedAtLimit |= position >= getLimit();
+    bindingLimits.headSet(Math.min(releasedLimit, confirmedLimit - 1), true).clear();
   }
 
   boolean needsCheckpoint(long position, long head, long stableOffset) {
-    if (isRaisePending()) {
-      return true;
-    }
+
     return capturedLimit == NONE
         ? isLagging(head, stableOffset)
         : capturedLimit - position < strideOffsets / 2;
@@ -58,9 +74,7 @@ final class EmitLimit {
    * Chooses the limit of a new checkpoint: about two checkpoint intervals of input beyond the head.
    */
   long captureLimit(long position, long head, long stableOffset, long nowNanos) {
-    if (isRaisePending()) {
-      return confirmedLimit;
-    }
+
     double offsetsPerNano =
         (double) (position - capturedPosition) / Math.max(1, nowNanos - capturedNanos);
     long measuredStride = (long) (2 * offsetsPerNano * settings.minCheckpointIntervalNanos());
@@ -78,15 +92,14 @@ final class EmitLimit {
    */
   void confirmLimit(long position) {
     hasWaitedAtLimit = position >= getLimit();
-    retainedLimit = confirmedLimit;
     confirmedLimit = capturedLimit;
-  }
-
-  /**
-   * Returns whether a higher limit is in only one checkpoint, so that the next has to repeat it.
-   */
-  private boolean isRaisePending() {
-    return retainedLimit < confirmedLimit;
+    Long replacedLimit = bindingLimits.lower(confirmedLimit);
+    if (replacedLimit != null) {
+      releasableLimit = Math.max(releasableLimit, replacedLimit);
+    }
+    if (confirmedLimit != NONE) {
+      bindingLimits.add(confirmedLimit);
+    }
   }
 
   private boolean isLagging(long head, long stableOffset) {

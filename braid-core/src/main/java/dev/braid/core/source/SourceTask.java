@@ -16,6 +16,7 @@ import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
@@ -70,7 +71,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private final Backfill backfill;
   private final PartitionMonitor monitor;
   private final InputHealth health;
-  private final long inheritedLimit;
+  private long inheritedLimit;
   private final TruncationEvidence evidence;
 
   /** At least every offset that an earlier epoch has sent. */
@@ -173,6 +174,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   @Override
   public void start() {
+    if (inheritedLimit <= getReleasedLimit()) {
+      // The checkpoint is a backup, or the later ones were deleted.
+      inheritedLimit = EmitLimit.NONE;
+    }
     if (monitor.hasUncheckedLoss() && reader.getPosition() > captured.position()) {
       // This epoch was loaded before the loss was stored, and may have read replacements.
       throw getStoredLoss().createFailure();
@@ -199,6 +204,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   @Override
   public void handlePlacement() {
+    emitLimit.releaseLimits(getReleasedLimit(), reader.getPosition());
     if (ruleSwitch.adoptStoredSwitch()) {
       reader.setRules(ruleSwitch.getRules());
     }
@@ -264,6 +270,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   @Override
   public long sumInputOffsets() {
     return reader.getPosition();
+  }
+
+  @Override
+  public CheckpointRecord describeCheckpoints() {
+    return CheckpointRecord.ofEmitLimit(emitLimit.getReleasableLimit());
   }
 
   @Override
@@ -373,6 +384,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     retained = confirmed;
     confirmed = captured;
     emitLimit.confirmLimit(reader.getPosition());
+    emitLimit.releaseLimits(getReleasedLimit(), reader.getPosition());
   }
 
   @Override
@@ -411,6 +423,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   private InputLoss getStoredLoss() {
     return context.getPlacement().findInputLoss(context.getId()).orElseThrow();
+  }
+
+  private long getReleasedLimit() {
+    return context.getPlacement().getCheckpointRecord(context.getId()).releasedEmitLimit();
   }
 
   private boolean isAheadOfRetained() {

@@ -6,6 +6,7 @@ import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.NoticeBatch;
 import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskStatistics;
 import java.util.List;
@@ -71,9 +72,9 @@ public interface Task {
     return 0;
   }
 
-  /** Returns whether the cluster state is to record that this task has checkpoints (R13). */
-  default boolean needsCheckpointRecord() {
-    return false;
+  /** Returns what the cluster state is to record of this task's checkpoints. */
+  default CheckpointRecord describeCheckpoints() {
+    return CheckpointRecord.NONE;
   }
 
   /** Adds the task's measurements to the collections of {@code statistics}. */

@@ -12,6 +12,7 @@ import dev.braid.core.health.WorkerThread;
 import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultLoss;
@@ -66,7 +67,7 @@ class MessageCodecTest {
                     List.of(5, 9),
                     null,
                     new CrashRecord(2, 1, 1_800_000_000_000L, "cause"),
-                    true),
+                    new CheckpointRecord(true, 3, -60_000, 1L << 50)),
                 new TaskPlacement(
                     2,
                     task,
@@ -76,7 +77,7 @@ class MessageCodecTest {
                     List.of(),
                     new Successor(9, 4, Successor.Phase.HANDOVER),
                     null,
-                    false)));
+                    CheckpointRecord.NONE)));
     ControlMessage.Heartbeat heartbeat =
         new ControlMessage.Heartbeat(
             9,
@@ -153,7 +154,7 @@ class MessageCodecTest {
                     new StopProgress(StopProgress.CANCELLATION, FinalCheckpoint.DELIVERED, -7, 5),
                     2,
                     true,
-                    true,
+                    new CheckpointRecord(true, 2, 1L << 41, 7),
                     List.of(new ResultLoss(1, 7, -5, 1L << 41))))),
         new ControlMessage.PartitionCount(1, 12),
         new ControlMessage.RuleSwitchRequest(new SwitchProposal(1, task, 3, 1L << 50)),

@@ -9,6 +9,7 @@ import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.load.LoadMeasurement;
@@ -177,7 +178,7 @@ final class TestWorker extends TestProcess {
                 : StopProgress.NONE,
             0,
             false,
-            false,
+            CheckpointRecord.NONE,
             List.of());
     submitAction(0, () -> agent.handleTaskReport(report));
   }

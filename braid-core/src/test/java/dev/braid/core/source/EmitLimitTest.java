@@ -21,7 +21,7 @@ class EmitLimitTest {
   }
 
   @Test
-  void lowerLimitBindsAtOnceAndHigherOneAfterTwoConfirmations() {
+  void lowerLimitBindsAtOnceAndUntilItIsReplacedAndReleased() {
     long first = limit.captureLimit(0, 500, BACKLOG_END, SECOND);
     assertThat(limit.getLimit()).isEqualTo(first).isGreaterThan(500);
     limit.confirmLimit(0);
@@ -29,11 +29,12 @@ class EmitLimitTest {
     assertThat(limit.needsCheckpoint(first - 1, first - 1, BACKLOG_END)).isTrue();
     long second = limit.captureLimit(first - 1, first - 1, BACKLOG_END, 2 * SECOND);
     assertThat(limit.getLimit()).isEqualTo(first);
+    assertThat(limit.getReleasableLimit()).isZero();
     limit.confirmLimit(0);
+    limit.releaseLimits(first - 1, 0);
     assertThat(limit.getLimit()).isEqualTo(first);
-    assertThat(limit.needsCheckpoint(first - 1, first - 1, BACKLOG_END)).isTrue();
-    assertThat(limit.captureLimit(first, first, BACKLOG_END, 3 * SECOND)).isEqualTo(second);
-    limit.confirmLimit(0);
+    assertThat(limit.getReleasableLimit()).isEqualTo(first);
+    limit.releaseLimits(first, 0);
 
     assertThat(limit.getLimit()).isEqualTo(second).isGreaterThan(first);
   }
@@ -61,10 +62,7 @@ class EmitLimitTest {
           slowLimit.captureLimit(position, position, 1L << 40, minute * 60_000_000_000L);
       strideOffsets = captured - position;
       slowLimit.confirmLimit(position);
-      if (slowLimit.getLimit() < captured) {
-        slowLimit.captureLimit(position, position, 1L << 40, minute * 60_000_000_000L);
-        slowLimit.confirmLimit(position);
-      }
+      slowLimit.releaseLimits(slowLimit.getReleasableLimit(), position);
       position = captured;
     }
     assertThat(strideOffsets).isEqualTo(4 * TaskSettings.DEFAULT.backlogThresholdOffsets());

@@ -1,5 +1,6 @@
 package dev.braid.simulation.cluster;
 
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobPlacement;
@@ -32,8 +33,8 @@ record ReleasedPlacement(JobPlacement job, JobTopology topology) implements JobP
   }
 
   @Override
-  public boolean hasCheckpoints(TaskId task) {
-    return job.hasCheckpoints(task);
+  public CheckpointRecord getCheckpointRecord(TaskId task) {
+    return job.getCheckpointRecord(task);
   }
 
   @Override

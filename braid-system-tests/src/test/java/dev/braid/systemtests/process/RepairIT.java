@@ -116,6 +116,25 @@ class RepairIT extends CountingJobFixture {
     waitForCount("a", 3);
   }
 
+  /** The open transaction hides the batch from the running source until it is corrupt. */
+  @Test
+  void gapOfAnUnreadableBatchCoversOnlyThatBatchInARunningJob() throws Exception {
+    sendKeys(List.of("a", "a"));
+    waitForCount("a", 2);
+    try (var producer = DegradedJobIT.openTransaction(CLUSTER, job);
+        FileChannel log = FileChannel.open(findLog(job), StandardOpenOption.WRITE)) {
+      log.write(ByteBuffer.wrap(new byte[] {0x55}), log.size() - 2);
+      producer.commitTransaction();
+    }
+    sendKeys(List.of("a"));
+    waitForFailure("wrong checksum", "--accept-loss");
+
+    acceptLoss("offsets 2 to 2");
+
+    waitForCount("a", 3);
+    assertVersionsIncrease();
+  }
+
   @Test
   void truncatedPartitionResumesAtItsFirstNewRecord() throws Exception {
     sendKeys(List.of("a", "a"));

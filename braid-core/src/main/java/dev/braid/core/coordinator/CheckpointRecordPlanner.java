@@ -1,0 +1,56 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.job.CheckpointRecord;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.TaskPlacement;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Stores the {@link CheckpointRecord}s that tasks report. Each write replaces the whole cluster
+ * state, so records are collected for an interval that grows with the number of tasks.
+ */
+final class CheckpointRecordPlanner {
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long INTERVAL_PER_TASK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
+  private final Clock clock;
+  private final ReportTable reports;
+  private long nextWriteNanos = Long.MIN_VALUE;
+
+  CheckpointRecordPlanner(Clock clock, ReportTable reports) {
+    this.clock = clock;
+    this.reports = reports;
+  }
+
+  void handleStateChange(ClusterState previous, StateChange change) {
+    if (change.tasks().stream().anyMatch(placement -> hasNewRecord(placement, previous))) {
+      long taskCount =
+          previous.getJobs().stream().mapToLong(job -> job.getTopology().countTasks()).sum();
+      nextWriteNanos =
+          clock.getNanos() + Math.max(MIN_INTERVAL_NANOS, taskCount * INTERVAL_PER_TASK_NANOS);
+    }
+  }
+
+  /** Adds the records that are due to {@code draft}, whose base is {@code state}. */
+  void editDraft(StateDraft draft, ClusterState state) {
+    if (clock.getNanos() < nextWriteNanos) {
+      return;
+    }
+    ClusterState edited = draft.getState();
+    for (TaskPlacement request : reports.listCheckpointRecordRequests(state)) {
+      TaskPlacement placement = edited.findPlacement(request.getKey());
+      // A repair in the same draft starts the next epoch, and may lower its record.
+      if (placement != null && placement.epoch() == request.epoch()) {
+        draft.putTask(placement.withCheckpoints(request.checkpoints()));
+      }
+    }
+  }
+
+  private static boolean hasNewRecord(TaskPlacement placement, ClusterState previous) {
+    TaskPlacement earlier = previous.findPlacement(placement.getKey());
+    return earlier != null && !earlier.checkpoints().equals(placement.checkpoints());
+  }
+}

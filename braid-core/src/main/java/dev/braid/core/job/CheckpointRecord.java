@@ -1,0 +1,70 @@
+package dev.braid.core.job;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.Horizon;
+
+/**
+ * What the cluster state records of a task's checkpoints. Neither a deletion of the task's objects
+ * nor a backup of them changes it, so a successor can tell that its checkpoint is outdated. A
+ * coordinator raises it only for the task's current epoch. See journal/checkpoint-records.md.
+ *
+ * @param hasCheckpoints whether the task has lost its state if its storage prefix has no
+ *     checkpoint. It is recorded only for owners of a view with a retention (R13).
+ * @param passedGapCount both retained checkpoints have passed those of the job's first so many gaps
+ *     that concern the task
+ * @param horizonMillis all partial tasks of the owner have stored this horizon, and no higher one
+ *     takes effect (R13)
+ * @param releasedEmitLimit the source may have passed every stored emit limit up to this offset
+ *     (R7)
+ */
+public record CheckpointRecord(
+    boolean hasCheckpoints, int passedGapCount, long horizonMillis, long releasedEmitLimit) {
+  public static final CheckpointRecord NONE = new CheckpointRecord(false, 0, Horizon.NO_TIME, 0);
+
+  public static CheckpointRecord ofExpiry(boolean hasCheckpoints, long horizonMillis) {
+    return new CheckpointRecord(hasCheckpoints, 0, horizonMillis, 0);
+  }
+
+  public static CheckpointRecord ofPassedGaps(int passedGapCount) {
+    return new CheckpointRecord(false, passedGapCount, Horizon.NO_TIME, 0);
+  }
+
+  public static CheckpointRecord ofEmitLimit(long releasedEmitLimit) {
+    return new CheckpointRecord(false, 0, Horizon.NO_TIME, releasedEmitLimit);
+  }
+
+  public static CheckpointRecord readFrom(ByteReader reader) {
+    return new CheckpointRecord(
+        reader.readBoolean(),
+        reader.readVarInt(),
+        reader.readVarLong() + Horizon.NO_TIME,
+        reader.readVarLong());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeBoolean(hasCheckpoints);
+    writer.writeVarLong(passedGapCount);
+    writer.writeVarLong(horizonMillis - Horizon.NO_TIME);
+    writer.writeVarLong(releasedEmitLimit);
+  }
+
+  /** Returns the higher value of each component. */
+  public CheckpointRecord mergeRecord(CheckpointRecord other) {
+    return new CheckpointRecord(
+        hasCheckpoints || other.hasCheckpoints,
+        Math.max(passedGapCount, other.passedGapCount),
+        Math.max(horizonMillis, other.horizonMillis),
+        Math.max(releasedEmitLimit, other.releasedEmitLimit));
+  }
+
+  /** Returns the record of a task that a repair lets replay across the gaps that it had passed. */
+  public CheckpointRecord withoutPassedGaps() {
+    return new CheckpointRecord(hasCheckpoints, 0, horizonMillis, releasedEmitLimit);
+  }
+
+  /** Returns the record of a task that a repair rebuilds. */
+  public CheckpointRecord withoutCheckpoints() {
+    return new CheckpointRecord(false, 0, horizonMillis, releasedEmitLimit);
+  }
+}
