@@ -25,7 +25,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   checkpoint has sealed windows that have not expired ([markers](split-key-markers.md)).
 - After an upgrade or an accepted gap, all keys of an owner stay marked for one partial task as long as a partition stays silent inside that block.
 - An owner of a view with a retention that a repair has ever rebuilt waits for all its partial tasks at every restart.
-- A recent backup that replaces a running owner's objects [can return expired windows](bugs/backup-republishes-expired-window.md) while all its partial tasks are silent.
 - The resident table's code for writing large tables serves only tests, since tasks now empty that table when they start.
 
 ## Jobs and clusters
@@ -66,16 +65,12 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's second checkpoint after the
   upgrade, the deletion of all its objects and all those of its partial tasks can therefore go unnoticed.
 - An owner that always has over 4,096 live window times, or had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
-  A sink lacks the expiring windows of an owner that is rebuilt during its fill.
 - An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md), and a key that loses all its events keeps its row in result topics.
 - A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
-- Versions can fall if [both retained checkpoints of a source are deleted](bugs/deleted-checkpoint-lowers-versions.md) while an older one remains.
-- An [earlier release's backup of a partial task](bugs/partial-backup-counts-twice.md) can count events twice.
-- A backup can [cross a rebuilt source's gap](bugs/backup-skips-source-gap.md) without a second acceptance.
-- Backups of several tasks can [cross a gap](bugs/source-and-owner-backups-skip-gap.md) or [return expired windows](bugs/owner-and-partial-backups-return-expired-window.md) without notice.
-- An owner that restarts before the reset of its failed partial task [loses earlier split events](bugs/owner-crash-after-reset-loses-events.md).
+- By reading the code, a fill can repeat a row if [both retained checkpoints of its owner are deleted](bugs/deleted-checkpoint-lowers-versions.md) while an older one remains.
+- An owner that crashes together with an unreadable partial task [loses earlier split events](bugs/owner-crash-after-reset-loses-events.md).
 - Events can count twice after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap.
-- A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it.
+- A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it and its keys do not reveal that.
 - A run that is [corrupted shortly before its task loses its disk cache](bugs/corrupt-run-goes-unnoticed.md) stops that task.
 
 ## Dashboard
