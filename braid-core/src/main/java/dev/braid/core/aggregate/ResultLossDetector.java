@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,11 +58,17 @@ final class ResultLossDetector {
 
   /**
    * Records that {@code sinkTask} has written rows before {@code position}, whose windows end at
-   * {@code firstEndMillis} or later.
+   * {@code firstEndMillisByPartition} or later. That is {@link Long#MAX_VALUE} for a partition
+   * without such rows, whose last leader epoch may have only markers, which compaction removes.
    */
-  void recordConfirmation(TaskId sinkTask, long firstEndMillis, ResultPosition position) {
+  void recordConfirmation(
+      TaskId sinkTask, IntToLongFunction firstEndMillisByPartition, ResultPosition position) {
     int[] partitions = listPartitions(sinkTask);
     for (int index = 0; index < position.offsets().length; index++) {
+      long firstEndMillis = firstEndMillisByPartition.applyAsLong(partitions[index]);
+      if (firstEndMillis == Long.MAX_VALUE) {
+        continue;
+      }
       getOffsets(sinkTask.stage(), partitions[index])
           .addEntry(
               new Entry(firstEndMillis, position.offsets()[index], position.leaderEpochs()[index]));

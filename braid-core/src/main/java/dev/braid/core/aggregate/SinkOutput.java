@@ -23,12 +23,14 @@ import dev.braid.state.Horizon;
 import dev.braid.state.KeyTime;
 import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,9 +83,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private final @Nullable WindowExpiry expiry;
 
   /**
-   * For each edge, the earliest window end of the rows that were sent since the last confirmation.
+   * For each result partition, the earliest window end of the rows that were sent since the last
+   * confirmation.
    */
-  private final long[] firstSentEndMillis;
+  private final Int2LongOpenHashMap firstSentEndMillis = new Int2LongOpenHashMap(0);
 
   /** The edges whose changed rows are spilled, and the ones that can take spilled rows back. */
   private final BitSet spillingEdges = new BitSet();
@@ -125,8 +128,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     this.rows = sender.getRows();
     this.memory = context.openMemoryAccount(MemoryArea.SINKS);
     this.expiry = ownedRows.getExpiry();
-    this.firstSentEndMillis = new long[expiry == null ? 0 : sender.getEdgeCount()];
-    Arrays.fill(firstSentEndMillis, Long.MAX_VALUE);
+    firstSentEndMillis.defaultReturnValue(Long.MAX_VALUE);
     maxFrameBytes = computeMaxFrameBytes();
     this.progress = new SinkProgress(context, sink, sender);
     this.spilledRows =
@@ -354,7 +356,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
     int previousSize = entries.size();
     boolean isTaken = ownedRows.takeRow(row, mark, spilledRows.getClearedMark(edge), entries);
     if (expiry != null && entries.size() > previousSize) {
-      firstSentEndMillis[edge] = Math.min(firstSentEndMillis[edge], ownedRows.findEndMillis(row));
+      int partition = findPartition(edge, row);
+      firstSentEndMillis.put(
+          partition, Math.min(firstSentEndMillis.get(partition), ownedRows.findEndMillis(row)));
     }
     if (isTaken && !rejectedRows.isEmpty()) {
       ByteWriter key = new ByteWriter();
@@ -367,9 +371,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
   @Override
   public void handleConfirmedFrame(int edge, List<RejectedRow> rejected) {
     rejectedRows.recordConfirmation(edge, rejected, context.getNanos());
-    if (expiry != null && firstSentEndMillis[edge] != Long.MAX_VALUE) {
-      recordConfirmedWindows(expiry, edge, firstSentEndMillis[edge]);
-      firstSentEndMillis[edge] = Long.MAX_VALUE;
+    if (expiry != null) {
+      recordConfirmedWindows(expiry, edge, firstSentEndMillis::remove);
     }
   }
 
@@ -541,7 +544,18 @@ final class SinkOutput implements UnconfirmedRows.Table {
     return sender.findEdge(new TaskId(TaskKind.SINK, sink, sinkIndex));
   }
 
-  private void recordConfirmedWindows(WindowExpiry windows, int edge, long firstEndMillis) {
+  private int findPartition(int edge, int row) {
+    ResultTopic topic = context.getTopology().results().get(sink);
+    if (topic.taskCount() == topic.startOffsets().size()) {
+      return sender.getReceiver(edge).index();
+    }
+    ByteWriter key = new ByteWriter();
+    table.copyKey(row, key);
+    return context.getRouter().getResultPartition(sink, key.getArray(), 0, key.size());
+  }
+
+  private void recordConfirmedWindows(
+      WindowExpiry windows, int edge, IntToLongFunction firstEndMillis) {
     windows
         .getLossDetector()
         .recordConfirmation(
@@ -555,7 +569,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     settledRanges[edge] = new SettledRanges(stored.settledRanges());
     if (expiry != null && !ResultLossDetector.hasStoredState(store)) {
       // An earlier release has not stored where it wrote each window.
-      recordConfirmedWindows(expiry, edge, Horizon.NO_TIME);
+      recordConfirmedWindows(expiry, edge, partition -> Horizon.NO_TIME);
     }
     for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
       int keyLength = metadata.readVarInt();

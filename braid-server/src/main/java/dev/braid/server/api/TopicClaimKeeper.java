@@ -13,6 +13,7 @@ import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TopicClaim;
@@ -164,6 +165,9 @@ public final class TopicClaimKeeper implements AutoCloseable {
       return claim;
     }
     JobTopology topology = job.getTopology();
+    if (!stored.isFromEarlierRelease() && areSinkTasksRunning(topology, stored.sinkIndex())) {
+      return claim.withRequiredOffsets(stored.claim().requiredOffsets());
+    }
     int view = topology.plan().sinks().get(stored.sinkIndex()).view();
     JobTopology group = topology.selectGroup(topology.findGroup(view));
     List<Long> kafkaOffsets = topics.listStableInputOffsets(topology);
@@ -175,6 +179,21 @@ public final class TopicClaimKeeper implements AutoCloseable {
                         new PartitionGaps(group, partition).getGeneration(),
                         kafkaOffsets.get(partition)))
             .toList());
+  }
+
+  /**
+   * No sink task starts while its claim is contested. So if all of them run, they have outlived the
+   * replaced coordinators, and the previous holder was this cluster.
+   */
+  private boolean areSinkTasksRunning(JobTopology job, int sinkIndex) {
+    return access.submitQuery(coordinator -> coordinator.listTasks(job.name())).join().stream()
+            .filter(
+                status ->
+                    status.task().kind() == TaskKind.SINK
+                        && status.task().stage() == sinkIndex
+                        && status.state() == TaskState.RUNNING)
+            .count()
+        == job.results().get(sinkIndex).taskCount();
   }
 
   /** Once the job has caught up, the sources' heads cover those offsets (R7). */
