@@ -19,5 +19,17 @@ replacement of a cluster.
 **Test:** `ClaimScheduleTest`.
 
 **Cost:** After most coordinators were replaced, result topics get no rows until the claims are verified, which takes about 7 s,
-and until the job has worked off its backlog. A source that is down then delays all rows, and a cancellation in that time reports
-undelivered rows. HTTP reads are not delayed.
+and until the job has worked off its backlog. HTTP reads are not delayed.
+
+## Bugs that the barrier caused
+
+| Bug | Found by | Fix | Test |
+| --- | --- | --- | --- |
+| An owner waited for ever for a partial task whose markers were covered, because that edge closes and reports no later cursors. | The developers (models) | A partial task without markers no longer counts. | `ClaimScheduleTest` |
+| After most coordinators were replaced, one held source stopped the whole topic. | An independent tester (a model) | No sink task starts while the claim is contested. If all of them still run, the previous holder was this cluster, so no offsets are required. | `upgrade/held-source-stops-topics-after-replacement` |
+
+## What remains
+
+If a sink task has restarted too, a source that is down still delays all rows. The cluster may then be a copy, and any row without that
+partition's events could lower a version. `ClaimScheduleTest.rowsOfOtherPartitionsAreWrittenWhileASourceIsDown` is expected to fail. A replay task could
+serve the partition up to the offsets, but that was not built.

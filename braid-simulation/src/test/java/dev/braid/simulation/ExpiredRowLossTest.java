@@ -21,6 +21,8 @@ import dev.braid.simulation.workload.WindowShape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A result partition loses the last row of a window that has expired, which must be reported. */
@@ -29,17 +31,50 @@ class ExpiredRowLossTest {
   private static final long START_MILLIS =
       SimulationContext.START_WALL_MILLIS - 1_440 * MINUTE_MILLIS;
 
-  private final ScriptedJob job =
-      new ScriptedJob(
-          options -> {
-            options.window = new WindowShape(MINUTE_MILLIS, 1, MINUTE_MILLIS);
-            options.windowStartMillis = START_MILLIS;
-            options.sinkTaskCount = 1;
-            options.resultPartitionCount = 1;
-          });
+  private ScriptedJob job;
+  private ResultLogs logs;
 
-  private final ResultLogs logs =
-      job.simulation.getKafka().getResultLogs(job.simulation.getTopology(), job.sink);
+  @BeforeEach
+  void startJob() {
+    startJob(1);
+  }
+
+  private void startJob(int resultPartitionCount) {
+    job =
+        new ScriptedJob(
+            options -> {
+              options.window = new WindowShape(MINUTE_MILLIS, 1, MINUTE_MILLIS);
+              options.windowStartMillis = START_MILLIS;
+              options.sinkTaskCount = 1;
+              options.resultPartitionCount = resultPartitionCount;
+            });
+    logs = job.simulation.getKafka().getResultLogs(job.simulation.getTopology(), job.sink);
+  }
+
+  @Test
+  void partitionWithoutARowOfAnExpiredWindowReportsNoLoss() {
+    startJob(16);
+    job.simulation.getProducer().produceEvent(0, List.of(job.key), false, getEndMillis(9));
+    job.simulation.runFor(SECOND);
+    int partition =
+        IntStream.range(0, 16)
+            .filter(index -> logs.getEndOffset(index) > 0)
+            .findAny()
+            .orElseThrow();
+    long endOffset = logs.getEndOffset(partition);
+    writeWindow(0);
+    assertThat(logs.getEndOffset(partition))
+        .as("the later window's partition")
+        .isEqualTo(endOffset);
+    expireWindow(0);
+
+    ResultPartitionFaults.truncatePartition(
+        job.simulation, job.sink, partition, logs.getEndOffset(partition));
+    job.simulation.runFor(20 * SECOND);
+
+    assertThat(listLosses()).isEmpty();
+    job.assertConverges();
+  }
 
   @Test
   void lossNamesItsWindowsAndLastsThroughRestartsUntilItIsAccepted() {
