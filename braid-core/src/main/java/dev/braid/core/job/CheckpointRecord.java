@@ -35,6 +35,9 @@ public record CheckpointRecord(
   }
 
   public static CheckpointRecord readFrom(ByteReader reader) {
+    if (!reader.readBoolean()) {
+      return NONE;
+    }
     return new CheckpointRecord(
         reader.readBoolean(),
         reader.readVarInt(),
@@ -42,7 +45,12 @@ public record CheckpointRecord(
         reader.readVarLong());
   }
 
+  /** Most tasks have {@link #NONE}, which takes one byte. */
   public void writeTo(ByteWriter writer) {
+    writer.writeBoolean(!equals(NONE));
+    if (equals(NONE)) {
+      return;
+    }
     writer.writeBoolean(hasCheckpoints);
     writer.writeVarLong(passedGapCount);
     writer.writeVarLong(horizonMillis - Horizon.NO_TIME);
