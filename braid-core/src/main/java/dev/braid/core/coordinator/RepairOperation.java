@@ -63,6 +63,7 @@ final class RepairOperation implements Operation<JobTopology> {
     }
     hasEdited = true;
     draft.putJob(repaired);
+    plan.claimsBySink().forEach((sinkIndex, claim) -> draft.putClaim(job, sinkIndex, claim));
     boolean isInputReplaced =
         !plan.repairedJob().input().topicId().equals(plan.job().input().topicId());
     for (TaskReport failure : plan.failures()) {

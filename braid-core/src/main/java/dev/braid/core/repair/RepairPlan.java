@@ -4,15 +4,27 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.placement.TopicClaim;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The change that lets a job's failed tasks run again.
  *
  * @param job the topology that the plan was made for
  * @param repairedJob the topology that the next epochs of the failed tasks get
+ * @param claimsBySink the claims that a takeover replaces. They are stored with the rest, so a
+ *     refused repair changes none.
  */
-public record RepairPlan(JobTopology job, JobTopology repairedJob, List<TaskReport> failures) {
+public record RepairPlan(
+    JobTopology job,
+    JobTopology repairedJob,
+    List<TaskReport> failures,
+    Map<Integer, TopicClaim> claimsBySink) {
+  public RepairPlan(JobTopology job, JobTopology repairedJob, List<TaskReport> failures) {
+    this(job, repairedJob, failures, Map.of());
+  }
+
   /** What a repair does to a failed task. */
   public enum Action {
     RESTART,

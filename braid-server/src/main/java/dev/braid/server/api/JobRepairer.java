@@ -9,6 +9,7 @@ import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.core.repair.RepairPlanner;
@@ -76,7 +77,7 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
       RepairPlan plan =
           new JobRepairer(access, topics.bindToJob(adopted), executor)
               .planTaskRepairs(adopted, failures, replacement.listSinks(), clusterId, takesOver);
-      return new RepairPlan(job, plan.repairedJob(), plan.failures());
+      return new RepairPlan(job, plan.repairedJob(), plan.failures(), plan.claimsBySink());
     } catch (TopicException failure) {
       String message = String.valueOf(failure.getMessage());
       throw failure.isTransient()
@@ -96,7 +97,7 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
       boolean takesOver)
       throws TopicException {
     ResultTopicTakeover takeover = new ResultTopicTakeover(access, topics, job, failures);
-    takeover.requestClaims(takesOver);
+    Map<Integer, TopicClaim> claimsBySink = takeover.planClaims(takesOver);
     Map<Integer, String> newTopicIds = new TreeMap<>();
     Set<Integer> sinksWithoutTopic = new TreeSet<>(movedSinks);
     sinksWithoutTopic.addAll(RepairPlanner.listSinksWithoutTopic(failures));
@@ -104,6 +105,7 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
       newTopicIds.put(sink, prepareResultTopic(job, sink, clusterId));
     }
     return takeover.assignOwners(
+        claimsBySink,
         RepairPlanner.planRepair(
             job,
             clearRevertedTruncations(job, failures),

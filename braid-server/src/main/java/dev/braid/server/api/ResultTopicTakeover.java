@@ -40,13 +40,13 @@ record ResultTopicTakeover(
   private record Activity(int generation, Optional<?> renewal, List<Long> endOffsets) {}
 
   /**
-   * Lets the coordinators acquire the claims of the stopped sinks. Refuses with 409 unless the
-   * operator asks for it and the other cluster has stopped.
+   * Returns the claims of the stopped sinks, for the coordinators to acquire. Refuses with 409
+   * unless the operator asks for it and the other cluster has stopped.
    */
-  void requestClaims(boolean isRequested) throws TopicException {
+  Map<Integer, TopicClaim> planClaims(boolean isRequested) throws TopicException {
     List<TaskId> stoppedTasks = listStoppedTasks();
     if (stoppedTasks.isEmpty()) {
-      return;
+      return Map.of();
     }
     if (!isRequested) {
       throw HttpException.ofConflict(
@@ -64,20 +64,19 @@ record ResultTopicTakeover(
                         .formatted(job.plan().sinks().get(sinkIndex).topic()));
               }
             });
+    Map<Integer, TopicClaim> claimsBySink = new TreeMap<>();
     earlier.forEach(
-        (sinkIndex, activity) -> {
-          TopicClaim stored = readClaim(sinkIndex);
-          TopicClaim requested = new TopicClaim(activity.generation(), TopicClaim.State.UNVERIFIED);
-          access
-              .<TopicClaim>runOperation(
-                  (coordinator, callback) ->
-                      coordinator.replaceClaim(job.id(), sinkIndex, stored, requested, callback))
-              .join();
-        });
+        (sinkIndex, activity) ->
+            claimsBySink.put(
+                sinkIndex, new TopicClaim(activity.generation(), TopicClaim.State.UNVERIFIED)));
+    return claimsBySink;
   }
 
-  /** Returns {@code plan} with this store as the owner of the topics that it takes or creates. */
-  RepairPlan assignOwners(RepairPlan plan) {
+  /**
+   * Returns {@code plan} with {@code claimsBySink}, and with this store as the owner of the topics
+   * that it takes or creates.
+   */
+  RepairPlan assignOwners(Map<Integer, TopicClaim> claimsBySink, RepairPlan plan) {
     boolean takesOver = !listStoppedTasks().isEmpty();
     JobTopology repaired =
         takesOver
@@ -94,7 +93,8 @@ record ResultTopicTakeover(
     return new RepairPlan(
         job,
         repaired.withRepairs(repaired.input().topicId(), results, repaired.repairs()),
-        plan.failures());
+        plan.failures(),
+        claimsBySink);
   }
 
   private List<TaskId> listStoppedTasks() {
