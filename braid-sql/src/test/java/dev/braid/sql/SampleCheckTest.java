@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.record.SampleCheck;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -42,10 +43,27 @@ class SampleCheckTest {
         .contains("2 of 3", "rejected for all views", "not a JSON object");
   }
 
+  @Test
+  void viewsRetainNothingOfARecord() throws JobFileException {
+    SampleCheck check = new SampleCheck(JobCompiler.compileJob(JOB, Map.of()));
+
+    WeakReference<byte[]> record = addRecord(check, "{'shop':'a','qty':1}");
+    System.gc();
+
+    assertThat(record.refersTo(null)).isTrue();
+    assertThat(check.listWarnings()).isEmpty();
+  }
+
+  private static WeakReference<byte[]> addRecord(SampleCheck check, String record) {
+    byte[] value = record.replace('\'', '"').getBytes(UTF_8);
+    check.addRecord(value);
+    return new WeakReference<>(value);
+  }
+
   private static List<String> checkSample(String... records) throws JobFileException {
     SampleCheck check = new SampleCheck(JobCompiler.compileJob(JOB, Map.of()));
     for (String record : records) {
-      check.addRecord(record.replace('\'', '"').getBytes(UTF_8));
+      addRecord(check, record);
     }
     return check.listWarnings();
   }

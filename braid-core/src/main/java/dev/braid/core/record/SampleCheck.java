@@ -28,6 +28,7 @@ public final class SampleCheck {
       String reason =
           evaluator.evaluateRecord(
               value, 0, value.length, (view, key, offset, length, delta, blobs) -> {});
+      evaluator.releaseRecords();
       if (reason != null) {
         rejectedCount++;
         lastReason = reason;
