@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ResumeOperation implements Operation<JobTopology> {
   private final JobTopology target;
   private boolean hasEdited;
+  private int firstResumeCount = Integer.MAX_VALUE;
 
   ResumeOperation(JobTopology target) {
     this.target = target;
@@ -39,6 +40,15 @@ final class ResumeOperation implements Operation<JobTopology> {
       }
       throw new OperationException(Reason.CONFLICT, "job " + target.name() + " is already running");
     }
+
+    int resumeCount = job.getDefinition().resumeCount();
+    firstResumeCount = Math.min(firstResumeCount, resumeCount);
+    if (resumeCount > firstResumeCount) {
+      throw new OperationException(
+          Reason.CONFLICT,
+          "job " + target.name() + " has been resumed and cancelled since the request");
+    }
+
     JobTopology moved = KafkaAddresses.adoptAddresses(job.getTopology(), target.plan());
     if (!job.needsFinalCheckpoint() && job.isFullyStopped()) {
       hasEdited = true;

@@ -24,6 +24,9 @@ final class SubmitOperation implements Operation<JobTopology> {
 
   private @Nullable ResumeOperation resumption;
 
+  /** The id in the last draft, which may have been stored. Job ids start at 1. */
+  private int draftedJobId;
+
   SubmitOperation(JobSubmission submission, RandomGenerator random) {
     this.submission = submission;
     uniqueName = submission.name() + "-" + HexFormat.of().toHexDigits(random.nextLong(), 12);
@@ -39,10 +42,17 @@ final class SubmitOperation implements Operation<JobTopology> {
     if (resumption != null) {
       return resumption.evaluateState(state, draft);
     }
-    JobState job = state.findJob(submission.name());
-    if (job != null && job.getTopology().uniqueName().equals(uniqueName)) {
-      return job.getTopology();
+    JobState drafted = state.findJob(draftedJobId);
+    if (drafted != null && drafted.getTopology().uniqueName().equals(uniqueName)) {
+      return drafted.getTopology();
     }
+    if (drafted == null && draftedJobId > 0 && draftedJobId <= state.getHeader().lastJobId()) {
+      throw new OperationException(
+          Reason.CONFLICT,
+          "job " + submission.name() + " may have been stored and deleted since the request");
+    }
+
+    JobState job = state.findJob(submission.name());
     if (job == null || job.getDefinition().phase() == Phase.DELETING) {
       createJob(state, draft);
       return null;
@@ -72,6 +82,7 @@ final class SubmitOperation implements Operation<JobTopology> {
             submission.hotKeyPolicy(),
             submission.input(),
             submission.results());
+    draftedJobId = topology.id();
     checkResultTopics(state, topology);
     draft.putJob(createDefinition(state, topology));
   }

@@ -8,6 +8,8 @@ import dev.braid.core.coordinator.OperationException.Reason;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.StateDraft;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.testsupport.ExpectedFailure;
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobOperationsTest {
   private final TestCluster cluster = TestCluster.startWithJob(3, 4);
@@ -182,6 +185,26 @@ class JobOperationsTest {
     paused.submitAction(0, request);
     cluster.runFor(3000);
     assertThat(outcomes).last().isInstanceOf(Boolean.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void submissionWhoseWriteHadNoReplyDoesNotUndoALaterCancellation(boolean deletesState) {
+    cluster.cancelJob(deletesState);
+    SubmitOperation operation = new SubmitOperation(submission, cluster.random);
+    Runnable evaluateOperation =
+        () -> {
+          ClusterState state = cluster.getCoordinator().getClusterState();
+          operation.evaluateState(state, new StateDraft(state));
+        };
+    evaluateOperation.run();
+
+    // The operation sees neither of the states in between.
+    cluster.submitJob(submission);
+    cluster.awaitRunningJob(3000);
+    cluster.cancelJob(deletesState);
+
+    assertRefused(evaluateOperation, Reason.CONFLICT, "since the request");
   }
 
   @Test
