@@ -22,6 +22,9 @@ final class RestoredStore {
   /** An idle store with a part of its share in use looks at the worker's memory this often. */
   private static final long PRESSURE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Above this number of runs, compactions have fallen behind. */
+  private static final int MAX_RUN_COUNT_FOR_SPILLS = 32;
+
   final LazyRows lazyRows;
   final ResidentRows resident;
   private final StoreContext context;
@@ -83,8 +86,14 @@ final class RestoredStore {
 
   long step(long nowNanos) {
     reportMemory();
-    long deadline =
-        runningWrite == null ? Clock.NEVER : runningWrite.step(nowNanos, isCheckpointNeeded());
+    long deadline = Clock.NEVER;
+    if (runningWrite != null) {
+      boolean isDeferred = isSpillDeferred();
+      deadline =
+          Math.min(
+              isDeferred ? uploader.getProgressDeadlineNanos() : Clock.NEVER,
+              runningWrite.step(nowNanos, !isDeferred && isCheckpointNeeded()));
+    }
     boolean hasMoreWork =
         uploader.advanceUploads(runningWrite != null && runningWrite.isStalled(nowNanos));
     hasMoreWork |= downloader.advanceDownload();
@@ -131,7 +140,7 @@ final class RestoredStore {
   }
 
   boolean trySpillRows(Runnable onSpilled) {
-    return runningWrite != null && runningWrite.trySpillRows(onSpilled);
+    return runningWrite != null && !isSpillDeferred() && runningWrite.trySpillRows(onSpilled);
   }
 
   void confirmCheckpoint() {
@@ -186,6 +195,15 @@ final class RestoredStore {
     downloader.close();
     compactor.close();
     uploader.close();
+  }
+
+  /**
+   * Spills that outpace compactions and uploads would make each checkpoint longer than the last.
+   * During an outage no PUT completes, so input never waits for the object store's return.
+   */
+  private boolean isSpillDeferred() {
+    return runSet.getRuns().size() > MAX_RUN_COUNT_FOR_SPILLS
+        && context.getNanos() < uploader.getProgressDeadlineNanos();
   }
 
   private boolean hasManyDirtyRows() {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ final class SegmentUploader {
   /** A running upload holds its bytes, so no queued one starts above this part of the share. */
   private static final int RUNNING_SHARE_DIVISOR = 8;
 
+  private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final StoreContext context;
   private final SegmentCache cache;
 
@@ -32,6 +35,7 @@ final class SegmentUploader {
   private int requiredCount;
   private int runningCount;
   private long runningBytes;
+  private long progressDeadlineNanos = Long.MIN_VALUE;
 
   /** An outage can leave thousands of uploads, so a step visits them only after a change. */
   private boolean hasChanged;
@@ -130,6 +134,11 @@ final class SegmentUploader {
     return hasChanged;
   }
 
+  /** Returns until when the last completed PUT shows that the object store works. */
+  long getProgressDeadlineNanos() {
+    return progressDeadlineNanos;
+  }
+
   void close() {
     uploads.keySet().forEach(segment -> cache.setPinned(segment, false));
   }
@@ -208,6 +217,7 @@ final class SegmentUploader {
         () -> {
           upload.remoteCopy = RemoteCopy.STORED;
           segment.isUploadPending = false;
+          progressDeadlineNanos = context.getNanos() + PROGRESS_TIMEOUT_NANOS;
           runningCount--;
           runningBytes -= segment.descriptor.getSizeBytes();
           hasChanged = true;

@@ -272,6 +272,27 @@ class MemoryBudgetTest {
                 .isLessThan(2 * BUDGET_BYTES));
   }
 
+  @Test
+  void spillsWaitForLaggingCompactionsOnlyWhileUploadsComplete() {
+    while (worker.resources.smallCompactions.tryAcquirePermit()
+        || worker.resources.largeCompactions.tryAcquirePermit()) {
+      // Other stores hold all permits.
+    }
+    TestTask task = worker.restoreTask();
+    task.repeatCheckpoints(40, 0, 10);
+    worker.objects.latencyNanos = 2 * TestLoop.SECOND;
+    worker.objects.holdCondition = request -> request.name().endsWith(".checkpoint");
+    task.mergeKeys(0, KEY_COUNT);
+    task.beginCheckpoint();
+
+    loop.runFor(2 * TestLoop.SECOND);
+    assertThat(task.store.trySpillRows(() -> {})).as("spills beside uploads").isFalse();
+
+    worker.objects.holdCondition = request -> true;
+    loop.runFor(2 * TestLoop.SECOND);
+    assertThat(task.store.trySpillRows(() -> {})).as("spills during an outage").isTrue();
+  }
+
   private void loadPinnedWideRows(int deltaCount) {
     int keyCount = 20_000 / deltaCount;
     worker.merger = TestTask.CONCATENATION;
