@@ -83,8 +83,9 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Kafka input
 
+- By its model, a partial task that outlives a truncation and then fails can [release its owner too early](bugs/owner-ignores-partial-task-checkpoints.md#what-remains).
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
-  records until one of those tasks returns. An owner [waits only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
+  records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
   [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-remains).
 - `complete_through` can pass the events of an added partition while the worker of partition 0 reaches only brokers that have lost Kafka's
   controller, if it may not ask that controller ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).

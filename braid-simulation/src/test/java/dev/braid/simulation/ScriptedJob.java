@@ -79,6 +79,10 @@ final class ScriptedJob {
     int maxHotSetCount = TaskSettings.DEFAULT.maxHotSetCount();
     double maxClockDrift;
     boolean startsWithoutSink;
+
+    /** The job starts with the first view, and {@link ScriptedJob#addSink} adds the others. */
+    int viewCount = 1;
+
     UnaryOperator<SinkPlan> sinkEditor = UnaryOperator.identity();
     Consumer<Simulation> beforeSubmission = simulation -> {};
     WindowShape window;
@@ -116,7 +120,7 @@ final class ScriptedJob {
     simulation.submitJob(
         new JobPlan(
             plan.source(),
-            plan.views(),
+            plan.views().subList(0, 1),
             options.startsWithoutSink
                 ? List.of()
                 : plan.sinks().stream().map(options.sinkEditor).toList()));
@@ -443,7 +447,7 @@ final class ScriptedJob {
             options.bufferBudgetBytes);
     JobShape job =
         new JobShape(
-            1,
+            options.viewCount,
             1,
             24,
             false,

@@ -306,6 +306,18 @@ final class AdminSession implements TransactionalIds {
     waitForResult(admin.alterConsumerGroupOffsets(groupId, offsets).all());
   }
 
+  Map<Integer, Long> readCommittedOffsets(String groupId) throws TopicException {
+    Map<Integer, Long> offsetsByPartition = new HashMap<>();
+    waitForResult(admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata())
+        .forEach(
+            (partition, committed) -> {
+              if (committed != null && partition.topic().equals(topicName)) {
+                offsetsByPartition.put(partition.partition(), committed.offset());
+              }
+            });
+    return offsetsByPartition;
+  }
+
   @Override
   public void close() {
     admin.close(Duration.ZERO);

@@ -362,14 +362,40 @@ public final class TopicAdministrator {
     return "braid-" + job.uniqueName();
   }
 
-  /** Stores {@code offsets} of the job's input, by partition, in its consumer group. */
-  public void commitGroupOffsets(JobTopology job, Map<Integer, Long> offsets)
+  /**
+   * Stores the {@code offsets} of the sources of {@code viewGroup}, by partition. The sources of
+   * added views run on any worker, so they pass theirs on through a consumer group of their own.
+   * The job's group gets the lowest offset of all views.
+   */
+  public void commitGroupOffsets(JobTopology job, int viewGroup, Map<Integer, Long> offsets)
       throws TopicException {
     SourcePlan source = job.plan().source();
     try (AdminSession session =
         bindToJob(job).openSession(source.bootstrapServers(), source.topic())) {
-      session.commitOffsets(formatGroupId(job), offsets);
+      if (viewGroup == 0) {
+        session.commitOffsets(formatGroupId(job), limitToAddedViews(session, job, offsets));
+      } else {
+        session.commitOffsets(formatAddedGroupId(job, viewGroup), offsets);
+      }
     }
+  }
+
+  private static String formatAddedGroupId(JobTopology job, int viewGroup) {
+    return formatGroupId(job) + "." + viewGroup;
+  }
+
+  private static Map<Integer, Long> limitToAddedViews(
+      AdminSession session, JobTopology job, Map<Integer, Long> offsets) throws TopicException {
+    Map<Integer, Long> lowestOffsets = new HashMap<>(offsets);
+    for (int viewGroup = 1; viewGroup < job.countGroups(); viewGroup++) {
+      Map<Integer, Long> committed =
+          session.readCommittedOffsets(formatAddedGroupId(job, viewGroup));
+      List<Long> startOffsets = job.getGroup(viewGroup).startOffsets();
+      lowestOffsets.replaceAll(
+          (partition, offset) ->
+              Math.min(offset, committed.getOrDefault(partition, startOffsets.get(partition))));
+    }
+    return lowestOffsets;
   }
 
   private AdminSession openSession(String bootstrapServers, String topic) throws TopicException {

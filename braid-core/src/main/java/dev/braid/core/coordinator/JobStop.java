@@ -4,6 +4,8 @@ import dev.braid.core.control.StopOutcome;
 import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.JobState;
@@ -53,7 +55,7 @@ final class JobStop {
 
   /** Returns the outcome if the tasks stopped now. */
   StopOutcome computeOutcome() {
-    if (hasLostState || findUnsavedTask().isPresent()) {
+    if (hasLostState || findUnsavedTask().isPresent() || hasLaggingViews()) {
       return StopOutcome.INCOMPLETE_CHECKPOINTS;
     }
     // A sink may have failed because its topic has lost the rows that it had confirmed.
@@ -85,6 +87,30 @@ final class JobStop {
                     .filter(task -> getProgress(task).checkpoint().compareTo(stage) > 0)
                     .count())
         .sum();
+  }
+
+  /**
+   * Returns whether a source that lagged has stopped before another one of its partition. Its views
+   * then need input that the job has read.
+   */
+  private boolean hasLaggingViews() {
+    JobTopology topology = job.getTopology();
+    for (int partition = 0; partition < topology.countSources(); partition++) {
+      long highestOffset = 0;
+      long lowestLaggingOffset = Long.MAX_VALUE;
+      for (int group = 0; group < topology.countGroups(); group++) {
+        StopProgress progress = getProgress(job.getPlacement(TaskId.ofSource(group, partition)));
+        long offset = JobOffsets.toKafkaOffset(progress.offsetSum());
+        highestOffset = Math.max(highestOffset, offset);
+        if (progress.checkpoint() != FinalCheckpoint.COMPLETE_WITHOUT_LAG) {
+          lowestLaggingOffset = Math.min(lowestLaggingOffset, offset);
+        }
+      }
+      if (lowestLaggingOffset < highestOffset) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A sink has no state: the owners' checkpoints hold the keys that it has not confirmed (R10). */

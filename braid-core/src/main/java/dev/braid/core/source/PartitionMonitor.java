@@ -138,8 +138,13 @@ final class PartitionMonitor {
   boolean hasReachedRecentEnd(long position, long nowNanos) {
     return offsets != null
         && position >= offsets.stableOffset()
-        && nowNanos - offsetsRequestNanos
-            <= RECENT_INTERVAL_COUNT * context.getSettings().progressIntervalNanos();
+        && isRecent(offsetsRequestNanos, nowNanos);
+  }
+
+  /** Like {@link #hasReachedRecentEnd}, but any recent request counts, not only the last. */
+  boolean hasReachedAnyRecentEnd(long position, long nowNanos) {
+    return hasReachedRecentEnd(position, nowNanos)
+        || (reachedMark.wallMillis() > 0 && isRecent(reachedMark.nanos(), nowNanos));
   }
 
   /** Returns the newest mark that {@code offset} has reached. Arguments must not decrease. */
@@ -185,6 +190,11 @@ final class PartitionMonitor {
               this::handleFailure));
     }
     return isRequesting ? Clock.NEVER : nextRequestNanos;
+  }
+
+  private boolean isRecent(long requestNanos, long nowNanos) {
+    return nowNanos - requestNanos
+        <= RECENT_INTERVAL_COUNT * context.getSettings().progressIntervalNanos();
   }
 
   private Optional<InputLoss> findLoss() {

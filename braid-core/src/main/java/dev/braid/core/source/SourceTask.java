@@ -83,6 +83,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private int capturedLeaderEpoch;
   private boolean isCurrent;
   private boolean isStopping;
+  private boolean hasStoppedWithoutLag;
 
   /** The last captured checkpoint, the last confirmed one, and the one before that. */
   private Coverage captured;
@@ -257,9 +258,18 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   @Override
   public FinalCheckpoint prepareFinalCheckpoint() {
+    if (!isStopping) {
+      hasStoppedWithoutLag =
+          monitor.hasReachedAnyRecentEnd(reader.getPosition(), context.getNanos());
+    }
     isStopping = true;
-    return FinalCheckpoint.of(
-        !isAheadOfRetained(), isPublishing() && findCheckpointedOffset() >= reader.getPosition());
+    FinalCheckpoint progress =
+        FinalCheckpoint.of(
+            !isAheadOfRetained(),
+            isPublishing() && findCheckpointedOffset() >= reader.getPosition());
+    return progress == FinalCheckpoint.COMPLETE && hasStoppedWithoutLag
+        ? FinalCheckpoint.COMPLETE_WITHOUT_LAG
+        : progress;
   }
 
   @Override

@@ -11,6 +11,8 @@ public enum FinalCheckpoint {
   SAVED,
   /** They also cover all that any epoch has published. A source's receivers have saved it too. */
   COMPLETE,
+  /** A source also had no lag when it stopped reading. */
+  COMPLETE_WITHOUT_LAG,
   /** An owner has delivered its rows, except to sink tasks that reject them or confirm nothing. */
   DELIVERY_BLOCKED,
   /** The result topics also hold an owner's rows for all events before its cursors. */

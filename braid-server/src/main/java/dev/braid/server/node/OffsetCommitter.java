@@ -3,6 +3,7 @@ package dev.braid.server.node;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.ClusterState;
@@ -55,24 +56,23 @@ final class OffsetCommitter implements AutoCloseable {
   }
 
   private void commitOffsets() {
-    Map<Integer, Map<Integer, Long>> offsetsByJobId = new HashMap<>();
+    Map<Integer, Map<TaskId, Long>> offsetsByJobId = new HashMap<>();
     for (TaskStatistics task :
         tasks
             .collectStatistics()
             .completeOnTimeout(List.of(), INTERVAL_SECONDS, TimeUnit.SECONDS)
             .join()) {
       Long offset = task.values().get(TaskMetric.CHECKPOINTED_OFFSET);
-      // The sources of added views would overwrite the offsets of the same partitions.
-      if (offset != null && task.task().stage() == 0) {
+      if (offset != null) {
         offsetsByJobId
             .computeIfAbsent(task.jobId(), id -> new HashMap<>())
-            .put(task.task().index(), offset);
+            .put(task.task(), offset);
       }
     }
     Set<Integer> failedJobIds = new HashSet<>();
     for (JobState stored : clusterState.get().getJobs()) {
       JobTopology job = stored.getTopology();
-      Map<Integer, Long> offsets = offsetsByJobId.get(job.id());
+      Map<TaskId, Long> offsets = offsetsByJobId.get(job.id());
       if (offsets != null
           && stored.isRunning()
           && !mayBeCopy(stored)
@@ -91,9 +91,17 @@ final class OffsetCommitter implements AutoCloseable {
         || !job.getDefinition().claims().stream().allMatch(TopicClaim::isHeld);
   }
 
-  private boolean commitJobOffsets(JobTopology job, Map<Integer, Long> offsets) {
+  private boolean commitJobOffsets(JobTopology job, Map<TaskId, Long> offsets) {
+    Map<Integer, Map<Integer, Long>> offsetsByViewGroup = new HashMap<>();
+    offsets.forEach(
+        (source, offset) ->
+            offsetsByViewGroup
+                .computeIfAbsent(source.stage(), group -> new HashMap<>())
+                .put(source.index(), offset));
     try {
-      topics.commitGroupOffsets(job, offsets);
+      for (Map.Entry<Integer, Map<Integer, Long>> group : offsetsByViewGroup.entrySet()) {
+        topics.commitGroupOffsets(job, group.getKey(), group.getValue());
+      }
       return true;
     } catch (TopicException failure) {
       if (!failingJobIds.contains(job.id())) {

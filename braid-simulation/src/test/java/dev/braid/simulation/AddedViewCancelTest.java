@@ -1,0 +1,72 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.CancelMode;
+import dev.braid.simulation.workload.EventProducer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A cancellation is complete only if no view still needs the input that another one has read. */
+class AddedViewCancelTest {
+  private final ScriptedJob job = new ScriptedJob(options -> options.viewCount = 2);
+  private final List<Object> outcomes = new ArrayList<>();
+
+  @Test
+  void cancellationIsIncompleteWhileAnAddedViewLags() {
+    runWithLoad();
+    job.simulation.runFor(SECOND);
+    // Both sources of the partition match, but only the new one has records to fetch.
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    addView();
+    assertThat(fetches.getHeldCount()).isOne();
+
+    requestCancellation();
+    job.simulation.runFor(3 * SECOND);
+
+    assertThat(outcomes).containsExactly(false);
+  }
+
+  @Test
+  void cancellationUnderLoadIsCompleteIfNoViewLags() {
+    addView();
+
+    runWithLoad();
+    requestCancellation();
+    runWithLoad();
+
+    assertThat(outcomes).containsExactly(true);
+  }
+
+  private void addView() {
+    job.simulation.runUntil("the view is added", job.addSink());
+    job.simulation.runFor(SECOND);
+  }
+
+  private void requestCancellation() {
+    String name = job.simulation.getTopology().name();
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(
+            coordinator ->
+                coordinator.cancelJob(
+                    name, CancelMode.CHECKPOINT, Callback.of(outcomes::add, outcomes::add)));
+  }
+
+  private void runWithLoad() {
+    EventProducer producer = job.simulation.getProducer();
+    for (int index = 0; index < 600; index++) {
+      producer.produceEvent(
+          0,
+          List.of(producer.getEventKey(0, "k" + index), producer.getEventKey(1, "k" + index)),
+          false);
+      job.simulation.runFor(5 * MILLISECOND);
+    }
+  }
+}
