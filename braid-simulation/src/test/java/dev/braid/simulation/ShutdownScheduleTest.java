@@ -10,6 +10,7 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.worker.ExitProgress;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.cluster.WorkerProcess;
+import dev.braid.simulation.runtime.RemoteService.ServiceFault;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -121,6 +122,19 @@ class ShutdownScheduleTest {
   void exitOfOneWorkerMovesItsTasksAndStopsNoJob() {
     WorkerProcess worker = job.getLoop(job.owner).getWorker();
     simulation.getCheckers().getScope().addDrainedMachine(worker.getMachine());
+
+    assertThat(runExits(List.of(worker))).isEmpty();
+
+    job.assertConverges();
+    assertThat(job.getMachine(job.owner)).isNotEqualTo(worker.getMachine());
+  }
+
+  @Test
+  void exitOfOneWorkerOutlastsAStoreOutage() {
+    WorkerProcess worker = job.getLoop(job.owner).getWorker();
+    simulation.getCheckers().getScope().addDrainedMachine(worker.getMachine());
+    job.faults.disturbStore("store outage", ServiceFault.ofOutage(request -> true), 25 * SECOND);
+    exitTimeoutNanos = 60 * SECOND;
 
     assertThat(runExits(List.of(worker))).isEmpty();
 

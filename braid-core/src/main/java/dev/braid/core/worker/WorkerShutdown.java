@@ -17,7 +17,7 @@ final class WorkerShutdown {
   /** An exit waits this long for a lease, which outlasts the restart of a coordinator. */
   private static final long LEASE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** An exit waits this long for the coordinators to store the drain. */
+  /** A worker without tasks waits this long for the coordinators to store its drain. */
   private static final long STORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Clock clock;
@@ -74,8 +74,8 @@ final class WorkerShutdown {
     exitNanos = Math.min(exitNanos, nowNanos);
     WorkerSession session = state.findSession(sessionId);
     boolean isDraining = session != null && session.isDraining();
-    boolean hasStoreTimeout = !isDraining && nowNanos - exitNanos >= STORE_TIMEOUT_NANOS;
     if (taskCount == 0) {
+      boolean hasStoreTimeout = nowNanos - exitNanos >= STORE_TIMEOUT_NANOS;
       return new ExitProgress(0, isDraining || !hasLease || hasStoreTimeout, null);
     }
     if (!hasLease || !state.canPlaceTasks()) {
@@ -88,6 +88,6 @@ final class WorkerShutdown {
     }
     boolean willBeRecovered = requestId == StopProgress.NO_REQUEST && isDraining;
     return new ExitProgress(
-        taskCount, hasStoreTimeout, willBeRecovered ? null : StopOutcome.INCOMPLETE_CHECKPOINTS);
+        taskCount, false, willBeRecovered ? null : StopOutcome.INCOMPLETE_CHECKPOINTS);
   }
 }
