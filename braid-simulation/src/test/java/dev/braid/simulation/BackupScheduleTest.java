@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.control.ControlMessage;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.AcceptedGap;
@@ -378,6 +379,32 @@ class BackupScheduleTest {
     assertThat(publishedVersion).isPositive();
     job.readUntilKeyIsCurrent();
     job.assertConverges();
+  }
+
+  @Test
+  void versionsDoNotFallAfterADeletionThatPrecedesTheReleaseOfTheEmitLimit() {
+    job = EmitLimitScheduleTest.createLaggingJob();
+    List<TaskId> receivers = List.of(job.owner, job.partials.get(0), job.partials.get(1));
+    receivers.forEach(receiver -> job.holdStoreRequests(receiver, "put", ""));
+    job.holdStoreRequests(SOURCE, "delete", "");
+    var reports =
+        job.simulation.getCluster().listCoordinatorMachines().stream()
+            .map(machine -> job.holdControlMessages(ControlMessage.TaskReports.class, machine))
+            .toList();
+    job.produceKeyEvents(700);
+    job.simulation.runFor(10 * SECOND);
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isPositive();
+
+    job.faults.crashCluster();
+    job.simulation.runFor(SECOND);
+    reports.forEach(hold -> hold.dropItems());
+    listObjectNames(SOURCE, ".checkpoint").stream()
+        .skip(1)
+        .forEach(job.simulation.getBucket()::deleteObject);
+    job.faults.healCluster();
+
+    job.runUntilEpoch(job.owner, 2);
+    job.readUntilKeyIsCurrent();
   }
 
   @Test

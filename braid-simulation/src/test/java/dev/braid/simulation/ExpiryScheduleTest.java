@@ -410,6 +410,37 @@ class ExpiryScheduleTest {
     startRepairing(true);
     job.assertConverges();
     assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
+    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
+  }
+
+  /** An earlier release has recorded none of its horizons. */
+  @Test
+  void ownerWithoutARecordedHorizonNeedsAnAcceptedLossIfNoPartialTaskHasABackup() {
+    produceHotWindow();
+    job.simulation.runFor(5 * SECOND);
+
+    job.faults.crashCluster();
+    job.simulation.runFor(SECOND);
+    job.simulation.getTopology().listTasks().stream()
+        .filter(task -> task.kind() != TaskKind.AGGREGATE)
+        .forEach(task -> Damage.loseState(job.simulation, task, true));
+    Damage.loseState(job.simulation, job.owner, false);
+    job.faults.healCluster();
+    startRepairing(true);
+
+    job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
+  }
+
+  @Test
+  void horizonWaitsUntilThePartialTasksHaveStoredItsBackup() {
+    produceHotWindow();
+    var puts = job.holdStoreRequests(job.partials.get(0), "put", "");
+    runAtTime(NEW_MILLIS, 30 * SECOND, 0, 1);
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isFalse();
+
+    puts.releaseItems();
+    runUntilExpired(OLD_MILLIS);
   }
 
   @Test
