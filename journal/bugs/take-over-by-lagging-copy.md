@@ -26,6 +26,7 @@ and until the job has worked off its backlog. HTTP reads are not delayed.
 | Bug | Found by | Fix | Test |
 | --- | --- | --- | --- |
 | An owner waited for ever for a partial task whose markers were covered, because that edge closes and reports no later cursors. | The developers (models) | A partial task without markers no longer counts. | `ClaimScheduleTest` |
+| A cancellation during the acquisition never ended, because the stopped sources did not reach the offsets. | Two independent testers (models) | Stopping sources read up to the offsets (`StopOffset`), and the stop waits for their new reports. If the offsets are a backlog away, it [ends with undelivered rows](blocked-sink-delays-cancellation.md). | `ClaimScheduleTest`, `upgrade/cancel-hangs-after-coordinator-reboot` and `-replacement` |
 | After most coordinators were replaced, one held source stopped the whole topic. | An independent tester (a model) | No sink task starts while the claim is contested. If all of them still run, the previous holder was this cluster, so no offsets are required. | `upgrade/held-source-stops-topics-after-replacement` |
 
 ## What remains

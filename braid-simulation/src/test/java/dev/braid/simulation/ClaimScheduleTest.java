@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.TopicClaim;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +94,31 @@ class ClaimScheduleTest {
             assertThat(job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN))
                 .as("written rows")
                 .isPositive());
+  }
+
+  @Test
+  void cancellationDeliversItsRowsIfTheClaimIsAcquiredAfterTheSourcesHaveStopped() {
+    var commits = job.holdKafkaRequests(job.sink, "commit");
+    for (int index = 0; index < 2; index++) {
+      job.produceKeyEvents(1);
+      job.simulation.runFor(SECOND);
+    }
+    var observer = job.simulation.getCluster().listCoordinators().get(0);
+    String name = job.simulation.getTopology().name();
+    observer.callCoordinator(
+        coordinator ->
+            coordinator.cancelJob(
+                name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
+    job.simulation.runFor(2 * SECOND);
+    job.produceKeyEvents(1);
+    acquireClaim();
+    job.simulation.runFor(SECOND);
+
+    commits.releaseItems();
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(observer.getClusterState().findJob(name).getDefinition().phase())
+        .isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
   }
 
   private void assertKeyIsWrittenOnce() {

@@ -118,7 +118,10 @@ final class JobStop {
     FinalCheckpoint required = hasLostState ? FinalCheckpoint.SAVED : FinalCheckpoint.COMPLETE;
     return tasks.stream()
         .filter(task -> task.task().kind() != TaskKind.SINK && !hasFailed(task))
-        .filter(task -> getProgress(task).checkpoint().compareTo(required) < 0)
+        .filter(
+            task ->
+                getProgress(task).checkpoint().compareTo(required) < 0
+                    || isAheadOfSourceReports(task))
         .min(Comparator.comparing(task -> getProgress(task).checkpoint()));
   }
 
@@ -138,11 +141,22 @@ final class JobStop {
     if (task.task().kind() != TaskKind.AGGREGATE) {
       return false;
     }
-    StopProgress progress = getProgress(task);
-    long sourceOffsetSum =
-        sourceOffsetSumsByGroup[job.getTopology().findGroup(task.task().stage())];
-    // The sums can overflow, so only their difference has a meaning.
-    return progress.checkpoint().compareTo(stage) < 0 || progress.offsetSum() - sourceOffsetSum < 0;
+    return getProgress(task).checkpoint().compareTo(stage) < 0 || computeOffsetLead(task) < 0;
+  }
+
+  /** Sources read on after a claim's acquisition, which outdates their earlier reports. */
+  private boolean isAheadOfSourceReports(TaskPlacement task) {
+    return !hasLostState
+        && task.task().kind() == TaskKind.AGGREGATE
+        && job.getDefinition().claims().stream()
+            .anyMatch(claim -> !claim.requiredOffsets().isEmpty())
+        && computeOffsetLead(task) > 0;
+  }
+
+  /** The sums of offsets can overflow, so only their difference has a meaning. */
+  private long computeOffsetLead(TaskPlacement owner) {
+    return getProgress(owner).offsetSum()
+        - sourceOffsetSumsByGroup[job.getTopology().findGroup(owner.task().stage())];
   }
 
   private boolean hasFailed(TaskPlacement task) {

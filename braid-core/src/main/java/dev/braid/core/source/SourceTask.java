@@ -448,13 +448,12 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     return gaps.skipOmitted(Math.min(findFirstNeededOffset(), retained.position()));
   }
 
-  /** A stopping source still reads up to its head, since an earlier epoch may have sent that. */
   private long getReadLimit() {
     if (!monitor.isGapChecked() || monitor.hasUncheckedLoss()) {
       return 0;
     }
     long limit = Math.min(emitLimit.getLimit(), ruleSwitch.getReadLimit());
-    return isStopping ? Math.min(limit, initialHead) : limit;
+    return isStopping ? Math.min(limit, StopOffset.computeOffset(context, initialHead)) : limit;
   }
 
   /**

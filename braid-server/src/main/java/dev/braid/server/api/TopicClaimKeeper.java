@@ -199,7 +199,7 @@ public final class TopicClaimKeeper implements AutoCloseable {
   /** Once the job has caught up, the sources' heads cover those offsets (R7). */
   private void maybeRemoveRequiredOffsets(StoredClaim stored) {
     JobState job = clusterState.get().findJob(stored.jobId());
-    if (job == null || stored.claim().requiredOffsets().isEmpty()) {
+    if (job == null || !job.isReadingInput() || stored.claim().requiredOffsets().isEmpty()) {
       return;
     }
     String jobName = job.getTopology().name();
