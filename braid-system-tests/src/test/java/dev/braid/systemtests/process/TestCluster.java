@@ -2,6 +2,7 @@ package dev.braid.systemtests.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.cli.CommandException;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClusterManifest;
 import dev.braid.cli.cluster.LocalCluster;
@@ -148,11 +149,26 @@ final class TestCluster
     }
   }
 
-  /** A test may leave failed tasks or killed nodes behind, which cannot save their rows. */
+  /**
+   * A stop may be incomplete only if a test has left a fault behind, which shows before the stop.
+   */
   private void stopNodes() {
+    boolean hasFault = hasRemainingFault();
     BraidScript.Result result = runClusterCommand("down");
-    if (!result.errors().contains("braid: the cluster has stopped.")) {
+    if (!hasFault || !result.errors().contains("braid: the cluster has stopped.")) {
       result.expectSuccess();
+    }
+  }
+
+  private boolean hasRemainingFault() {
+    try {
+      LocalCluster nodes = openNodes();
+      return readManifest().nodes().stream()
+              .anyMatch(node -> nodes.findProcess(node.id()).isEmpty())
+          || !List.of("running", "cancelled")
+              .containsAll(openWorkerClients().get(0).listJobs().findValuesAsText("state"));
+    } catch (CommandException unavailable) {
+      return true;
     }
   }
 }
