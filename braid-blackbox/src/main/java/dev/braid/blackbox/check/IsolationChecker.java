@@ -7,7 +7,6 @@ import dev.braid.blackbox.history.Observation;
 import dev.braid.blackbox.history.Observation.Kind;
 import dev.braid.blackbox.history.Row;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +20,8 @@ import java.util.stream.Collectors;
 final class IsolationChecker {
   private static final long LIMIT_MICROS = 2_000_000;
 
-  private record Delay(Event event, String reader, long micros) {}
+  /** {@code firstSeenMicros} is when any client first got a row with the event. */
+  private record Delay(Event event, String reader, long micros, long firstSeenMicros) {}
 
   private final History history;
   private final List<FaultWindow> windows;
@@ -58,7 +58,24 @@ final class IsolationChecker {
               .collect(
                   Collectors.groupingBy(Observation::reader, HashMap::new, Collectors.toList()));
       observationsByReader.putIfAbsent(Observation.TOPIC_READER, List.of());
-      observationsByReader.forEach((reader, reads) -> measureDelays(key, path, reader, reads));
+      Map<Integer, Long> firstSeenMicros = new HashMap<>();
+      key.visitFirstObservations(
+          key.observations,
+          Event.NEVER,
+          (event, micros) -> firstSeenMicros.put(event.index(), micros));
+      observationsByReader.forEach(
+          (reader, reads) ->
+              key.visitFirstObservations(
+                  reads,
+                  history.ending().endMicros(),
+                  (event, seenMicros) ->
+                      classifyDelay(
+                          path,
+                          new Delay(
+                              event,
+                              reader,
+                              Math.max(0, seenMicros - event.acknowledgedMicros()),
+                              firstSeenMicros.getOrDefault(event.index(), Event.NEVER)))));
     }
     history.observations().forEach(this::checkCompletenessAge);
     long httpLimitMicros = LIMIT_MICROS + freshness.getNormalMedianMicros(false);
@@ -66,7 +83,12 @@ final class IsolationChecker {
     for (Delay delay : longDelays) {
       boolean isTopic = delay.reader().equals(Observation.TOPIC_READER);
       long startMicros = delay.event().acknowledgedMicros();
-      long stalledMicros = kafkaStalls.sumStalledMicros(startMicros, startMicros + delay.micros());
+      // Once any client has seen the event, its input partition can no longer delay it.
+      long stalledMicros =
+          kafkaStalls.sumPartitionStalledMicros(
+              delay.event().partition(),
+              startMicros,
+              Math.min(startMicros + delay.micros(), delay.firstSeenMicros()));
       if (delay.micros() - stalledMicros > (isTopic ? topicLimitMicros : httpLimitMicros)) {
         findings.addViolation(
             "an event off the failed paths is late " + (isTopic ? "in the topic" : "over HTTP"),
@@ -83,32 +105,6 @@ final class IsolationChecker {
       findings.addFigure("Kafka stalled the producers for " + stalledMicros / 1000 + " ms");
     }
     return findings;
-  }
-
-  /** Finds the first of one reader's consecutive observations that covers each event. */
-  private void measureDelays(
-      KeyHistory key, KeyPath path, String reader, List<Observation> observations) {
-    BitSet unseenIndexes = (BitSet) key.requiredIndexes.clone();
-    for (Observation observation : observations) {
-      Row row = observation.row();
-      if (row != null) {
-        BitSet newIndexes = row.parseIndexes();
-        newIndexes.and(unseenIndexes);
-        unseenIndexes.andNot(newIndexes);
-        classifyDelays(key, path, reader, newIndexes, observation.endMicros());
-      }
-    }
-    classifyDelays(key, path, reader, unseenIndexes, history.ending().endMicros());
-  }
-
-  private void classifyDelays(
-      KeyHistory key, KeyPath path, String reader, BitSet indexes, long seenMicros) {
-    indexes.stream()
-        .mapToObj(key.events::get)
-        .filter(event -> event.outcome() == Event.Outcome.ACKNOWLEDGED)
-        .map(
-            event -> new Delay(event, reader, Math.max(0, seenMicros - event.acknowledgedMicros())))
-        .forEach(delay -> classifyDelay(path, delay));
   }
 
   private void classifyDelay(KeyPath path, Delay delay) {

@@ -5,6 +5,7 @@ import dev.braid.blackbox.history.History;
 import dev.braid.blackbox.history.InputRecord;
 import dev.braid.blackbox.history.KeyPath;
 import dev.braid.blackbox.history.Observation;
+import dev.braid.blackbox.history.Row;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a history that concerns one key. */
@@ -61,6 +63,33 @@ final class KeyHistory {
   /** Returns the required events. */
   List<Event> getRequiredEvents() {
     return events.values().stream().filter(event -> requiredIndexes.get(event.index())).toList();
+  }
+
+  /**
+   * Gives {@code visitor} each valid, acknowledged event with the end of the first of {@code
+   * orderedObservations} that covers it, or with {@code defaultMicros} if none does.
+   */
+  void visitFirstObservations(
+      List<Observation> orderedObservations, long defaultMicros, ObjLongConsumer<Event> visitor) {
+    BitSet unseenIndexes = (BitSet) requiredIndexes.clone();
+    for (Observation observation : orderedObservations) {
+      Row row = observation.row();
+      if (row != null) {
+        BitSet newIndexes = row.parseIndexes();
+        newIndexes.and(unseenIndexes);
+        unseenIndexes.andNot(newIndexes);
+        visitAcknowledgedEvents(newIndexes, observation.endMicros(), visitor);
+      }
+    }
+    visitAcknowledgedEvents(unseenIndexes, defaultMicros, visitor);
+  }
+
+  private void visitAcknowledgedEvents(
+      BitSet indexes, long micros, ObjLongConsumer<Event> visitor) {
+    indexes.stream()
+        .mapToObj(events::get)
+        .filter(event -> event.outcome() == Event.Outcome.ACKNOWLEDGED)
+        .forEach(event -> visitor.accept(event, micros));
   }
 
   /** Returns the elements of {@code indexes} that {@code otherIndexes} lacks. */

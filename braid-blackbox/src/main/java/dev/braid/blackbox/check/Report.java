@@ -22,7 +22,7 @@ public record Report(
   /** {@code clockError} is the largest difference of a worker's wall clock from the recorder's. */
   public static Report checkHistory(History history, Duration clockError) {
     Collection<KeyHistory> keys = KeyHistory.groupByKey(history);
-    List<FaultWindow> windows = FaultWindow.findWindows(history);
+    List<FaultWindow> windows = FaultWindow.findWindows(history, keys);
     ClockTolerance clockTolerance = new ClockTolerance(clockError, history.faults());
     List<Findings> safetyFindings =
         new ArrayList<>(

@@ -6,6 +6,7 @@ import java.util.List;
 public record History(
     List<Event> events,
     List<InputRecord> inputRecords,
+    List<InputTransaction> transactions,
     List<Observation> observations,
     List<ViewObservation> viewObservations,
     List<ExpiredCountSample> expiredCounts,
@@ -28,6 +29,7 @@ public record History(
     return new History(
         newEvents,
         newInputRecords,
+        transactions,
         newObservations,
         List.of(),
         expiredCounts,

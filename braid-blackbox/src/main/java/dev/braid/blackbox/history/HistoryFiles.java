@@ -20,6 +20,7 @@ public final class HistoryFiles {
       Map.ofEntries(
           Map.entry(Event.class, "events.jsonl"),
           Map.entry(InputRecord.class, "input-records.jsonl"),
+          Map.entry(InputTransaction.class, "transactions.jsonl"),
           Map.entry(Observation.class, "observations.jsonl"),
           Map.entry(ViewObservation.class, "view-observations.jsonl"),
           Map.entry(ExpiredCountSample.class, "expired-counts.jsonl"),
@@ -45,6 +46,7 @@ public final class HistoryFiles {
     return new History(
         readEntries(directory, Event.class),
         readEntries(directory, InputRecord.class),
+        readEntries(directory, InputTransaction.class),
         readEntries(directory, Observation.class),
         readEntries(directory, ViewObservation.class),
         readEntries(directory, ExpiredCountSample.class),

@@ -3,6 +3,7 @@ package dev.braid.blackbox.record;
 import dev.braid.blackbox.history.Event;
 import dev.braid.blackbox.history.Event.Outcome;
 import dev.braid.blackbox.history.HistoryWriter;
+import dev.braid.blackbox.history.InputTransaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +27,10 @@ final class TransactionWriter implements AutoCloseable {
   private final HistoryWriter history;
   private final SplittableRandom random;
   private @Nullable KafkaProducer<byte[], byte[]> producer;
-  private boolean mayHaveOpenTransaction;
+  private long startMicros;
+
+  /** The partitions of a transaction that may be open. */
+  private List<Integer> openPartitions = List.of();
 
   TransactionWriter(TrackedJob job, HistoryWriter history, long seed) {
     this.job = job;
@@ -47,7 +51,8 @@ final class TransactionWriter implements AutoCloseable {
     long commitMicros = Event.NEVER;
     try {
       KafkaProducer<byte[], byte[]> activeProducer = getProducer();
-      mayHaveOpenTransaction = true;
+      startMicros = RecorderClock.getMicros();
+      openPartitions = events.stream().map(PlannedEvent::partition).distinct().toList();
       activeProducer.beginTransaction();
       List<Future<RecordMetadata>> sends = new ArrayList<>();
       for (PlannedEvent event : events) {
@@ -65,7 +70,7 @@ final class TransactionWriter implements AutoCloseable {
         activeProducer.commitTransaction();
         outcome = Outcome.ACKNOWLEDGED;
       }
-      mayHaveOpenTransaction = false;
+      recordTransactionEnd();
     } catch (KafkaException | ExecutionException failure) {
       closeProducer();
     }
@@ -76,7 +81,7 @@ final class TransactionWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    if (mayHaveOpenTransaction) {
+    if (!openPartitions.isEmpty()) {
       getProducer();
     }
     closeProducer();
@@ -89,9 +94,17 @@ final class TransactionWriter implements AutoCloseable {
           KafkaClients.createProducer(
               job, Map.of("transactional.id", job.name() + "-load", "retry.backoff.ms", 20));
       producer.initTransactions();
-      mayHaveOpenTransaction = false;
+      recordTransactionEnd();
     }
     return producer;
+  }
+
+  private void recordTransactionEnd() {
+    if (!openPartitions.isEmpty()) {
+      history.appendEntry(
+          new InputTransaction(startMicros, RecorderClock.getMicros(), openPartitions));
+      openPartitions = List.of();
+    }
   }
 
   private void closeProducer() {

@@ -6,6 +6,7 @@ import dev.braid.blackbox.history.ExpiredCountSample;
 import dev.braid.blackbox.history.Fault;
 import dev.braid.blackbox.history.History;
 import dev.braid.blackbox.history.InputRecord;
+import dev.braid.blackbox.history.InputTransaction;
 import dev.braid.blackbox.history.KeyPath;
 import dev.braid.blackbox.history.Observation;
 import dev.braid.blackbox.history.Observation.Kind;
@@ -34,6 +35,7 @@ final class HistoryFixture {
 
   final List<Event> events = new ArrayList<>();
   final List<InputRecord> inputRecords = new ArrayList<>();
+  final List<InputTransaction> transactions = new ArrayList<>();
   final List<Observation> observations = new ArrayList<>();
   final List<ViewObservation> viewObservations = new ArrayList<>();
   final List<ExpiredCountSample> expiredCounts = new ArrayList<>();
@@ -126,14 +128,14 @@ final class HistoryFixture {
    * Adds an invalid event that Kafka took from {@code startSeconds} to {@code endSeconds} to
    * acknowledge.
    */
-  void addSlowAcknowledgement(double startSeconds, double endSeconds) {
+  void addSlowAcknowledgement(int partition, double startSeconds, double endSeconds) {
     events.add(
         new Event(
             KEY,
             6,
             AMOUNT,
             false,
-            3,
+            partition,
             6,
             Event.Outcome.ACKNOWLEDGED,
             toMicros(startSeconds),
@@ -163,6 +165,7 @@ final class HistoryFixture {
     return new History(
         events,
         inputRecords,
+        transactions,
         observations,
         viewObservations,
         expiredCounts,
