@@ -61,11 +61,10 @@ final class JobGrowth {
         simulation.getCheckers().recordLateSink(sink);
       }
     }
-    // P3 and P4 cover all existing tasks, except for the handover of an owner that gains a sink.
     List<TaskId> existingTasks = simulation.getTopology().listTasks();
     listAffectedTasks().stream()
         .filter(task -> !existingTasks.contains(task))
-        .forEach(simulation.getCheckers().getScope()::addTask);
+        .forEach(simulation.getCheckers().getScope()::declareAddedTask);
     context.scheduler().schedule(random.nextLong(8 * SECOND), this::requestUpdate);
   }
 

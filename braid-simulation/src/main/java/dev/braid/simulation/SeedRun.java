@@ -30,8 +30,11 @@ public record SeedRun(
     Coverage coverage,
     @Nullable Violation violation) {
 
-  /** Every seed from this one on runs a {@link FailoverSchedule}. */
+  /** The seeds from this one up to {@link #FIRST_OVERLAP_SEED} run a {@link FailoverSchedule}. */
   static final long FIRST_FAILOVER_SEED = 1_000_000_000;
+
+  /** Every seed from this one on checks P3 and P4 under overlapping faults. */
+  static final long FIRST_OVERLAP_SEED = 2_000_000_000;
 
   private static final int SEEDS_PER_RUN_WITH_ALL_AGGREGATES = 4;
   private static final int SEEDS_PER_RUN_WITH_WINDOWS = 5;
@@ -54,7 +57,7 @@ public record SeedRun(
     boolean hasAllAggregates = seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0;
     boolean hasWindows = Math.floorMod(seed, SEEDS_PER_RUN_WITH_WINDOWS) == 2;
     try {
-      if (seed >= FIRST_FAILOVER_SEED) {
+      if (seed >= FIRST_FAILOVER_SEED && seed < FIRST_OVERLAP_SEED) {
         runFailovers(context, hasAllAggregates, hasWindows);
       } else {
         runPhases(
@@ -63,7 +66,8 @@ public record SeedRun(
             hasWindows,
             seed < 0,
             seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0,
-            Math.floorMod(seed, SEEDS_PER_RUN_WITH_UPGRADE) == 3);
+            Math.floorMod(seed, SEEDS_PER_RUN_WITH_UPGRADE) == 3 && seed < FIRST_OVERLAP_SEED,
+ seed >= FIRST_OVERLAP_SEED);
       }
     } catch (Violation found) {
       violation = found;
@@ -102,12 +106,13 @@ public record SeedRun(
       boolean hasWindows,
       boolean hasDamage,
       boolean hasLifeCycle,
-      boolean hasUpgrade) {
+      boolean hasUpgrade, boolean hasOverlap) {
     SeededRandom random = context.random().split();
     boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE) && !hasDamage && !hasUpgrade;
+    boolean checksIsolation = hasSingleFault || hasOverlap;
     Scenario scenario =
         Scenario.drawScenario(
-            random, random.chooseInt(2, 3, 3, 4, 6), hasSingleFault, hasAllAggregates, hasWindows);
+            random, random.chooseInt(2, 3, 3, 4, 6), checksIsolation, hasAllAggregates, hasWindows);
     Simulation simulation = new Simulation(scenario, context);
     RandomWorkload workload = createWorkload(simulation, scenario.job());
     ReleaseUpgrade upgrade = hasUpgrade ? new ReleaseUpgrade(simulation) : null;
@@ -125,7 +130,7 @@ public record SeedRun(
     if (lifeCycle == null) {
       simulation.submitJob();
     } else {
-      lifeCycle.submitJobs(hasSingleFault);
+      lifeCycle.submitJobs(checksIsolation);
     }
     if (!hasDamage && random.drawChance(0.7) && mayDeleteInput) {
       simulation.getMonitor().enableRetention();
@@ -145,10 +150,10 @@ public record SeedRun(
       upgrade.delayProposals(random);
     }
     FaultSchedule schedule = new FaultSchedule(simulation, workload);
-    if (hasSingleFault) {
+    if (checksIsolation) {
       simulation.runUntilAllTasksRun();
       simulation.getCheckers().startCheckingIsolation(simulation.getTopology());
-      schedule.runSingleFault();
+      if (hasOverlap) { schedule.runOverlappingFaults(); } else { schedule.runSingleFault(); }
     } else {
       schedule.runFaultBursts();
     }

@@ -119,6 +119,7 @@ public final class TaskMonitor implements TaskObserver {
           || job.getTopology().repairs().countChanges() > topology.repairs().countChanges()) {
         topology = job.getTopology();
         simulation.getProducer().applySwitches(topology.ruleSwitches());
+        simulation.getCheckers().recordTopology(topology);
       }
     }
     for (TaskAssignment task : assignment.tasks()) {

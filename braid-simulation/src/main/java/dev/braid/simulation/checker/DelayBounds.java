@@ -1,6 +1,5 @@
 package dev.braid.simulation.checker;
 
-import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
 import dev.braid.core.job.TaskId;
@@ -16,8 +15,8 @@ import java.util.Set;
  * until some time. If the next one begins before that time, its permission applies too.
  */
 public final class DelayBounds {
-  /** The promised 2 s, plus the 250 ms that a result topic may take without any fault. */
-  static final long MAX_DELAY_NANOS = 2250 * MILLISECOND;
+  /** P3 permits the normal delay in addition, so this limit is slightly stricter. */
+  static final long MAX_DELAY_NANOS = 2 * SECOND;
 
   /** A slow worker has lost its tasks after this time. */
   public static final long RELIEF_NANOS = 15 * SECOND;

@@ -21,6 +21,7 @@ public final class FaultScope {
   private record SinkHandover(int epoch, long endNanos) {}
 
   private final Map<TaskId, SinkHandover> sinkHandovers = new HashMap<>();
+  private final Map<TaskId, Long> startNanosByAddedTask = new HashMap<>();
   private final Set<TaskId> tasks = new HashSet<>();
   private final Set<String> machines = new HashSet<>();
   private final Set<String> drainedMachines = new HashSet<>();
@@ -34,6 +35,22 @@ public final class FaultScope {
 
   public void addTask(TaskId task) {
     tasks.add(task);
+  }
+
+  /** Declares that an update will add {@code task}. P3 covers it once it publishes. */
+  public void declareAddedTask(TaskId task) {
+    startNanosByAddedTask.put(task, Clock.NEVER);
+  }
+
+  /** A fault of {@code machine} also hits an added task that is first placed there. */
+  void recordFirstAssignment(TaskId task, String machine) {
+    if (isAddedTask(task) && machines.contains(machine)) {
+      addTask(task);
+    }
+  }
+
+  boolean isAddedTask(TaskId task) {
+    return startNanosByAddedTask.containsKey(task);
   }
 
   public void addMachine(String machine) {
@@ -62,6 +79,9 @@ public final class FaultScope {
    * partial task that a fault has hit.
    */
   void recordReport(JobTopology topology, TaskReport report, long nowNanos) {
+    if (report.state().isPublishing() && isAddedTask(report.task())) {
+      startNanosByAddedTask.merge(report.task(), nowNanos, Math::min);
+    }
     SinkHandover handover = sinkHandovers.get(report.task());
     if (handover == null || report.epoch() <= handover.epoch() || !report.state().isPublishing()) {
       return;
@@ -74,10 +94,10 @@ public final class FaultScope {
     }
   }
 
-  /** Returns 0 before the handover of {@code owner}, and {@link Clock#NEVER} during it. */
-  long getSinkHandoverEndNanos(TaskId owner) {
-    SinkHandover handover = sinkHandovers.get(owner);
-    return handover == null ? 0 : handover.endNanos();
+  /** Returns when an added task first published, or an owner's handover ended, or else 0. */
+  long getStartNanos(TaskId task) {
+    SinkHandover handover = sinkHandovers.get(task);
+    return handover == null ? startNanosByAddedTask.getOrDefault(task, 0L) : handover.endNanos();
   }
 
   public void removeBound() {

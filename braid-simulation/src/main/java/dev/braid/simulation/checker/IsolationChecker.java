@@ -22,8 +22,8 @@ public final class IsolationChecker {
 
   private final SimulationContext context;
   private final FaultScope scope;
-  private final JobTopology topology;
-  private final KeyRouter router;
+  private JobTopology topology;
+  private KeyRouter router;
   private final long startNanos;
   private final Map<TopicKey, DecodedRow> lastResultRows = new HashMap<>();
   private long maxResultDelayNanos;
@@ -35,6 +35,11 @@ public final class IsolationChecker {
     this.topology = topology;
     this.router = new KeyRouter(topology);
     this.startNanos = context.getNanos();
+  }
+
+  void setTopology(JobTopology topology) {
+    this.topology = topology;
+    this.router = new KeyRouter(topology);
   }
 
   public void checkObservation(Observation observation) {
@@ -75,18 +80,21 @@ public final class IsolationChecker {
   /** Every event reaches the topic in the end, so it is enough to check the row that adds it. */
   private void checkResult(Observation.Result result) {
     KeyHistory key = result.key();
-    // An added sink gets a key only when its fill has reached it.
-    if (result.sink() >= topology.results().size()
-        || scope.includesTask(router.getSinkTask(result.sink(), key.encodeKey()))) {
+    TaskId sink = router.getSinkTask(result.sink(), key.encodeKey());
+    if (scope.includesTask(sink)) {
       return;
     }
     BitSet added = selectOffPathEvents(key, context.getNanos());
     added.and(result.row().events());
+    added.and(key.selectEvents(event -> isOffFailedPath(event, sink)));
     DecodedRow previous = lastResultRows.put(result.getTopicKey(), result.row());
     if (previous != null) {
       added.andNot(previous.events());
     }
     context.coverage().countPath("off-path events checked for isolation", added.cardinality());
+    if (scope.isAddedTask(sink)) {
+      context.coverage().countPath("events of added tasks checked for isolation", added.cardinality());
+    }
     for (int index = added.nextSetBit(0); index >= 0; index = added.nextSetBit(index + 1)) {
       InputEvent event = key.getEvents().get(index);
       long delayNanos = context.getNanos() - event.getReadableNanos();
@@ -101,17 +109,22 @@ public final class IsolationChecker {
 
   private BitSet selectOffPathEvents(KeyHistory key, long readableBeforeNanos) {
     TaskId owner = getOwner(key);
+    int group = topology.findGroup(key.getView());
     return key.selectEvents(
         event ->
             key.isTimely(event)
-                && event.getReadableNanos() >= getStartNanos(owner)
                 && event.getReadableNanos() < readableBeforeNanos
-                && !scope.includesTask(TaskId.ofSource(event.getPartition()))
-                && !scope.includesTask(getCandidate(owner, event)));
+                && isOffFailedPath(event, owner)
+                && isOffFailedPath(event, TaskId.ofSource(group, event.getPartition()))
+                && isOffFailedPath(event, getCandidate(owner, event)));
   }
 
-  private long getStartNanos(TaskId owner) {
-    return Math.max(startNanos, scope.getSinkHandoverEndNanos(owner));
+  private boolean isOffFailedPath(InputEvent event, TaskId task) {
+    return !scope.includesTask(task) && event.getReadableNanos() >= getStartNanos(task);
+  }
+
+  private long getStartNanos(TaskId task) {
+    return Math.max(startNanos, scope.getStartNanos(task));
   }
 
   private TaskId getOwner(KeyHistory key) {

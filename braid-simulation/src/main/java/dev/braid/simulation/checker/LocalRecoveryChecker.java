@@ -32,6 +32,9 @@ public final class LocalRecoveryChecker {
   }
 
   public void checkAssignment(JobTopology topology, WorkerLoop loop, TaskAssignment task) {
+    if (!epochs.containsKey(task.task())) {
+      scope.recordFirstAssignment(task.task(), loop.getWorker().getMachine());
+    }
     int previousEpoch = epochs.getOrDefault(task.task(), task.epoch());
     if (task.isHandingOver()) {
       boolean isSinkHandover =

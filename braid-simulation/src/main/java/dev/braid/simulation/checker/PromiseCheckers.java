@@ -46,6 +46,13 @@ public final class PromiseCheckers {
     return isolation;
   }
 
+  /** Lets the check of P3 cover the tasks that an update has added to {@code topology}. */
+  public void recordTopology(JobTopology topology) {
+    if (isolation != null) {
+      isolation.setTopology(topology);
+    }
+  }
+
   /** Checks the delay of every event from now on. {@link DelayBounds} must know of all faults. */
   public void startCheckingFreshness(JobTopology topology) {
     freshness = new FreshnessChecker(context, delayBounds, topology);

@@ -49,6 +49,17 @@ public final class FaultSchedule {
           FaultKind.DISTURB_COORDINATOR_STORAGE,
           FaultKind.DISTURB_ALL_STORAGE);
 
+  /** The bounded faults that, beside any other one, leave a majority of the coordinators. */
+  private static final List<FaultKind> OVERLAPPING_KINDS =
+      BOUNDED_KINDS.stream()
+          .filter(
+              kind ->
+                  switch (kind) {
+                    case CRASH_COORDINATOR, PAUSE_COORDINATOR, INTERRUPT_COORDINATOR, REPLACE_COORDINATOR -> false;
+                    default -> true;
+                  })
+          .toList();
+
   private final Simulation simulation;
   private final SeededRandom random;
   private final RandomFaults faults;
@@ -66,6 +77,18 @@ public final class FaultSchedule {
     long durationNanos = random.drawBetween(SECOND, 7 * SECOND);
     faults.injectFault(random.chooseElement(BOUNDED_KINDS), drawTask(), durationNanos);
     simulation.runFor(Math.max(durationNanos, 4 * SECOND));
+  }
+
+  /** Injects two or three faults of known reach, each of which begins during all earlier ones. */
+  public void runOverlappingFaults() {
+    simulation.runFor(random.nextLong(3 * SECOND));
+    List<FaultKind> kinds = BOUNDED_KINDS;
+    for (int count = random.chooseInt(2, 2, 3); count > 0; count--) {
+      injectFault(random.chooseElement(kinds), drawTask(), random.drawBetween(3 * SECOND, 7 * SECOND));
+      kinds = OVERLAPPING_KINDS;
+      simulation.runFor(random.nextLong(1500 * MILLISECOND));
+    }
+    simulation.runFor(7 * SECOND);
   }
 
   /**
