@@ -35,14 +35,15 @@ final class Convergence {
   }
 
   /** Returns false if a task has instead stopped for a cause that a fault permits. */
-  boolean runUntilConverged(ConvergenceDeadline deadline) {
+  boolean runUntilConverged() {
     SimulationContext context = simulation.getContext();
     context.trace().recordEvent("simulation", "waiting for convergence");
+    long deadlineNanos = context.getNanos() + Simulation.TIMEOUT_NANOS;
     for (Violation pending = findPendingWork(); pending != null; pending = findPendingWork()) {
       if (!checkers.getTaskFailure().getPermittedFailures().isEmpty()) {
         return false;
       }
-      if (deadline.checkExpired()) {
+      if (context.getNanos() > deadlineNanos) {
         throw pending;
       }
       simulation.runFor(POLL_INTERVAL_NANOS);

@@ -26,8 +26,7 @@ public record Scenario(
     NodeLimits limits,
     long storeLatencyNanos,
     int maxFetchOffsetCount) {
-  static final int MIN_SEGMENT_BYTES = 256;
-
+  private static final int MIN_SEGMENT_BYTES = 256;
   private static final int MIN_STORE_MEMORY_BYTES = 4 << 10;
   private static final int SMALL_STORE_MEMORY_BYTES = 64 << 10;
 

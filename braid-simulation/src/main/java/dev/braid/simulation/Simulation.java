@@ -160,7 +160,7 @@ public final class Simulation {
    */
   public boolean runUntilConverged() {
     MemoryChecker.checkWorkers(cluster);
-    return new Convergence(this).runUntilConverged(new ConvergenceDeadline(this, scenario));
+    return new Convergence(this).runUntilConverged();
   }
 
   private void handleResult(int sink, int partition, byte[] key, byte[] value) {

@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.simulation.checker.MemoryChecker;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.Interceptor;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** Small limits must not cost a checkpoint, a transaction or a seek for each frame or row. */
 class ConvergenceScheduleTest {
+  private static final String SMALL_LIMITS_ISSUE = "The simulation's smallest frames and segments exceed its time and memory limits";
   private static final StoreSettings SMALL_STORE = new StoreSettings(1, 1 << 20, 4096, 0);
 
   @Test
@@ -71,6 +74,34 @@ class ConvergenceScheduleTest {
 
     job.assertConverges();
     assertThat(job.getMetric(job.sink, TaskMetric.TRANSACTIONS)).isLessThan(100);
+  }
+
+  @Test
+  void sinkWithFramesOfOneRowConvergesInTime() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.maxFrameBytes = 1;
+              options.sinkTaskCount = 1;
+            });
+    job.produceEvents(12_000, 1);
+    job.simulation.runFor(Simulation.TIMEOUT_NANOS);
+
+    long rowCount = job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN);
+    assertThat(rowCount).isGreaterThan(3000);
+    String description = "rows written within the timeout";
+    expectFailure(
+        SMALL_LIMITS_ISSUE, description, () -> assertThat(rowCount).as(description).isEqualTo(12_000));
+  }
+
+  @Test
+  void storeWithTheSmallestSegmentsStaysWithinItsMemoryLimit() {
+    ScriptedJob job = new ScriptedJob(options -> { options.store = new StoreSettings(64 << 10, 256, 128, 0); options.bufferBudgetBytes = 16 << 10; });
+    job.produceEvents(12_000, 1);
+    job.simulation.runFor(30 * SECOND);
+
+    expectFailure(
+        SMALL_LIMITS_ISSUE, "Measured: [Segment", () -> MemoryChecker.checkWorkers(job.simulation.getCluster()));
   }
 
   @Test

@@ -51,13 +51,7 @@ class OutageTest {
       job.restartTasks(job.owner);
     }
     job.assertConverges();
-    // With this spillRowCount the scan checks one key for each frame. It must end under load too.
-    long startNanos = job.getNanos();
-    while (job.getMetric(job.owner, TaskMetric.SPILLED_EDGES) > 0
-        && job.getNanos() - startNanos < 10 * SECOND) {
-      job.runWithLoad(100 * MILLISECOND);
-    }
-    System.out.println("spill ended after " + (job.getNanos() - startNanos) / MILLISECOND + " ms");
+    job.runWithLoad(SECOND);
     assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isZero();
   }
 

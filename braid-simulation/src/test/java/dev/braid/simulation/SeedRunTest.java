@@ -18,6 +18,7 @@ class SeedRunTest {
 
   private static final int DAMAGE_SEED_COUNT = 100;
   private static final int FAILOVER_SEED_COUNT = 100;
+  private static final int OVERLAP_SEED_COUNT = 50;
 
   private static final List<String> REQUIRED_REPAIRS =
       List.of(
@@ -79,6 +80,13 @@ class SeedRunTest {
             "bounded fault CUT_FROM_KAFKA",
             "bounded fault LOSSY_WORKER",
             "bounded fault STARVED_CLUSTER"));
+  }
+
+  @Test
+  void overlappingFaultsDelayAndRestartOnlyTheirOwnTasks() {
+    assertSeedsPass(
+        LongStream.range(0, OVERLAP_SEED_COUNT).map(index -> SeedRun.FIRST_OVERLAP_SEED + index),
+        List.of("off-path events checked for isolation", "events of added tasks checked for isolation"));
   }
 
   private static void assertSeedsPass(LongStream seeds, List<String> requiredPaths) {

@@ -5,6 +5,7 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.routing.KeyRouter;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,6 +36,16 @@ public final class FaultScope {
 
   public void addTask(TaskId task) {
     tasks.add(task);
+  }
+
+  /** Adds {@code task} and, for a source, the added views' sources of the same partition. */
+  public void addKafkaClient(TaskId task) {
+    addTask(task);
+    if (task.kind() == TaskKind.SOURCE) {
+      startNanosByAddedTask.keySet().stream()
+          .filter(added -> added.kind() == TaskKind.SOURCE && added.index() == task.index())
+          .forEach(this::addTask);
+    }
   }
 
   /** Declares that an update will add {@code task}. P3 covers it once it publishes. */

@@ -26,12 +26,12 @@ public final class MemoryChecker {
   /** Returns the measured bytes of the fullest worker, or throws a {@link Violation}. */
   public static long checkWorkers(SimulatedCluster cluster) {
     return cluster.listWorkers().stream()
-        .mapToLong(worker -> checkWorker(cluster, worker))
+        .mapToLong(MemoryChecker::checkWorker)
         .max()
         .orElse(0);
   }
 
-  private static long checkWorker(SimulatedCluster cluster, WorkerProcess worker) {
+  private static long checkWorker(WorkerProcess worker) {
     List<TaskHost> hosts = worker.getLoops().stream().map(WorkerLoop::getHost).toList();
     Map<Class<?>, Long> bytesByClass = HeapMeter.measureBytes(hosts);
     long measuredBytes = bytesByClass.values().stream().mapToLong(Long::longValue).sum();
@@ -41,13 +41,6 @@ public final class MemoryChecker {
         worker.getMemory().getTotalLimitBytes()
             - worker.getMemory().getLimitBytes(MemoryArea.REQUESTS)
             + FIXED_BYTES_PER_TASK * (taskCount + hosts.size());
-    if (cluster.getLimits().heapBytes() == 0) {
-      // Without a heap size, the budget can be 4 KiB and a segment smaller than its metadata.
-      int storedObjectCount =
-          cluster.getInfrastructure().bucket().listObjects("").size()
-              + worker.getDisk().countFiles();
-      limitBytes += StoreOverhead.computeAllowedBytes(bytesByClass, taskCount, storedObjectCount);
-    }
     if (measuredBytes > limitBytes) {
       List<String> largestClasses =
           bytesByClass.entrySet().stream()

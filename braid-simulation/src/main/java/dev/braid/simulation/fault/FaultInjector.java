@@ -164,7 +164,7 @@ public final class FaultInjector {
     recordFault(description, durationNanos);
     topology.get().listTasks().stream()
         .filter(task -> topology.get().getTaskName(task).startsWith(taskNamePrefix))
-        .forEach(checkers.getScope()::addTask);
+        .forEach(checkers.getScope()::addKafkaClient);
     infrastructure.kafka().getService().getFaults().addFault(fault, durationNanos);
   }
 

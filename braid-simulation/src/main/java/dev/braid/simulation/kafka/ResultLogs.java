@@ -34,7 +34,6 @@ public final class ResultLogs {
   private final List<NavigableMap<Integer, Long>> epochStartOffsets = new ArrayList<>();
 
   private int producerEpoch;
-  private long transactionCount;
 
   /** The partitions whose leader has changed during the open transaction. */
   private final BitSet partitionsWithNewLeader = new BitSet();
@@ -136,13 +135,7 @@ public final class ResultLogs {
             Arrays.copyOfRange(bytes, valueOffset, valueOffset + valueLength)));
   }
 
-  /** Returns the number of committed transactions that had records. */
-  long getTransactionCount() {
-    return transactionCount;
-  }
-
   void commitTransaction() {
-    transactionCount += hasOpenTransaction() ? 1 : 0;
     openRecords.forEach(this::commitRecord);
     endTransaction();
   }

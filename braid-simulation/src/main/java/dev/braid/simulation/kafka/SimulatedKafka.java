@@ -35,11 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedKafka {
   private static final long MAX_LATENCY_NANOS = 4 * MILLISECOND;
 
-  /**
-   * Without faults, the round trips of {@code produce}, {@code commit} and {@code findEpochEnds}.
-   */
-  public static final long MAX_TRANSACTION_NANOS = 3 * 2 * MAX_LATENCY_NANOS;
-
   /** Sees each result record when a {@code read_committed} consumer can first read it. */
   public interface ResultListener {
     void handleResult(int sink, int partition, byte[] key, byte[] value);
@@ -141,13 +136,6 @@ public final class SimulatedKafka {
     return resultLogsByTask.computeIfAbsent(
         job.results().get(sinkTask.stage()).topicId() + sinkTask,
         key -> new ResultLogs(job, sinkTask, resultListener));
-  }
-
-  /** Returns the number of committed transactions of each transactional id. */
-  public Map<String, Long> countTransactions() {
-    return resultLogsByTask.entrySet().stream()
-        .collect(
-            Collectors.toMap(Map.Entry::getKey, logs -> logs.getValue().getTransactionCount()));
   }
 
   /** Shows the listener every record that the result topics hold now. */

@@ -54,10 +54,6 @@ public final class SimulatedDisk implements DiskCache {
     return Collections.unmodifiableSet(damagedNames);
   }
 
-  public int countFiles() {
-    return files.size();
-  }
-
   public void eraseFiles() {
     damagedNames.addAll(files.keySet());
     files.clear();

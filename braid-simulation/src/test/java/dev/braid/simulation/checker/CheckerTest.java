@@ -118,6 +118,14 @@ class CheckerTest {
   }
 
   @Test
+  void offPathEventMayTakeAtMostTwoSeconds() {
+    context.scheduler().runFor(2 * SECOND);
+    observeResult(0);
+    context.scheduler().runFor(MILLISECOND);
+    assertViolates(IsolationChecker.class, () -> observeResult(0, 1));
+  }
+
+  @Test
   void requestOutsideTheOwnPrefixIsNotLocal() {
     StoreSpecification store = new StoreSpecification("jobs/a/", 1, new RowLayout(1, 0), 1);
     SimulatedThread thread = new SimulatedProcess(context, "worker-0", 1).startThread("loop-0");
