@@ -59,10 +59,11 @@ class BraidTest {
     executeBraid("cancel job --delete-state --url " + node.getUrl());
 
     assertThat(node.listRequests())
-        .filteredOn(request -> request.startsWith("DELETE /v1/jobs/job"))
-        .noneMatch(request -> request.contains("force=true"))
-        .map(request -> request.contains("delete_state=true"))
-        .containsExactly(false, true);
+        .containsExactly(
+            "GET /v1/jobs/job",
+            "DELETE /v1/jobs/job?delete_state=false&force=false",
+            "GET /v1/jobs/job",
+            "DELETE /v1/jobs/job?delete_state=true&force=false");
   }
 
   @Test

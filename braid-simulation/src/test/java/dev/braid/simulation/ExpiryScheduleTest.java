@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,6 +111,15 @@ class ExpiryScheduleTest {
     runWithLateEvents(SECOND);
     job.assertConverges();
     assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isPositive();
+  }
+
+  /** With this many windows, a backup has no counts that could make up for a lost seal. */
+  @ParameterizedTest
+  @CsvSource({"LOST_PUT, 2", "CORRUPT_CHECKPOINT, 1", "CORRUPT_CHECKPOINT, 2", "CORRUPT_CHECKPOINT, 3"})
+  void ownerThatHasTooManyWindowsCrashesBeforeItsSealIsDurable(
+      Complication complication, int checkpointCount) {
+    produceManyWindows(MINUTE_MILLIS);
+    ownerOfASplitWindowCrashesAfterEachCheckpointOfItsExpiry(complication, checkpointCount);
   }
 
   @ParameterizedTest

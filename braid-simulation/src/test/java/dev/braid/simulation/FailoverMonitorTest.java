@@ -26,7 +26,7 @@ class FailoverMonitorTest {
     job.faults.restartTask(new TaskId(kind, 0, 0), 8 * SECOND);
 
     assertThatThrownBy(() -> job.runWithLoad(10 * SECOND))
-        .hasMessageContainingAll("FreshnessChecker", expectedObservation, "permit 2250 ms");
+        .hasMessageContainingAll("FreshnessChecker", expectedObservation, "permit 2000 ms");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static dev.braid.connectors.kafka.KafkaFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
@@ -146,6 +147,7 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
 
     assertThatThrownBy(
             () -> KafkaFixture.retryUntilResult(fixture.openPartition(job, 0)::requestOffsets))
+        .isInstanceOf(PermanentFailureException.class)
         .hasMessageContaining("was replaced")
         .hasMessageContaining("is in cluster original");
     assertThatThrownBy(
