@@ -67,7 +67,7 @@ public record SeedRun(
             seed < 0,
             seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0,
             Math.floorMod(seed, SEEDS_PER_RUN_WITH_UPGRADE) == 3 && seed < FIRST_OVERLAP_SEED,
- seed >= FIRST_OVERLAP_SEED);
+            seed >= FIRST_OVERLAP_SEED);
       }
     } catch (Violation found) {
       violation = found;
@@ -106,7 +106,8 @@ public record SeedRun(
       boolean hasWindows,
       boolean hasDamage,
       boolean hasLifeCycle,
-      boolean hasUpgrade, boolean hasOverlap) {
+      boolean hasUpgrade,
+      boolean hasOverlap) {
     SeededRandom random = context.random().split();
     boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE) && !hasDamage && !hasUpgrade;
     boolean checksIsolation = hasSingleFault || hasOverlap;
@@ -153,7 +154,11 @@ public record SeedRun(
     if (checksIsolation) {
       simulation.runUntilAllTasksRun();
       simulation.getCheckers().startCheckingIsolation(simulation.getTopology());
-      if (hasOverlap) { schedule.runOverlappingFaults(); } else { schedule.runSingleFault(); }
+      if (hasOverlap) {
+        schedule.runOverlappingFaults();
+      } else {
+        schedule.runSingleFault();
+      }
     } else {
       schedule.runFaultBursts();
     }

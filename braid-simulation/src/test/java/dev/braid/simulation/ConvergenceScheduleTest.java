@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 
 /** Small limits must not cost a checkpoint, a transaction or a seek for each frame or row. */
 class ConvergenceScheduleTest {
-  private static final String SMALL_LIMITS_ISSUE = "The simulation's smallest frames and segments exceed its time and memory limits";
+  private static final String SMALL_LIMITS_ISSUE =
+      "The simulation's smallest frames and segments exceed its time and memory limits";
   private static final StoreSettings SMALL_STORE = new StoreSettings(1, 1 << 20, 4096, 0);
 
   @Test
@@ -91,17 +92,26 @@ class ConvergenceScheduleTest {
     assertThat(rowCount).isGreaterThan(3000);
     String description = "rows written within the timeout";
     expectFailure(
-        SMALL_LIMITS_ISSUE, description, () -> assertThat(rowCount).as(description).isEqualTo(12_000));
+        SMALL_LIMITS_ISSUE,
+        description,
+        () -> assertThat(rowCount).as(description).isEqualTo(12_000));
   }
 
   @Test
   void storeWithTheSmallestSegmentsStaysWithinItsMemoryLimit() {
-    ScriptedJob job = new ScriptedJob(options -> { options.store = new StoreSettings(64 << 10, 256, 128, 0); options.bufferBudgetBytes = 16 << 10; });
-    job.produceEvents(12_000, 1);
-    job.simulation.runFor(30 * SECOND);
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.store = new StoreSettings(64 << 10, 256, 128, 0);
+              options.bufferBudgetBytes = 16 << 10;
+            });
+    job.produceEvents(30_000, 1);
+    job.simulation.runFor(20 * SECOND);
 
     expectFailure(
-        SMALL_LIMITS_ISSUE, "Measured: [Segment", () -> MemoryChecker.checkWorkers(job.simulation.getCluster()));
+        SMALL_LIMITS_ISSUE,
+        "Measured: [Segment",
+        () -> MemoryChecker.checkWorkers(job.simulation.getCluster()));
   }
 
   @Test

@@ -115,7 +115,12 @@ class ExpiryScheduleTest {
 
   /** With this many windows, a backup has no counts that could make up for a lost seal. */
   @ParameterizedTest
-  @CsvSource({"LOST_PUT, 2", "CORRUPT_CHECKPOINT, 1", "CORRUPT_CHECKPOINT, 2", "CORRUPT_CHECKPOINT, 3"})
+  @CsvSource({
+    "LOST_PUT, 2",
+    "CORRUPT_CHECKPOINT, 1",
+    "CORRUPT_CHECKPOINT, 2",
+    "CORRUPT_CHECKPOINT, 3"
+  })
   void ownerThatHasTooManyWindowsCrashesBeforeItsSealIsDurable(
       Complication complication, int checkpointCount) {
     produceManyWindows(MINUTE_MILLIS);

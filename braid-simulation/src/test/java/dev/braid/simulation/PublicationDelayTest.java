@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.ScriptedJob.SOURCE;
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.runtime.RemoteService.ServiceFault;
+import dev.braid.simulation.workload.EventProducer;
 import dev.braid.state.store.StoreSettings;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Known issues in which events are late, although no task on their path has failed. */
@@ -75,6 +78,31 @@ class PublicationDelayTest {
         "A result topic falls behind HTTP reads while rows are spilled",
         description,
         () -> assertThat(spilledEdgeCount).as(description).isZero());
+  }
+
+  @Test
+  void rowsThatAHealthyEdgeSpillsReachTheTopicInTime() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.spillRowCount = 16;
+              options.storeLatencyNanos = 30 * MILLISECOND;
+            });
+    job.startCheckingIsolation();
+    EventProducer producer = job.simulation.getProducer();
+
+    expectFailure(
+        "A result topic falls behind HTTP reads while rows are spilled",
+        "IsolationChecker: result of",
+        () -> {
+          // Long keys spill before their sink stalls.
+          for (int index = 0; index < 3000; index++) {
+            producer.produceEvent(
+                index % 2, List.of(producer.getKey(0, index + "x".repeat(400))), false);
+            job.simulation.runFor(MILLISECOND);
+          }
+          job.assertConverges();
+        });
   }
 
   private static void expectUnpublishedEvents(ScriptedJob job, String knownIssue) {

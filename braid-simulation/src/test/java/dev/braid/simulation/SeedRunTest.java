@@ -86,7 +86,9 @@ class SeedRunTest {
   void overlappingFaultsDelayAndRestartOnlyTheirOwnTasks() {
     assertSeedsPass(
         LongStream.range(0, OVERLAP_SEED_COUNT).map(index -> SeedRun.FIRST_OVERLAP_SEED + index),
-        List.of("off-path events checked for isolation", "events of added tasks checked for isolation"));
+        List.of(
+            "off-path events checked for isolation",
+            "events of added tasks checked for isolation"));
   }
 
   private static void assertSeedsPass(LongStream seeds, List<String> requiredPaths) {

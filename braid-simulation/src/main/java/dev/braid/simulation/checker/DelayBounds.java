@@ -1,5 +1,6 @@
 package dev.braid.simulation.checker;
 
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
 import dev.braid.core.job.TaskId;
@@ -23,6 +24,9 @@ public final class DelayBounds {
 
   /** Every key is fresh this long after workers have failed or were cut off. */
   private static final long FAILOVER_NANOS = 5 * SECOND;
+
+  /** A held task has published its events this long after the hold. P3 does not cover them. */
+  private static final long RECOVERY_NANOS = 2250 * MILLISECOND;
 
   /** How much longer a recovery may take while another task is down. */
   private static final long DEPENDENCY_WAIT_NANOS = 2 * SECOND;
@@ -72,7 +76,11 @@ public final class DelayBounds {
 
   /** Returns the deadline of an event that passes the tasks of {@code path}. */
   long computeDeadlineNanos(long readableNanos, Collection<TaskId> path) {
-    long deadlineNanos = readableNanos + MAX_DELAY_NANOS;
+    return computeDeadlineNanos(readableNanos, MAX_DELAY_NANOS, path);
+  }
+
+  private long computeDeadlineNanos(long readableNanos, long delayNanos, Collection<TaskId> path) {
+    long deadlineNanos = readableNanos + delayNanos;
     long previousNanos;
     do {
       previousNanos = deadlineNanos;
@@ -86,7 +94,8 @@ public final class DelayBounds {
             && outage.endNanos() > readableNanos
             && path.contains(outage.task())) {
           // The event is treated as if it had arrived when its task restarts.
-          return Math.max(deadlineNanos, computeDeadlineNanos(outage.endNanos(), path));
+          return Math.max(
+              deadlineNanos, computeDeadlineNanos(outage.endNanos(), RECOVERY_NANOS, path));
         }
       }
     } while (deadlineNanos > previousNanos);

@@ -93,7 +93,9 @@ public final class IsolationChecker {
     }
     context.coverage().countPath("off-path events checked for isolation", added.cardinality());
     if (scope.isAddedTask(sink)) {
-      context.coverage().countPath("events of added tasks checked for isolation", added.cardinality());
+      context
+          .coverage()
+          .countPath("events of added tasks checked for isolation", added.cardinality());
     }
     for (int index = added.nextSetBit(0); index >= 0; index = added.nextSetBit(index + 1)) {
       InputEvent event = key.getEvents().get(index);

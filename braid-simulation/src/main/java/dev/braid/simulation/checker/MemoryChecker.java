@@ -25,10 +25,7 @@ public final class MemoryChecker {
 
   /** Returns the measured bytes of the fullest worker, or throws a {@link Violation}. */
   public static long checkWorkers(SimulatedCluster cluster) {
-    return cluster.listWorkers().stream()
-        .mapToLong(MemoryChecker::checkWorker)
-        .max()
-        .orElse(0);
+    return cluster.listWorkers().stream().mapToLong(MemoryChecker::checkWorker).max().orElse(0);
   }
 
   private static long checkWorker(WorkerProcess worker) {

@@ -55,7 +55,11 @@ public final class FaultSchedule {
           .filter(
               kind ->
                   switch (kind) {
-                    case CRASH_COORDINATOR, PAUSE_COORDINATOR, INTERRUPT_COORDINATOR, REPLACE_COORDINATOR -> false;
+                    case CRASH_COORDINATOR,
+                        PAUSE_COORDINATOR,
+                        INTERRUPT_COORDINATOR,
+                        REPLACE_COORDINATOR ->
+                        false;
                     default -> true;
                   })
           .toList();
@@ -84,7 +88,8 @@ public final class FaultSchedule {
     simulation.runFor(random.nextLong(3 * SECOND));
     List<FaultKind> kinds = BOUNDED_KINDS;
     for (int count = random.chooseInt(2, 2, 3); count > 0; count--) {
-      injectFault(random.chooseElement(kinds), drawTask(), random.drawBetween(3 * SECOND, 7 * SECOND));
+      injectFault(
+          random.chooseElement(kinds), drawTask(), random.drawBetween(3 * SECOND, 7 * SECOND));
       kinds = OVERLAPPING_KINDS;
       simulation.runFor(random.nextLong(1500 * MILLISECOND));
     }

@@ -26,13 +26,13 @@ class DelayBoundsTest {
   @Test
   void cutPermitsDelaysUntilFiveSecondsAfterItsStart() {
     bounds.recordWorkerFailure(MACHINES, 0);
-    assertThat(computeDeadlinesMillis(7, 9, 12, 20)).containsExactly(9250, 15_000, 15_000, 22_250);
+    assertThat(computeDeadlinesMillis(7, 9, 12, 20)).containsExactly(9000, 15_000, 15_000, 22_000);
   }
 
   @Test
   void flappingCutPermitsFiveSecondsForEachEvent() {
     bounds.recordWorkerFailure(MACHINES, 20 * SECOND);
-    assertThat(computeDeadlinesMillis(12, 29, 40)).containsExactly(17_000, 34_000, 42_250);
+    assertThat(computeDeadlinesMillis(12, 29, 40)).containsExactly(17_000, 34_000, 42_000);
   }
 
   @Test
@@ -40,20 +40,21 @@ class DelayBoundsTest {
     bounds.recordWorkerFailure(MACHINES, 0);
     scheduler.runFor(6 * SECOND);
     bounds.recordSlowWorker("worker-1");
-    assertThat(computeDeadlinesMillis(10, 14, 30)).containsExactly(15_000, 31_000, 32_250);
+    assertThat(computeDeadlinesMillis(10, 14, 15, 30))
+        .containsExactly(15_000, 16_000, 31_000, 32_000);
   }
 
   @Test
   void heldTaskDelaysTheEventsOnItsPathUntilItRestarts() {
     bounds.recordTaskOutage(PATH.get(0), 20 * SECOND);
-    assertThat(computeDeadlinesMillis(7, 11, 31)).containsExactly(9250, 32_250, 33_250);
+    assertThat(computeDeadlinesMillis(7, 11, 31)).containsExactly(9000, 32_250, 33_000);
   }
 
   @Test
   void heldTaskOffThePathAddsTwoSecondsToAFailover() {
     bounds.recordTaskOutage(TaskId.ofSource(1), 20 * SECOND);
     bounds.recordWorkerFailure(MACHINES, 0);
-    assertThat(computeDeadlinesMillis(11, 20)).containsExactly(17_000, 22_250);
+    assertThat(computeDeadlinesMillis(11, 20)).containsExactly(17_000, 22_000);
   }
 
   private long[] computeDeadlinesMillis(long... readableSeconds) {
