@@ -15,6 +15,7 @@ import dev.braid.core.placement.WorkerSession;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -191,7 +192,7 @@ final class MovePlanner {
     StateDraft draft = round.draft();
     planUrgentMoves(round);
     if (draft.isEmpty()) {
-      planDrains(round);
+      planDrains(round, jobs);
     }
     if (draft.isEmpty()
         && settings.hasRebalancing()
@@ -229,26 +230,40 @@ final class MovePlanner {
 
   /**
    * Starts the next moves once half of the last ones have ended, so that they share their writes.
+   * Each job has its own share of the slots, because its preloads can stall.
    */
-  private void planDrains(Round round) {
+  private void planDrains(Round round, List<JobState> jobs) {
     Set<Integer> draining =
         round.state().listActiveSessions().stream()
             .filter(WorkerSession::isDraining)
             .map(WorkerSession::id)
             .collect(Collectors.toSet());
+    if (draining.isEmpty()) {
+      return;
+    }
+    Map<Integer, List<TaskPlacement>> tasksByJobId =
+        jobs.stream()
+            .flatMap(job -> job.listPlacements().stream())
+            .filter(task -> draining.contains(task.session()))
+            .collect(Collectors.groupingBy(TaskPlacement::jobId));
     int maxCount = Math.min(MAX_DRAIN_MOVES, MAX_MOVES_PER_WORKER * draining.size());
-    int movingCount =
-        (int)
-            round.activeMoves().stream().filter(task -> draining.contains(task.session())).count();
-    if (!draining.isEmpty() && movingCount <= maxCount / 2) {
+    Set<Long> selectedKeys = new HashSet<>();
+    tasksByJobId.forEach(
+        (jobId, tasks) -> {
+          int slotCount = Math.max(1, maxCount / tasksByJobId.size());
+          long movingCount =
+              round.activeMoves().stream()
+                  .filter(task -> task.jobId() == jobId && draining.contains(task.session()))
+                  .count();
+          tasks.stream()
+              .filter(task -> !task.isMoving() && round.dependencies().canHandOver(task))
+              .limit(movingCount <= slotCount / 2 ? slotCount - movingCount : 0)
+              .forEach(task -> selectedKeys.add(task.getKey()));
+        });
+    if (!selectedKeys.isEmpty()) {
       round.startMoves(
           new TaskPlacer(round.state(), round.candidates(), loads)
-              .placeTasks(
-                  task ->
-                      draining.contains(task.session())
-                          && !task.isMoving()
-                          && round.dependencies().canHandOver(task),
-                  maxCount - movingCount),
+              .placeTasks(task -> selectedKeys.contains(task.getKey()), selectedKeys.size()),
           Successor.Phase.PRELOAD);
     }
   }

@@ -50,6 +50,22 @@ class PlannedMoveTest {
   }
 
   @Test
+  void stalledPreloadsOfOneJobDoNotStopTheDrainOfAnother() {
+    TestCluster cluster = new TestCluster(1, 3, 2, 2);
+    cluster.awaitWorkers();
+    int stalledJobId = cluster.submitJob(TestCluster.createSubmission("stalled", 16, 8)).id();
+    cluster.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 16, 8));
+    cluster.runFor(5000);
+    cluster.workers.get(0).stalledJobId = stalledJobId;
+    assertThat(cluster.listTasks()).anyMatch(task -> task.worker().id().equals("worker-1"));
+
+    cluster.drainWorker("worker-1");
+    cluster.runFor(30_000);
+
+    assertThat(cluster.listTasks()).allMatch(task -> task.worker().id().equals("worker-0"));
+  }
+
+  @Test
   void unknownAndLastWorkersCannotBeDrained() {
     TestCluster cluster = TestCluster.startWithJob(3, 2);
     cluster.drainWorker("worker-0");

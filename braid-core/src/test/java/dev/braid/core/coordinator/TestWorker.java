@@ -53,6 +53,9 @@ final class TestWorker extends TestProcess {
 
   boolean completesPreloads = true;
 
+  /** The job whose preloads never complete, or -1. */
+  int stalledJobId = -1;
+
   /** Whether a task stops when it is asked to hand over, and not only when it is withdrawn. */
   boolean completesHandovers = true;
 
@@ -98,6 +101,7 @@ final class TestWorker extends TestProcess {
     if (completesPreloads) {
       preloads.values().stream()
           .flatMap(List::stream)
+          .filter(preload -> preload.jobId() != stalledJobId)
           .forEach(preload -> agent.handlePreload(preload.jobId(), preload.task()));
     }
     return agent.step();
