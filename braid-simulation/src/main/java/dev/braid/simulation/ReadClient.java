@@ -29,6 +29,7 @@ public final class ReadClient {
   private final SimulationContext context;
   private final SeededRandom random;
   private final IdentityJob job;
+  private boolean readsAfterRecovery = true;
 
   ReadClient(Simulation simulation, IdentityJob job) {
     this.simulation = simulation;
@@ -99,6 +100,11 @@ public final class ReadClient {
     return reads;
   }
 
+  /** Disables {@link #readOwnedKeys}, whose lookups exhaust a restore's limit on ranged GETs. */
+  public void disableRecoveryReads() {
+    readsAfterRecovery = false;
+  }
+
   /** Reads all keys of an owner that has just recovered, which is when a row could go back. */
   void readOwnedKeys(WorkerLoop loop, TaskId owner) {
     KeyRouter router = new KeyRouter(simulation.getTopology());
@@ -106,7 +112,7 @@ public final class ReadClient {
         simulation.getProducer().getKeys().stream()
             .filter(key -> router.getOwner(key.getView(), key.encodeKey()).equals(owner))
             .toList();
-    if (!keys.isEmpty()) {
+    if (readsAfterRecovery && !keys.isEmpty()) {
       sendRead(loop, keys, 0, 50 * MILLISECOND, read -> {});
     }
   }

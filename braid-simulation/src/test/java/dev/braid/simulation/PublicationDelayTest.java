@@ -65,6 +65,8 @@ class PublicationDelayTest {
     job.simulation.runFor(12 * SECOND);
     assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isPositive();
     job.getLoop(job.owner).getWorker().getDisk().eraseFiles();
+    // Reads of all other keys would leave the key's own blocks to the download.
+    job.simulation.getClient().disableRecoveryReads();
     job.restartTasks(job.owner);
     job.runUntilRunning(job.sink);
     job.readUntilKeyIsCurrent();
