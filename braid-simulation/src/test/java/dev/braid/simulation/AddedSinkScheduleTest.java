@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.control.ControlSettings;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -31,13 +32,7 @@ class AddedSinkScheduleTest {
   private static final long WINDOW_MILLIS =
       SimulationContext.START_WALL_MILLIS - 120 * MINUTE_MILLIS;
 
-  private final ScriptedJob job =
-      new ScriptedJob(
-          options -> {
-            options.startsWithoutSink = true;
-            options.window = new WindowShape(MINUTE_MILLIS, 1, MINUTE_MILLIS);
-            options.windowStartMillis = WINDOW_MILLIS;
-          });
+  private final ScriptedJob job = createJob(ControlSettings.DEFAULT.leaseNanos());
 
   @BeforeEach
   void produceWindow() {
@@ -72,6 +67,19 @@ class AddedSinkScheduleTest {
   }
 
   @Test
+  void sealedWindowTakesNoLateEventOfASplitKey() {
+    var stateWrites = sealWindowBeforeHandover();
+    long sealedVersion = readWindow().row().version();
+
+    produceEvents(job.key, WINDOW_MILLIS);
+    job.simulation.runFor(2 * SECOND);
+
+    assertThat(readWindow().row().version()).isPositive().isEqualTo(sealedVersion);
+    stateWrites.releaseItems();
+    assertWindowExpiresAfterDelivery();
+  }
+
+  @Test
   void updateWaitsUntilTheOwnersHaveReportedTheSink() {
     var reports = holdTaskReports();
     BooleanSupplier isUpdated = job.addSink();
@@ -99,6 +107,22 @@ class AddedSinkScheduleTest {
   }
 
   @Test
+  void updateWaitsForTheFenceAlthoughTheSuccessorIsHeld() {
+    ScriptedJob longLeaseJob = createJob(10 * SECOND);
+    longLeaseJob.revokeSilently(longLeaseJob.getMachine(longLeaseJob.owner), 30 * SECOND);
+    longLeaseJob.runUntilEpoch(longLeaseJob.owner, 2);
+    longLeaseJob.faults.restartTask(longLeaseJob.owner, 5 * SECOND);
+
+    BooleanSupplier isUpdated = longLeaseJob.addSink();
+    longLeaseJob.simulation.runFor(3 * SECOND);
+
+    assertThat(longLeaseJob.getState(longLeaseJob.owner)).isEqualTo(TaskState.HELD);
+    assertThat(isUpdated.getAsBoolean()).as("updated before the fence").isFalse();
+    longLeaseJob.simulation.runUntil("the update succeeds", isUpdated);
+    longLeaseJob.assertConverges();
+  }
+
+  @Test
   void heldOwnerDoesNotDelayTheHandoverOfAnother() {
     TaskId heldOwner = new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index());
     job.faults.restartTask(heldOwner, 45 * SECOND);
@@ -111,6 +135,16 @@ class AddedSinkScheduleTest {
     assertThat(job.getEpoch(job.owner)).isEqualTo(2);
     assertThat(job.getState(heldOwner)).isEqualTo(TaskState.HELD);
     assertWindowExpiresAfterDelivery();
+  }
+
+  private static ScriptedJob createJob(long leaseNanos) {
+    return new ScriptedJob(
+        options -> {
+          options.leaseNanos = leaseNanos;
+          options.startsWithoutSink = true;
+          options.window = new WindowShape(MINUTE_MILLIS, 1, MINUTE_MILLIS);
+          options.windowStartMillis = WINDOW_MILLIS;
+        });
   }
 
   /** Returns the hold on the coordinators' writes, which keeps the handover from starting. */

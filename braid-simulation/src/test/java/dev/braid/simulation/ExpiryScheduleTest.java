@@ -431,8 +431,10 @@ class ExpiryScheduleTest {
   /** An earlier release has recorded none of its horizons. */
   @Test
   void ownerWithoutARecordedHorizonNeedsAnAcceptedLossIfNoPartialTaskHasABackup() {
-    produceHotWindow();
-    job.simulation.runFor(5 * SECOND);
+    // Partition 1 has no event time, so the horizon does not start.
+    produceEvents(0, 3 * ScriptedJob.BLOCK_SIZE, OLD_MILLIS);
+    job.simulation.runFor(13 * SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRY_HORIZON_MILLIS)).isNegative();
 
     job.faults.crashCluster();
     job.simulation.runFor(SECOND);

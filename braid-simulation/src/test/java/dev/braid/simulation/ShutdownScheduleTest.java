@@ -5,6 +5,7 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.StopOutcome;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.worker.ExitProgress;
@@ -56,6 +57,27 @@ class ShutdownScheduleTest {
 
     assertThat(runShutdown(coordinators.get(2))).isEqualTo(StopOutcome.COMPLETE);
 
+    assertInputIsCheckpointed();
+  }
+
+  @Test
+  void secondShutdownWaitsWhileOnlyTheReportsOfTheFirstHaveArrived() {
+    CoordinatorProcess process = coordinators.get(1);
+    runShutdown(process);
+    var reports =
+        simulation.getCluster().listCoordinatorMachines().stream()
+            .map(machine -> job.holdControlMessages(ControlMessage.TaskReports.class, machine))
+            .toList();
+    long savedOffset = job.getInputLog().getEndOffset();
+    job.runWithLoad(5 * SECOND);
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION)).isGreaterThan(savedOffset);
+    long releaseNanos = job.getNanos() + 2 * SECOND;
+    reports.forEach(
+        hold -> simulation.getContext().scheduler().schedule(2 * SECOND, hold::releaseItems));
+
+    assertThat(runShutdown(process)).isEqualTo(StopOutcome.COMPLETE);
+
+    assertThat(job.getNanos()).as("end of the second shutdown").isGreaterThan(releaseNanos);
     assertInputIsCheckpointed();
   }
 

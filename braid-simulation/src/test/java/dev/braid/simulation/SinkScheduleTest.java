@@ -46,6 +46,20 @@ class SinkScheduleTest {
   }
 
   @Test
+  void rowOfAFailedCommitIsWrittenWithoutARestart() {
+    ScriptedJob job = createIdleJob(2);
+    var commit = job.holdKafkaRequests(job.sink, "commit");
+    job.produceKeyEvents(1);
+    job.runUntilHeld(commit);
+
+    commit.dropItems();
+
+    job.assertConverges();
+    assertThat(job.getEpoch(job.sink)).isOne();
+    assertThat(job.getEpoch(job.owner)).isOne();
+  }
+
+  @Test
   void lateTransactionOfAPredecessorIsFenced() {
     ScriptedJob job = createIdleJob(2);
     var lateRecords = job.holdKafkaRequests(job.sink, "produce");
