@@ -66,3 +66,29 @@ Seed 427 failed on f8671a28, because a task stopped after one corruption. A succ
 checkpoints on it. The check already permitted a failure if a running epoch does that, but it assumed that every later epoch reads the checkpoint
 after the corruption. It now also permits one if the checkpoint was read before its corruption, and not since. A second reader (a model) confirmed
 that the earlier check was wrong, and asked for the first of those two conditions. The stop itself is a [known issue](bugs/corrupt-run-goes-unnoticed.md).
+
+## Restored checks
+
+These checks had been relaxed after failing runs. A developer (a model) who had written none of the relaxations restored them.
+
+| Check | Now | Result |
+| --- | --- | --- |
+| `KafkaStalls` | A stall excuses only its own input partition, and only until any client has seen the event. The recorder stores each transaction's partitions and duration, as evidence of withheld records. `complete_through` depends on all partitions, so any stall still excuses its age. | Three new cases fail with the earlier checker. No broker's fault was run on real processes. |
+| A loss of all nodes | It ends once clients have got a new event through every task, whatever state Braid reports. Faults of fewer tasks still end with `running`. | The longer excuse had hidden [late events](bugs/late-events-after-loss-of-all-nodes.md). |
+| Two mutations of R13 | Each changes only when a seal counts as durable. | The backup had masked them, but it has no counts above 4,096 windows. With 9,000, each mutant stops after one crash. |
+| `UpgradeIT` | 744d9a6b had already restored the wait for each node's exit after SIGTERM. | It passes from da05373. |
+| The held sink | 1 s | It passes. |
+| The spill threshold | Not restored | The earlier one failed 3 of 3,000 seeds, for an [open bug](bugs/healthy-edge-spills-late-rows.md). |
+| `MemoryChecker`, convergence | No allowance for stores, and 60 s for every scenario | About 2,000 seeds stayed below 85% of the memory limit, and took at most 26 s. [Extreme cases fail](bugs/smallest-limits-exceed-simulation-checks.md). |
+| The export client's timeout | It still excludes the client's own pauses. | By calculation, the earlier check was wrong: the pauses of 600 pages alone take 60 s. |
+| P3 in the simulation | 2 s instead of 2.25 s. P3 and P4 cover added tasks, and a new range of seeds has overlapping faults. | The single-fault seeds among 3,000 pass, and 499 of 500 with overlap. In the other, a Kafka fault had hit an added source, which the scope now records. 2 of 400 failover seeds fail, at bounds that have not changed. |
+
+## Five tests that changed just before 948b6a5
+
+| Test | Verdict |
+| --- | --- |
+| `MisleadingBrokerTest` | The requirement [changed](bugs/rebuilt-kafka-cluster.md) for another cluster that has all bootstrap addresses. Each earlier assertion remains in one of the two cases. The earlier injection of a fault only removes a race. |
+| `TopicAdministratorIT` | The same requirement changed. The assertion on the exception's type was lost, and is back. |
+| `TransactionLogLossIT` | The case `ABSENT` passed before, and is now an expected failure with a known issue. That is the [cost of a fix](bugs/sink-commits-foreign-transaction.md). The other cases are as strict. |
+| `BraidTest` | Weaker: it ignored other requests and parameters. It compares the exact requests again. |
+| `FunctionDirectoryTest` | Stricter. The earlier case remains, and also checks the context class loader. |

@@ -46,7 +46,7 @@ Three costs remain that are round trips and no waits. For these the check was wr
 - **The export client** of 89487 pauses for 100 ms on average after each page, and a page ends with a segment. Its pauses after pages
   with rows no longer count toward its 60 s.
 
-All other scenarios keep exactly 60 s, and none gets more than 600 s.
+All other scenarios keep exactly 60 s, and none gets more than 600 s. The first two extensions were [later removed](changed-checks.md#restored-checks).
 
 In 8215532, 8231597 and 9192067 the last windows never expired. The simulation advances event time with five records for each
 partition, and in runs with an upgrade it made some of those invalid.

@@ -61,7 +61,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   fill ends. `expired_count` can be null during any fill.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
   flaps with outages of under 1.6 s, which delays keys by over 5 s or gets a healthy worker revoked. Most others have a worker that is slow, but not slow enough to be relieved.
-- The simulation does not check P3 and P4 for the tasks that an update adds.
+- Rare seeds with the smallest frames or segments [exceed the limits on time or memory](bugs/smallest-limits-exceed-simulation-checks.md).
+- `LeakCheck` does not repeat a deletion that a recently paused coordinator refuses as unavailable. That failed seed 1342 on 03f67871.
 - Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's second checkpoint after the
   upgrade, the deletion of all its objects and all those of its partial tasks can therefore go unnoticed.
 - An owner that always has over 4,096 live window times, or had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
@@ -164,6 +165,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## New workers and restores
 
+- Events are [late just after a loss of all nodes](bugs/late-events-after-loss-of-all-nodes.md).
 - A worker that gets tasks within seconds of its start, or on a machine without idle CPU time, has not [warmed up](new-jvm.md). Reads through it
   can then break P3. Black-box seed 338471, with `--s3` and all features on 40797f9c, had 55 such events of up to 3.5 s, at a load of 5.7 per core.
   Seed 553901 on 38259153 showed the same. The black box's nodes use no class cache, and no warm-up covers HTTP reads or a sink's scan.
@@ -199,10 +201,6 @@ These cases remain after fixes. Each has a test that is expected to fail.
 
 Each of these was relaxed after a failing run, and has not been restored.
 
-- `ConvergenceDeadline` extends the simulation's limit of 60 s to at most 600 s for some seeds.
 - `Convergence` allows `complete_through` to [lag with the clocks of most coordinators](bugs/one-coordinator-clock-behind.md).
-- `MemoryChecker` allows [1 MiB more for each task](store-overhead.md) in scenarios without a heap size.
-- Two mutations of R13 each [remove a second mechanism](rebuilding-expiry.md) too.
-- `BlackBoxIT` never fails on P3. The simulation allows 2.25 s, and does not check added tasks.
-- `KafkaStalls` lets one partition's stall excuse all partitions. A [new meaning of `running`](running-state.md) lengthened the excused time after a loss of all nodes.
-- The limit of the [script for a held sink](simulation.md) rose from 1 s to 10 s. The [spill threshold](sink-memory.md) rose, so that seeds avoid the delay of spilled rows.
+- `BlackBoxIT` never fails on P3.
+- The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.

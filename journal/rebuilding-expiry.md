@@ -42,7 +42,7 @@ view with a retention also updates a tree map. Neither was measured.
 | --- | --- |
 | The count fell from 3 to 0, in 2 of 1,500 seeds. It had included late events of windows that were sealed but had no backup, and the rebuilt owner put them into the rows. | An event counts once its window has expired. |
 | A sink was added between a backup and its horizon, and the owner lost its state during the fill. The sink lacked those windows, in 1 of 1,500 seeds. | The rebuilt owner cannot know whether they had expired, so it needs `--accept-loss`. |
-| Their script no longer caught the two mutations that expire windows before the seal is durable. The successor restores such a horizon from the backup. | Both now also remove the restore of the backup's counts. |
+| Their script no longer caught the two mutations that expire windows before the seal is durable. The successor restores such a horizon from the backup. | At first both also removed the restore of the backup's counts. Now a script [catches each alone](changed-checks.md#restored-checks). |
 | A moved owner refused reads of sealed windows for over 2 s, in 22 of 60,000 seeds. It refuses them until its horizon reaches the restored seal, and the two checkpoints of each partial task were a second apart. | Such an owner marks its backup as urgent. Its partial tasks then checkpoint without the minimum interval, and their report raises the horizon at once. |
 | An owner and its only partial task lost all objects, and no source remembered their acknowledgements. Both looked new. | See [below](#deleted-objects). |
 

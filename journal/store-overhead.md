@@ -22,6 +22,7 @@ rows that let a full store make progress, and the free rows of pages. The code c
 `StoreOverhead` adds the measured bytes of the segment classes to the limit, up to 1 KiB for each object in the bucket and on the worker's
 disk. It adds those of rows and lookups, up to 1 MiB for each task. The maximums are estimates with slack, and are not proven bounds.
 So the seeds no longer detect an excess of rows below that size. `WorkerMemoryTest` has production's budget and segment sizes, and its limit is unchanged.
+The allowance was [later removed](changed-checks.md#restored-checks).
 
 ## Metadata and wide rows
 

@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.host.TaskState;
@@ -60,6 +61,35 @@ class RunningStateTest {
 
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.RUNNING);
     job.assertConverges();
+  }
+
+  @Test
+  void eventsAreTimelyOnceAllTasksPublishAfterALossOfAllNodes() {
+    // The source reads about 500 records a second, and the load is 400.
+    ScriptedJob job = new ScriptedJob(options -> options.maxFetchOffsetCount = 2);
+    job.faults.crashCluster();
+    job.produceColdEvents(0, 4000);
+    job.faults.healCluster();
+    List<TaskId> tasks = job.simulation.getTopology().listTasks();
+    for (int round = 0;
+        !tasks.stream()
+            .allMatch(task -> job.getEpoch(task) > 1 && job.getState(task).isPublishing());
+        round++) {
+      assertThat(round).as("rounds until all tasks publish").isLessThan(600);
+      job.produceColdEvents(0, 40);
+      job.simulation.runFor(100 * MILLISECOND);
+    }
+
+    job.produceKeyEvents(1);
+    job.simulation.runFor(2 * SECOND);
+
+    long version = job.readKey(job.getLoop(job.owner)).row().version();
+    job.assertConverges();
+    String description = "version after 2 s";
+    expectFailure(
+        "Events are late just after a loss of all nodes",
+        description,
+        () -> assertThat(version).as(description).isOne());
   }
 
   @Test
