@@ -6,14 +6,21 @@
  * Rows of other keys move the topic's end offset. From barrier.pml this model takes that an owner
  * sends nothing until it has reached every version that a fenced epoch had.
  *
+ * The sink may reject a row as oversized, REJECTION_COUNT times. It still confirms the frame, so
+ * that other keys continue. The owner keeps the key, without its scan offset, and queues it again.
+ *
  * Each edge direction holds one message, which a newer one replaces and which may be delivered
  * late, repeatedly or never.
  *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
  * CHECK FAILURE_COUNT=2 NO_SCAN NO_PRODUCER_FENCING KEEP_PENDING_ROWS UNCONFIRMED_NOT_SAVED
  * CHECK FAILURE_COUNT=2 OFFSETS_BEFORE_BARRIER OFFSETS_WITHOUT_LEASE SCAN_DURING_TRANSACTION
+ * CHECK FAILURE_COUNT=1,REJECTION_COUNT=2 REJECTION_IGNORED REJECTION_NOT_SAVED RETRY_IN_FLIGHT
  */
 
+#ifndef REJECTION_COUNT
+#define REJECTION_COUNT 0
+#endif
 #ifndef VERSION_COUNT
 #define VERSION_COUNT 2
 #endif
@@ -21,7 +28,7 @@
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define max(a, b) ((a) > (b) -> (a) : (b))
 
-byte failureCount;
+byte failureCount, rejectionCount;
 byte ownerEpoch, sinkEpoch;
 byte fencedOwnerCount, fencedSinkCount; /* Leases end in the order of their epochs. */
 byte highestVersion;
@@ -36,6 +43,7 @@ bool isSavedUnconfirmed;
 
 /* Sink to owner. Subscription ids rise with the sink's epoch. */
 byte statusSubscription, statusOwnerEpoch, statusSequence, statusOffset;
+bool statusHasRejection;
 
 /* Owner to sink. A version of zero is a frame without a row. */
 byte frameSubscription, frameSequence, frameVersion, frameScanOffset;
@@ -43,7 +51,7 @@ byte frameSubscription, frameSequence, frameVersion, frameScanOffset;
 proctype Owner(byte epoch) {
   byte version, head = NONE, confirmedOffset, subscription, sequence;
   byte queuedOffset = NONE, inFlightOffset = NONE; /* NONE: the key is not queued, not in flight. */
-  bool isAwaitingConfirmation;
+  bool isAwaitingConfirmation, isRejected, isRetryInFlight;
 #define hasLease (epoch >= fencedOwnerCount)
 #define isPublishing (head != NONE && version >= head)
 #define scanOffset min(confirmedOffset, min(queuedOffset, inFlightOffset))
@@ -68,8 +76,10 @@ endLoop:
        head != NONE && failureCount < FAILURE_COUNT;
        savedVersion = version;
        savedScanOffset = scanOffset;
-#ifndef UNCONFIRMED_NOT_SAVED
+#if defined(REJECTION_NOT_SAVED)
        isSavedUnconfirmed = min(queuedOffset, inFlightOffset) != NONE
+#elif !defined(UNCONFIRMED_NOT_SAVED)
+       isSavedUnconfirmed = min(queuedOffset, inFlightOffset) != NONE || isRejected
 #endif
      }
   :: d_step { /* A status arrives. */
@@ -93,6 +103,10 @@ endLoop:
           if
           :: isAwaitingConfirmation && statusSequence == sequence ->
              isAwaitingConfirmation = false;
+#ifndef REJECTION_IGNORED
+             isRejected = statusHasRejection || (isRejected && !isRetryInFlight);
+#endif
+             isRetryInFlight = false;
              inFlightOffset = NONE
           :: else
           fi
@@ -102,6 +116,13 @@ endLoop:
 #ifdef OFFSETS_WITHOUT_LEASE
   :: d_step { isPublishing && !hasLease; confirmedOffset = max(confirmedOffset, statusOffset) }
 #endif
+  :: d_step { /* Queues a rejected key again. */
+#ifndef RETRY_IN_FLIGHT
+       !isRetryInFlight &&
+#endif
+       isRejected;
+       queuedOffset = min(queuedOffset, confirmedOffset)
+     }
   :: d_step { /* Sends a frame. */
        isPublishing && hasLease && subscription > 0 && !isAwaitingConfirmation &&
            (sequence == 0 || queuedOffset != NONE);
@@ -110,12 +131,13 @@ endLoop:
        frameSequence = sequence;
        frameVersion = (queuedOffset == NONE -> 0 : version);
        frameScanOffset = scanOffset;
+       isRetryInFlight = isRejected && (isRetryInFlight || queuedOffset != NONE);
        inFlightOffset = queuedOffset;
        queuedOffset = NONE;
        isAwaitingConfirmation = true
      }
   :: d_step { /* P1: when nothing is unconfirmed, the topic has the owner's version. */
-       isPublishing && hasLease && min(queuedOffset, inFlightOffset) == NONE;
+       isPublishing && hasLease && min(queuedOffset, inFlightOffset) == NONE && !isRejected;
        assert(lastVersion == version)
      }
   od
@@ -126,6 +148,7 @@ inline subscribe() {
   subscribedEpoch = ownerEpoch;
   receivedSequence = 0;
   confirmedSequence = 0;
+  hasConfirmedRejection = false;
   heldVersion = NONE;
   heldScanOffset = 0;
 #ifndef KEEP_PENDING_ROWS
@@ -138,7 +161,7 @@ proctype Sink(byte epoch) {
   byte producer, knownOffset, lastWriteOffset, subscriptionCount, subscribedEpoch;
   byte receivedSequence, confirmedSequence, heldScanOffset;
   byte heldVersion = NONE, readyVersion = NONE, openVersion = NONE;
-  bool isOpenCurrent, isInitializing;
+  bool isOpenCurrent, isInitializing, hasOpenRejection, hasConfirmedRejection;
 #define subscriptionId (8 * epoch + subscriptionCount)
 #define hasSinkLease (epoch >= fencedSinkCount)
 
@@ -162,6 +185,7 @@ endLoop:
        statusSubscription = subscriptionId;
        statusOwnerEpoch = subscribedEpoch;
        statusSequence = confirmedSequence;
+       statusHasRejection = hasConfirmedRejection;
        statusOffset = knownOffset
      }
   :: d_step { /* A frame arrives. The first of a subscription waits for a scan. */
@@ -194,6 +218,12 @@ endLoop:
        readyVersion = NONE;
        isOpenCurrent = true
      }
+  :: d_step { /* Its encoding leaves out the row. */
+       openVersion != NONE && openVersion > 0 && rejectionCount < REJECTION_COUNT;
+       rejectionCount++;
+       openVersion = 0;
+       hasOpenRejection = true
+     }
   :: atomic { /* Commits it. */
        openVersion != NONE;
        if
@@ -212,11 +242,14 @@ endLoop:
        :: else -> producer = 0
        fi;
        if
-       :: producer > 0 && isOpenCurrent -> confirmedSequence = receivedSequence
+       :: producer > 0 && isOpenCurrent ->
+          confirmedSequence = receivedSequence;
+          hasConfirmedRejection = hasOpenRejection
        :: producer > 0 && openVersion > 0 && failureCount < FAILURE_COUNT -> failureCount++; producer = 0
        :: producer == 0 || !isOpenCurrent
        fi;
        openVersion = NONE;
+       hasOpenRejection = false;
        isOpenCurrent = false
      }
   :: d_step { /* Commits a row of another owner. */
