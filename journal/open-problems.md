@@ -51,6 +51,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - [Claims](copied-stores.md#claims) cannot tell a copy from the original if its coordinators have the stored identity tokens, as clones of a running
   virtual machine do. Nor can they exclude an earlier release that is down or stalled while its copy writes the first rows, or that is idle while
   its copy writes deleted rows again. Only the sinks' mutual fencing detects those.
+- By its model, a [claim's barrier](bugs/take-over-by-lagging-copy.md) does not cover rows that the previous holder writes after the acquisition and before its producer is fenced.
+  That takes a holder whose sinks reach Kafka while its coordinators answer no challenge. It has not been reproduced.
 - After a restart, or without `Alter` on the Kafka cluster, a sink cannot end its own transaction after Kafka has expired or lost the transactional id. That
   takes `kafka-transactions.sh abort` ([hanging transactions](bugs/hanging-transaction-of-expired-id.md)).
 
@@ -68,7 +70,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - An owner that always has over 4,096 live window times, or had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
 - An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md), and a key that loses all its events keeps its row in result topics.
 - A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
-- By reading the code, a fill can repeat a row if [both retained checkpoints of its owner are deleted](bugs/deleted-checkpoint-lowers-versions.md) while an older one remains.
+- A fill can repeat a row if [both retained checkpoints of its owner are deleted](bugs/deleted-checkpoint-lowers-versions.md) while an older one remains.
 - An owner that crashes together with an unreadable partial task [loses earlier split events](bugs/owner-crash-after-reset-loses-events.md).
 - Events can count twice after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap.
 - A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it and its keys do not reveal that.
@@ -84,7 +86,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Kafka input
 
-- By its model, a partial task that outlives a truncation and then fails can [release its owner too early](bugs/owner-ignores-partial-task-checkpoints.md#what-remains).
+- A partial task that outlives a truncation and then fails can [release its owner too early](bugs/owner-ignores-partial-task-checkpoints.md#what-remains).
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
   records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
   [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-remains).

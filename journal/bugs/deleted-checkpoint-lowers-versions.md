@@ -21,5 +21,7 @@ effect on throughput was not measured.
 a stored limit only once the cluster state has [released](../checkpoint-records.md) it, and no successor trusts a released limit. That write
 replaces the source's second checkpoint. `versionsDoNotFallAfterBothRetainedCheckpointsOfASourceWereDeleted` tests it.
 
-**What remains:** The limit of a fill still relies on two checkpoints. By reading the code, an added sink can repeat a row if both are deleted
-during its fill while an older one remains.
+**What remains:** The limit of a fill still relies on two checkpoints. An added sink repeats rows if both are deleted while an older one of the same epoch
+remains. `fillRepeatsNoRowAfterBothRetainedCheckpointsWereDeleted` shows that, and is expected to fail. Two fixes were considered, and neither was built. A successor
+could distrust every stored limit, but its sink would then keep a version of every remaining key after each ordinary restart during a fill. Or the cluster
+state could release the limits of fills as it does those of sources.

@@ -32,5 +32,7 @@ The developers (models) found the last two by reading the code. `TopicChangeTest
 
 An owner waits for the other owners' cursors for [only 5 s](input-truncation-lowers-versions.md).
 
-The model assumes that the partial task is down during the election. Otherwise it finds a case that has not been reproduced: a partial task that
+The model assumes that the partial task is down during the election. Otherwise it finds another case: a partial task that
 outlives the election sends its snapshot, and fails before its status reaches the restarted source. Its owner then publishes after those 5 s.
+`TopicChangeTest.ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail` shows that, and is expected to fail. A source that waited for every partial
+task would let one that is down block all owners. A snapshot would instead have to say which source epoch has checked its cursors, which was not built.

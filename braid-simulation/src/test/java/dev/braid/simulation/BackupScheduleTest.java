@@ -334,17 +334,7 @@ class BackupScheduleTest {
 
   @Test
   void fillRepeatsNoRowAfterItsNewestCheckpointWasDeleted() {
-    job = new ScriptedJob(options -> options.startsWithoutSink = true);
-    job.produceColdEvents(1, 50);
-    job.simulation.runFor(5 * SECOND);
-    job.addSink();
-    job.runUntilEpoch(job.owner, 2);
-    // The epoch's first checkpoint precedes its barrier, and so has no limit for the fill.
-    var frames = job.holdPackets(MessageType.DELTA_FRAME, List.of(SOURCE));
-    var notices = job.holdPackets(MessageType.DELTA_NOTICES, List.of(SOURCE));
-    job.runUntilCheckpoint(job.owner);
-    frames.releaseItems();
-    notices.releaseItems();
+    startFillAfterACheckpointWithoutLimit();
     int putCount = job.listStoreRequests(job.owner, "put").size();
     job.simulation.runUntil(
         "the limit is stored", () -> job.listStoreRequests(job.owner, "put").size() > putCount);
@@ -357,6 +347,28 @@ class BackupScheduleTest {
 
     job.simulation.runFor(5 * SECOND);
     job.assertConverges();
+  }
+
+  @Test
+  void fillRepeatsNoRowAfterBothRetainedCheckpointsWereDeleted() {
+    startFillAfterACheckpointWithoutLimit();
+    String olderCheckpoint = findNewestCheckpoint(job.owner);
+    job.holdStoreRequests(job.owner, "delete", "");
+    job.simulation.runFor(3 * SECOND);
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    assertThat(job.getMetric(job.owner, TaskMetric.FILLING_SINKS)).isZero();
+
+    deleteNewestCheckpoint(job.owner);
+    deleteNewestCheckpoint(job.owner);
+    assertThat(findNewestCheckpoint(job.owner)).isEqualTo(olderCheckpoint);
+    job.restartTasks(job.owner);
+    puts.dropItems();
+
+    // The checkers assert each record of the result topic.
+    expectFailure(
+        "A fill can repeat rows after both retained checkpoints of an owner are deleted",
+        "with version 1 follows version 1",
+        () -> job.simulation.runFor(5 * SECOND));
   }
 
   @Test
@@ -674,6 +686,20 @@ class BackupScheduleTest {
     job.simulation.getCheckers().getTaskFailure().expectRepairs();
     job.copyObjects(task).keySet().forEach(bucket::deleteObject);
     backup.forEach((name, content) -> bucket.putObject(prefix + parseName(name), content));
+  }
+
+  private void startFillAfterACheckpointWithoutLimit() {
+    job = new ScriptedJob(options -> options.startsWithoutSink = true);
+    job.produceColdEvents(1, 50);
+    job.simulation.runFor(5 * SECOND);
+    job.addSink();
+    job.runUntilEpoch(job.owner, 2);
+    // The epoch's first checkpoint precedes its barrier, and so has no limit for the fill.
+    var frames = job.holdPackets(MessageType.DELTA_FRAME, List.of(SOURCE));
+    var notices = job.holdPackets(MessageType.DELTA_NOTICES, List.of(SOURCE));
+    job.runUntilCheckpoint(job.owner);
+    frames.releaseItems();
+    notices.releaseItems();
   }
 
   private void deleteNewestCheckpoint(TaskId task) {

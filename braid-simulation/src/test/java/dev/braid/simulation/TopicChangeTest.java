@@ -5,6 +5,7 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.read.ReadResult;
@@ -157,6 +158,38 @@ class TopicChangeTest {
         "Rows can cover less after Kafka loses input while the tasks fail too",
         "lacks 3 events",
         () -> truncateWithoutCheckpointsOf(TopicChangeTest::listTasksOfKey));
+  }
+
+  @Test
+  void ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail() {
+    ScriptedJob job = new ScriptedJob();
+    var puts =
+        Stream.of(SOURCE, job.owner).map(task -> job.holdStoreRequests(task, "put", "")).toList();
+    job.produceKeyEvents(5);
+    job.readUntilKeyIsCurrent();
+    job.simulation.runFor(3 * SECOND);
+    List<TaskId> otherTasks =
+        job.simulation.getTopology().listTasks().stream()
+            .filter(task -> !job.partials.contains(task))
+            .toList();
+    holdTasks(job, otherTasks, 60 * SECOND);
+    puts.forEach(held -> held.dropItems());
+    job.getInputLog().truncateAt(2);
+    job.produceKeyEvents(4);
+
+    // The owner gets the partial tasks' snapshots, but the source does not get their cursors.
+    job.holdPackets(MessageType.DELTA_STATUS, job.partials);
+    job.restartTasks(SOURCE, TaskId.ofSource(1), job.owner);
+
+    // The checkers assert each read.
+    expectFailure(
+        "Rows can cover less after Kafka loses input while the tasks fail too",
+        "lacks 3 events",
+        () -> {
+          job.assertKeyStaysUnavailable(7 * SECOND);
+          holdTasks(job, job.partials, 40 * SECOND);
+          job.assertKeyStaysUnavailable(EVIDENCE_TIMEOUTS_NANOS);
+        });
   }
 
   @Test
