@@ -8,11 +8,14 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.simulation.cluster.CoordinatorProcess;
+import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.RemoteService;
 import java.util.ArrayList;
@@ -234,6 +237,48 @@ class CancelScheduleTest {
 
     assertThat(waitForOutcome()).isEqualTo(true);
     assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
+  }
+
+  @Test
+  void cancellationWaitsUntilARepairedSinkHasRewrittenItsTopic() {
+    failIdleSinks();
+    var initialization = job.holdKafkaRequests(job.sink, "initialize");
+    new RepairOperator(simulation, simulation.getContext().random(), false).startRepairing();
+    job.runUntilEpoch(job.sink, 2);
+
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(3 * SECOND);
+    assertThat(outcomes).as("outcomes before the sink has checked its topic").isEmpty();
+    initialization.releaseItems();
+
+    assertThat(waitForOutcome()).isEqualTo(true);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
+    resumeJob();
+    job.assertConverges();
+    assertThat(job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN)).isZero();
+  }
+
+  @Test
+  void rowsDoNotCountAsDeliveredWhileAFailedSinkRestarts() {
+    failIdleSinks();
+    List<TaskId> sinks = List.of(job.sink, new TaskId(TaskKind.SINK, 0, 1 - job.sink.index()));
+    var initializations =
+        sinks.stream().map(sink -> job.holdKafkaRequests(sink, "initialize")).toList();
+    sinks.forEach(job::restartTasks);
+
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(3 * SECOND);
+    initializations.forEach(hold -> hold.releaseItems());
+
+    assertThat(waitForOutcome()).isEqualTo(true);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
+  }
+
+  private void failIdleSinks() {
+    simulation.runFor(2 * SECOND);
+    Damage.RECREATE_RESULT_TOPICS.inject(simulation, simulation.getContext().random());
+    simulation.runFor(10 * SECOND);
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
   }
 
   private JobDefinition.Phase getPhase() {

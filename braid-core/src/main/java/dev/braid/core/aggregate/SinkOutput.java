@@ -101,6 +101,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   private long nextLocalWriteNanos;
   private boolean hasWithheldKeys;
+  private boolean isSendingRows;
 
   /**
    * Restores the unconfirmed keys from {@code checkpoint}, or starts at the result topic's start
@@ -206,6 +207,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   /** Sends rows if the owner {@code isPublishing}, and returns the time of the next call. */
   long step(long nowNanos, boolean isPublishing, boolean isCurrent) {
+    isSendingRows = isPublishing;
     if (isCurrent) {
       sender.markCurrent();
     }
@@ -455,14 +457,26 @@ final class SinkOutput implements UnconfirmedRows.Table {
     settledRanges[edge] = new SettledRanges(OffsetRanges.NONE);
   }
 
-  /** Returns the edges that have rows to deliver, apart from the rejected ones. */
+  /** Returns the edges that may have rows to deliver, apart from the rejected ones. */
   private IntStream streamPendingEdges() {
     return IntStream.range(0, sender.getEdgeCount())
         .filter(
             edge ->
                 rows.countRows(edge) > 0
                     || rows.getSpilledEdges().get(edge)
-                    || (fill != null && !fill.isFinished()));
+                    || (fill != null && !fill.isFinished())
+                    || mayLackConfirmedRows(edge));
+  }
+
+  /**
+   * A sink task checks its topic with the first frame. While a claim withholds that frame, only a
+   * repair's new topic counts, so that a stop does not wait for the claim without rows to deliver.
+   */
+  private boolean mayLackConfirmedRows(int edge) {
+    return isSendingRows
+        ? !sender.isPositionChecked(edge)
+        : JobOffsets.getGeneration(rows.getConfirmedOffsets(edge)[0])
+            < context.getTopology().repairs().countRebuilds(sender.getReceiver(edge));
   }
 
   private List<byte[]> listRejectedKeys(int edge) {

@@ -135,6 +135,14 @@ public final class RowSender {
     return edgesWithConfirmedSnapshot.nextClearBit(0) >= receivers.size();
   }
 
+  /**
+   * Returns whether the receiver's newest epoch has confirmed a frame of its current subscription,
+   * and so has checked that its partitions hold the rows that were confirmed before (R10).
+   */
+  public boolean isPositionChecked(int edge) {
+    return subscriptionOffsets[edge] != null && !isSubscriberSuperseded(edge);
+  }
+
   public int findEdge(TaskId receiver) {
     return receivers.findEdge(receiver);
   }
@@ -206,9 +214,7 @@ public final class RowSender {
    */
   public void closeSupersededEdges() {
     for (int edge = 0; edge < receivers.size(); edge++) {
-      if (subscribers.isSubscribed(edge)
-          && TaskContext.getSubscriberEpoch(subscribers.getSubscriptionId(edge))
-              < context.getPlacement().getEpoch(getReceiver(edge))) {
+      if (subscribers.isSubscribed(edge) && isSubscriberSuperseded(edge)) {
         closeEdge(edge);
       }
     }
@@ -320,6 +326,11 @@ public final class RowSender {
     subscribers.endSubscription(edge);
     rows.discardRows(edge);
     table.handleClose(edge);
+  }
+
+  private boolean isSubscriberSuperseded(int edge) {
+    return TaskContext.getSubscriberEpoch(subscribers.getSubscriptionId(edge))
+        < context.getPlacement().getEpoch(getReceiver(edge));
   }
 
   private long countQueuedRows() {
