@@ -91,6 +91,27 @@ class ColdSlotScheduleTest {
   }
 
   @Test
+  void completeThroughPassesNoRowBeyondAFullQueue() {
+    job = new ScriptedJob(options -> options.spillRowCount = 2);
+    produceHotKeys(1);
+    job.simulation.runFor(200 * MILLISECOND);
+    var confirmations = job.holdPackets(MessageType.ROW_STATUS, List.of(job.owner));
+    produceHotKeys(40);
+    job.simulation.runFor(2 * SECOND);
+
+    // Each round lets the partial tasks send one frame. The checkers assert each read.
+    for (int round = 0; round < 10; round++) {
+      confirmations.releaseItems();
+      confirmations = job.holdPackets(MessageType.ROW_STATUS, List.of(job.owner));
+      job.simulation.runFor(300 * MILLISECOND);
+      assertThat(job.simulation.getClient().readAllKeys()).isNotEmpty();
+    }
+
+    confirmations.releaseItems();
+    job.assertConverges();
+  }
+
+  @Test
   void ownerWaitsForASnapshotRowWhoseSlotIsNotLoaded() {
     job = new ScriptedJob();
     job.produceKeyEvents(3 * BLOCK_SIZE);

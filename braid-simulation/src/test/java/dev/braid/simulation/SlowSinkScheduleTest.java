@@ -39,6 +39,21 @@ class SlowSinkScheduleTest {
   }
 
   @Test
+  void committedRowIsNotRepeatedIfItsOwnerCheckpointsBeforeTheConfirmation() {
+    ScriptedJob job = createJob(10_000);
+    writeNextRow(job);
+    // The sink's statuses raise the confirmed position past the unconfirmed row.
+    job.simulation.runFor(3 * SECOND);
+    job.produceColdEvents(1, 20);
+    job.runUntilCheckpoint(job.owner);
+    assertThat(job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN)).isOne();
+
+    job.restartTasks(job.owner, job.sink);
+
+    job.assertConverges();
+  }
+
+  @Test
   void restartedSinkRunsWithoutWaitingForItsCommitInterval() {
     ScriptedJob job = createJob(10_000);
     job.faults.restartTask(job.sink, SECOND);
