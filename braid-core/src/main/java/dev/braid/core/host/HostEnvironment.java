@@ -9,12 +9,14 @@ import dev.braid.core.job.Endpoint;
 import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.TaskStoreOpener;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
  * Everything outside that one event loop's tasks use. The server and the simulation each supply it.
  *
  * @param endpoint the address at which other event loops reach this one
+ * @param inbox runs an action on this loop after the packets that have arrived, and then a step
  * @param memory shared by all event loops of the worker
  * @param chunkBudget bounds the chunks of input that the worker's sources decode in the background
  */
@@ -23,6 +25,7 @@ public record HostEnvironment(
     Clock clock,
     RandomGenerator random,
     PacketSender network,
+    Executor inbox,
     TaskStoreOpener stores,
     BackgroundExecutor background,
     Connectors connectors,

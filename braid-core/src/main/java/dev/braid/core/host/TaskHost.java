@@ -86,6 +86,7 @@ public final class TaskHost {
             environment.clock(),
             environment.random(),
             outbox,
+            environment.inbox(),
             jobs::get,
             environment.memory().getPool(MemoryArea.REQUESTS));
     this.pages = new PageRouter(environment.clock(), environment.random(), outbox, jobs::get);

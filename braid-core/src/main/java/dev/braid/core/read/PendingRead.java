@@ -1,6 +1,7 @@
 package dev.braid.core.read;
 
 import dev.braid.base.memory.MemoryPool;
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.plan.RowLayout;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,13 @@ final class PendingRead {
    */
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * On a busy event loop, a query to a local owner and its reply can each wait in the inbox for
+   * longer than the timeout. So a reply is missing only once the loop has twice handled all entries
+   * that were queued, after {@link #REPLY_TIMEOUT_NANOS}.
+   */
+  private static final int INBOX_PASS_COUNT = 2;
+
   /** The HTTP routes have reserved memory for a row of this size with each key. */
   private static final int SMALL_ROW_BYTES = 256;
 
@@ -32,6 +40,7 @@ final class PendingRead {
   private int outstandingQueryCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long retryNanos;
+  private int remainingInboxPassCount = INBOX_PASS_COUNT;
 
   PendingRead(
       ReadRequest request, Consumer<List<ReadResult>> onResults, long nowNanos, MemoryPool memory) {
@@ -68,6 +77,8 @@ final class PendingRead {
       }
     }
     if (--outstandingQueryCount == 0) {
+      // Every owner has answered, so the read now only waits for a recovery or a version.
+      remainingInboxPassCount = 0;
       retryNanos = nowNanos + backoffNanos;
       backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
     }
@@ -79,13 +90,24 @@ final class PendingRead {
   }
 
   long getRetryNanos() {
-    return retryNanos;
+    return mayHaveQueuedReply() ? Clock.NEVER : retryNanos;
+  }
+
+  long getInboxPassNanos() {
+    return remainingInboxPassCount == 0 ? Clock.NEVER : startNanos + REPLY_TIMEOUT_NANOS;
+  }
+
+  void finishInboxPass() {
+    remainingInboxPassCount--;
   }
 
   /** Returns when the read ends, which is in the past once it can take no further result. */
   long getEndNanos() {
     if (unavailableCount == 0 || endsEarly || request.isEvicted().getAsBoolean()) {
       return startNanos;
+    }
+    if (mayHaveQueuedReply()) {
+      return Clock.NEVER;
     }
     return startNanos
         + Math.max(request.timeoutNanos(), outstandingQueryCount > 0 ? REPLY_TIMEOUT_NANOS : 0);
@@ -113,6 +135,10 @@ final class PendingRead {
       memory.addBytes(sizeBytes);
     }
     return !endsEarly;
+  }
+
+  private boolean mayHaveQueuedReply() {
+    return outstandingQueryCount > 0 && remainingInboxPassCount > 0;
   }
 
   private boolean isAcceptable(ReadResult result) {

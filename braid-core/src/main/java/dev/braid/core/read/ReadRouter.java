@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -35,12 +36,16 @@ public final class ReadRouter {
 
   private final Clock clock;
   private final Outbox outbox;
+  private final Executor inbox;
   private final MemoryPool memory;
   private final IntFunction<@Nullable JobPlacement> jobs;
   private final Long2ObjectLinkedOpenHashMap<PendingRead> reads =
       new Long2ObjectLinkedOpenHashMap<>();
 
   private final Queue<PendingRead> answeredReads = new ArrayDeque<>();
+
+  /** The reads for which the current inbox pass counts. One pass at a time bounds the work. */
+  private final List<PendingRead> readsInPass = new ArrayList<>();
 
   /** Starts at a random value, so that a late reply to an earlier process matches no read. */
   private long nextReadId;
@@ -51,11 +56,13 @@ public final class ReadRouter {
       Clock clock,
       RandomGenerator random,
       Outbox outbox,
+      Executor inbox,
       IntFunction<@Nullable JobPlacement> jobs,
       MemoryPool memory) {
     this.memory = memory;
     this.clock = clock;
     this.outbox = outbox;
+    this.inbox = inbox;
     this.jobs = jobs;
     this.nextReadId = random.nextLong();
   }
@@ -94,6 +101,7 @@ public final class ReadRouter {
   public long step(long nowNanos) {
     if (nowNanos >= nextSweepNanos) {
       nextSweepNanos = Clock.NEVER;
+      boolean mayStartPass = readsInPass.isEmpty();
       for (long readId : reads.keySet().toLongArray()) {
         PendingRead read = reads.get(readId);
         if (nowNanos >= read.getEndNanos()) {
@@ -101,10 +109,16 @@ public final class ReadRouter {
           read.complete();
           continue;
         }
+        if (mayStartPass && nowNanos >= read.getInboxPassNanos()) {
+          readsInPass.add(read);
+        }
         if (nowNanos >= read.getRetryNanos()) {
           sendQueries(readId, read);
         }
         scheduleSweep(read);
+      }
+      if (mayStartPass && !readsInPass.isEmpty()) {
+        inbox.execute(this::finishInboxPass);
       }
       nextSweepNanos = Math.max(nextSweepNanos, nowNanos + MIN_SWEEP_INTERVAL_NANOS);
     }
@@ -119,7 +133,16 @@ public final class ReadRouter {
     }
   }
 
+  private void finishInboxPass() {
+    readsInPass.forEach(PendingRead::finishInboxPass);
+    readsInPass.clear();
+    nextSweepNanos = Math.min(nextSweepNanos, clock.getNanos() + MIN_SWEEP_INTERVAL_NANOS);
+  }
+
   private void scheduleSweep(PendingRead read) {
+    if (readsInPass.isEmpty()) {
+      nextSweepNanos = Math.min(nextSweepNanos, read.getInboxPassNanos());
+    }
     nextSweepNanos = Math.min(nextSweepNanos, Math.min(read.getEndNanos(), read.getRetryNanos()));
   }
 

@@ -137,6 +137,7 @@ public final class WarmUpJob implements WarmUp {
                 environment.clock(),
                 environment.random(),
                 this::sendPacket,
+                pendingActions::add,
                 new LogStructuredStores(
                     store, environment.clock(), environment.random(), background, resources),
                 background,

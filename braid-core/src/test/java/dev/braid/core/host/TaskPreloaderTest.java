@@ -83,6 +83,7 @@ class TaskPreloaderTest {
             clock,
             random,
             (destination, packet) -> {},
+            Runnable::run,
             new LogStructuredStores(null, clock, random, null, resources),
             null,
             new FailingConnectors(),

@@ -173,6 +173,7 @@ public final class WorkerNode {
                 SystemClock.INSTANCE,
                 CoreWiring.createRandom(),
                 this::sendPacket,
+                loop,
                 new LogStructuredStores(
                     runtime.objectStore.bindToLoop(loop),
                     SystemClock.INSTANCE,

@@ -86,6 +86,7 @@ public final class WorkerLoop {
                 process.getClock(),
                 random,
                 (destination, packet) -> cluster.sendPacket(thread, destination, packet),
+                thread::post,
                 new StoreOpener(),
                 background,
                 cluster.getJobs().openConnectors(thread),
