@@ -24,7 +24,21 @@ final class NodeScenarios {
   private static final long COORDINATOR_REJOIN_MILLIS = 5000;
   private static final int SIGTERM_EXIT_CODE = 143;
 
+  /** Over twice P3's limit, so a task that waits for the failed one violates it. */
+  private static final long SHORT_OUTAGE_MILLIS = 5000;
+
   private NodeScenarios() {}
+
+  /** The short check of P3 that CI runs on an otherwise idle machine. */
+  static void holdTasksAndKillWorker(LocalRun run) throws Exception {
+    FaultInjector injector = run.getInjector();
+    for (String kind : List.of("source", "partial", "aggregate", "sink")) {
+      TaskScenarios.holdFirstTask(run, kind, SHORT_OUTAGE_MILLIS);
+      injector.waitForRecovery();
+    }
+    Node worker = findWorker(run, injector.getTasks("aggregate").get(0));
+    injector.killNodes(List.of(worker), false, () -> Thread.sleep(SHORT_OUTAGE_MILLIS));
+  }
 
   /**
    * The checkers find any stale row. A stale write or deletion would show when all nodes then lose

@@ -10,6 +10,7 @@ public enum Scenario {
   PAUSED_WORKER(NodeScenarios::pauseWorkerUntilTasksMove),
   SOURCE_HELD(TaskScenarios::holdSource),
   PARTIAL_HELD(TaskScenarios::holdPartialAndRestartOwner),
+  SHORT_OUTAGES(NodeScenarios::holdTasksAndKillWorker),
   LOCAL_RECOVERY(TaskScenarios::traceRecoveryReads),
   CHECKPOINT_CORRUPT(TaskScenarios::corruptNewestCheckpoints),
   TASKS_REBUILT(TaskScenarios::rebuildTasks),

@@ -34,12 +34,17 @@ final class TaskScenarios {
 
   /** IsolationChecker requires each event of the other partitions. */
   static void holdSource(LocalRun run) throws Exception {
-    Interval hold = createHoldInterval(HOLD_MILLIS);
-    run.getInjector().restartTask(run.getInjector().getTasks("source").get(0).id(), HOLD_MILLIS);
+    holdFirstTask(run, "source", HOLD_MILLIS);
+  }
+
+  static void holdFirstTask(LocalRun run, String kind, long holdMillis) throws Exception {
+    String task = run.getInjector().getTasks(kind).get(0).id();
+    Interval hold = createHoldInterval(holdMillis);
+    run.getInjector().restartTask(task, holdMillis);
     run.addHistoryCheck(
         history -> {
           long keyCount = hold.findTopicRows(history).map(Observation::key).distinct().count();
-          run.checkFigure(keyCount > 0, keyCount + " keys advanced while the source was down");
+          run.checkFigure(keyCount > 0, keyCount + " keys advanced while " + task + " was down");
         });
   }
 
