@@ -75,8 +75,14 @@ class SinkMemoryTest {
       assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isOne();
     }
     long writtenCount = job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN);
+    // Without an unconfirmed record, the successor would have nothing to scan.
+    var confirmations = job.holdPackets(MessageType.ROW_STATUS, List.of(job.sink));
+    job.simulation.runUntil(
+        "the sink writes a row",
+        () -> job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN) > writtenCount);
 
     job.restartTasks(job.sink);
+    confirmations.dropItems();
 
     job.assertConverges();
     assertThat(job.countPath(SCANNED_RECORDS)).isPositive().isLessThan(writtenCount / 30);
