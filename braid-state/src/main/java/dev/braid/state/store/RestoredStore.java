@@ -43,6 +43,7 @@ final class RestoredStore {
   private final RunScrubber scrubber;
   private final GarbageCollector collector;
   private @Nullable CheckpointWrite runningWrite;
+  private int spillRunLimit = MAX_RUN_COUNT_FOR_SPILLS;
   private @Nullable Manifest unconfirmedManifest;
 
   /** Until the first checkpoint, a predecessor may own the objects (R6). */
@@ -86,6 +87,7 @@ final class RestoredStore {
 
   long step(long nowNanos) {
     reportMemory();
+    updateSpillRunLimit();
     long deadline = Clock.NEVER;
     if (runningWrite != null) {
       boolean isDeferred = isSpillDeferred();
@@ -202,8 +204,18 @@ final class RestoredStore {
    * During an outage no PUT completes, so input never waits for the object store's return.
    */
   private boolean isSpillDeferred() {
-    return runSet.getRuns().size() > MAX_RUN_COUNT_FOR_SPILLS
+    return runSet.getRuns().size() > spillRunLimit
         && context.getNanos() < uploader.getProgressDeadlineNanos();
+  }
+
+  /** Input continues while an outage's runs are uploaded, unless their number triples meanwhile. */
+  private void updateSpillRunLimit() {
+    int runCount = runSet.getRuns().size();
+    if (uploader.pollEndedOutage()) {
+      spillRunLimit = Math.max(MAX_RUN_COUNT_FOR_SPILLS, 3 * runCount);
+    } else if (runCount <= MAX_RUN_COUNT_FOR_SPILLS / 2) {
+      spillRunLimit = MAX_RUN_COUNT_FOR_SPILLS;
+    }
   }
 
   private boolean hasManyDirtyRows() {

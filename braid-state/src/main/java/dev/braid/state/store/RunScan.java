@@ -174,6 +174,7 @@ final class RunScan implements KeyScan {
               fromHash,
               chooseEndHash(runs, fromHash));
       if (!page.canStartReads()) {
+        page.close();
         return;
       }
       pages.add(page);

@@ -39,6 +39,29 @@ class KeyScanTest {
   }
 
   @Test
+  void scanThatWaitedForTheDownloadDoesNotSlowLaterScans() {
+    long expectedNanos = measureScanNanos();
+    worker.replaceMachine(new StoreSettings(64 << 10, 4096, 128, TestLoop.SECOND));
+    worker.resources.setRestoreBudget(1, 100);
+    task = worker.restoreTask();
+    var scan = task.store.getLazyTable().scanKeys(words -> true, Long.MIN_VALUE, RowPage.START);
+    for (int pollCount = 0; pollCount < 1000; pollCount++) {
+      assertThat(scan.pollKey()).isNull();
+    }
+    scan.close();
+    worker.resources.setRestoreBudget(1 << 30, 100_000);
+    worker.loop.runFor(60 * TestLoop.SECOND);
+
+    assertThat(measureScanNanos()).isLessThan(2 * expectedNanos);
+  }
+
+  private long measureScanNanos() {
+    long startNanos = worker.loop.getNanos();
+    finishScan(new TestKeyScan(task, words -> false, Long.MIN_VALUE, RowPage.START));
+    return worker.loop.getNanos() - startNanos;
+  }
+
+  @Test
   void filterSeesTheMergeOfMoreRunsThanOneCompactionTakes() {
     while (worker.resources.smallCompactions.tryAcquirePermit()
         || worker.resources.largeCompactions.tryAcquirePermit()) {

@@ -293,6 +293,26 @@ class MemoryBudgetTest {
     assertThat(task.store.trySpillRows(() -> {})).as("spills during an outage").isTrue();
   }
 
+  @Test
+  void spillsContinueWhileTheRunsOfAnOutageAreUploaded() {
+    while (worker.resources.smallCompactions.tryAcquirePermit()
+        || worker.resources.largeCompactions.tryAcquirePermit()) {
+      // Other stores hold all permits.
+    }
+    TestTask task = worker.restoreTask();
+    task.repeatCheckpoints(40, 0, 10);
+    worker.objects.holdCondition = request -> true;
+    task.mergeKeys(0, KEY_COUNT);
+    task.beginCheckpoint();
+    loop.runFor(10 * TestLoop.SECOND);
+
+    worker.objects.releaseRequests();
+    worker.objects.holdCondition = request -> request.name().endsWith(".checkpoint");
+    loop.runFor(TestLoop.SECOND / 10);
+
+    assertThat(task.store.trySpillRows(() -> {})).isTrue();
+  }
+
   private void loadPinnedWideRows(int deltaCount) {
     int keyCount = 20_000 / deltaCount;
     worker.merger = TestTask.CONCATENATION;
