@@ -83,6 +83,9 @@ These checks had been relaxed after failing runs. A developer (a model) who had 
 | The export client's timeout | It still excludes the client's own pauses. | By calculation, the earlier check was wrong: the pauses of 600 pages alone take 60 s. |
 | P3 in the simulation | 2 s instead of 2.25 s. P3 and P4 cover added tasks, and a new range of seeds has overlapping faults. | The single-fault seeds among 3,000 pass, and 499 of 500 with overlap. In the other, a Kafka fault had hit an added source, which the scope now records. 2 of 400 failover seeds fail, at bounds that have not changed. |
 
+Of 700 further seeds with overlap, 2000000770 and 2000000793 failed on f8350104. In both, a drain had moved a task to a worker that another fault had hit.
+Such a task [has failed](../docs/promises.md), so the new check was wrong. With overlapping faults only, it now counts as hit. No second reader has confirmed that yet.
+
 ## Five tests that changed just before 948b6a5
 
 | Test | Verdict |

@@ -26,7 +26,9 @@ public final class FaultScope {
   private final Set<TaskId> tasks = new HashSet<>();
   private final Set<String> machines = new HashSet<>();
   private final Set<String> drainedMachines = new HashSet<>();
+  private final Map<TaskId, Set<String>> moveTargets = new HashMap<>();
   private boolean isBounded = true;
+  private boolean hasOverlappingFaults;
   private Runnable onClusterFault = () -> {};
 
   /** Removes this job's bound once a fault of {@code other} reaches beyond that job's tasks. */
@@ -62,6 +64,17 @@ public final class FaultScope {
 
   boolean isAddedTask(TaskId task) {
     return startNanosByAddedTask.containsKey(task);
+  }
+
+  /** From now on, a fault of a planned move's target also hits the moving task. */
+  public void declareOverlappingFaults() {
+    hasOverlappingFaults = true;
+  }
+
+  void recordMoveTarget(TaskId task, String machine) {
+    if (hasOverlappingFaults) {
+      moveTargets.computeIfAbsent(task, unused -> new HashSet<>()).add(machine);
+    }
   }
 
   public void addMachine(String machine) {
@@ -121,7 +134,9 @@ public final class FaultScope {
   }
 
   boolean includesTask(TaskId task) {
-    return !isBounded || tasks.contains(task);
+    return !isBounded
+        || tasks.contains(task)
+        || !Collections.disjoint(machines, moveTargets.getOrDefault(task, Set.of()));
   }
 
   /** Returns whether {@code machine} is drained, or a worker may have rejoined for its share. */

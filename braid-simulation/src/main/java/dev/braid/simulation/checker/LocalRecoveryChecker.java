@@ -25,6 +25,7 @@ public final class LocalRecoveryChecker {
   private final Map<TaskId, Integer> epochs = new HashMap<>();
   private final Map<TaskId, Integer> handedOverEpochs = new HashMap<>();
   private final Map<TaskId, TaskReport> lastReports = new HashMap<>();
+  private final Map<TaskId, String> preloadMachines = new HashMap<>();
   private final Map<WorkerLoop, Set<String>> assignedStores = new HashMap<>();
 
   public LocalRecoveryChecker(FaultScope scope) {
@@ -45,8 +46,15 @@ public final class LocalRecoveryChecker {
             topology.getTaskName(task.task()) + " moves without a drain or a join");
       }
       handedOverEpochs.put(task.task(), task.epoch());
+      String target = preloadMachines.get(task.task());
+      if (target != null) {
+        scope.recordMoveTarget(task.task(), target);
+      }
     }
     boolean hasMoved = handedOverEpochs.getOrDefault(task.task(), -1) == task.epoch() - 1;
+    if (hasMoved) {
+      scope.recordMoveTarget(task.task(), loop.getWorker().getMachine());
+    }
     if (task.epoch() > previousEpoch && !hasMoved && !scope.includesTask(task.task())) {
       throw new Violation(
           LocalRecoveryChecker.class,
@@ -77,6 +85,7 @@ public final class LocalRecoveryChecker {
    * violation.
    */
   public void recordPreload(JobTopology topology, WorkerLoop loop, PreloadAssignment preload) {
+    preloadMachines.put(preload.task(), loop.getWorker().getMachine());
     assignedStores
         .computeIfAbsent(loop, ignored -> new HashSet<>())
         .add(topology.getStoragePrefix(preload.task()) + preload.earlyEpoch());

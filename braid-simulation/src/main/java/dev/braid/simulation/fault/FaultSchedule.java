@@ -85,6 +85,7 @@ public final class FaultSchedule {
 
   /** Injects two or three faults of known reach, each of which begins during all earlier ones. */
   public void runOverlappingFaults() {
+    simulation.getCheckers().getScope().declareOverlappingFaults();
     simulation.runFor(random.nextLong(3 * SECOND));
     List<FaultKind> kinds = BOUNDED_KINDS;
     for (int count = random.chooseInt(2, 2, 3); count > 0; count--) {
