@@ -4,7 +4,7 @@ The fixes changed the timing of the simulation, so about 35 hints no longer caug
 up to 3,000 seeds for each, which made the protocol check slow.
 
 Most hints that named a seed above 20 now name a schedule, because a schedule does not depend on the order of random draws. The mutations that remain
-with seeds fail many of them, so a stale hint costs seconds.
+with seeds were each caught within the first 57.
 
 | Mutation | Schedule that catches it now |
 | --- | --- |
