@@ -17,7 +17,7 @@ twice.
 **Cost:** Checkpoint objects have format version 2, and are about 50 bytes larger.
 
 **Second fix:** A checkpoint of an earlier release has no name. Unless it is that of the directly preceding epoch, an aggregate or partial task
-now checks that its first 64 keys route to that task. That restore waits for the first segment of each run.
+now checks that up to 64 keys of its oldest run route to that task. That restore waits for two more GETs.
 `reproductions/operator/foreign-backup-of-earlier-release` tests it with a backup that release 0.3.0 has written.
 
 **What remains:** Nothing in such a checkpoint identifies a source, a view or a job, and partial tasks that share their owners have the same keys.

@@ -76,4 +76,10 @@ public interface LazyTable {
    * one hash stay together.
    */
   PageRead readPage(long fromHash, int maxRowCount);
+
+  /**
+   * Starts to read up to {@code maxRowCount} of the first keys of the oldest run. Like {@link
+   * #readKey}, it fetches ahead of a restore's download. The values of the rows are undefined.
+   */
+  PageRead sampleKeys(int maxRowCount);
 }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the first keys of an earlier release's checkpoint belong to the task, because such a
- * checkpoint has no state name. Reading them waits for a part of the download, so the checkpoint of
- * the directly preceding epoch, which an upgrade restores, is not checked.
+ * checkpoint has no state name. Reading them delays the start by two GETs, so the checkpoint of the
+ * directly preceding epoch, which an upgrade restores, is not checked.
  */
 final class KeyOwnershipCheck {
   /** Checkpoints with this metadata version or a later one have a state name. */
@@ -42,7 +42,7 @@ final class KeyOwnershipCheck {
     }
     // A resident table may fill most of the heap until the task empties it, so it must not wait.
     if (resident.getRowCount() == 0) {
-      read = store.getLazyTable().readPage(RowPage.START, MAX_KEY_COUNT);
+      read = store.getLazyTable().sampleKeys(MAX_KEY_COUNT);
     }
   }
 

@@ -4,11 +4,14 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
 import dev.braid.state.PageRead;
+import dev.braid.state.RowPage;
 import dev.braid.state.table.KeyHash;
 import dev.braid.state.table.PagedRowTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The lazy table as the task sees it: rows in memory, and loads for those that are not whole. */
 final class LazyRows implements LazyTable {
@@ -136,9 +139,21 @@ final class LazyRows implements LazyTable {
 
   @Override
   public PageRead readPage(long fromHash, int maxRowCount) {
+    return startPageRead(fromHash, maxRowCount, PageLoader::pollSlices);
+  }
+
+  @Override
+  public PageRead sampleKeys(int maxRowCount) {
+    return startPageRead(RowPage.START, maxRowCount, PageLoader::pollOldestRun);
+  }
+
+  private PageRead startPageRead(
+      long fromHash,
+      int maxRowCount,
+      Function<PageLoader, @Nullable List<PageLoader.Slice>> pollSlices) {
     PageLoader pageLoader = new PageLoader(context, runSet, segments, fromHash, maxRowCount);
     return () -> {
-      List<PageLoader.Slice> slices = pageLoader.pollSlices();
+      List<PageLoader.Slice> slices = pollSlices.apply(pageLoader);
       return slices == null
           ? null
           : new PageBuilder(context.specification.merger(), fromHash, maxRowCount)

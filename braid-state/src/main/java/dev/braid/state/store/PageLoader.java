@@ -42,7 +42,17 @@ final class PageLoader {
 
   /** Returns the slices of the current runs, oldest first, or null until all are loaded. */
   @Nullable List<Slice> pollSlices() {
+    return pollRuns(runSet.getRuns(), /* readsAhead= */ false);
+  }
+
+  /** Like {@link #pollSlices}, for the oldest run alone and with the priority of a reader. */
+  @Nullable List<Slice> pollOldestRun() {
     List<Run> runs = runSet.getRuns();
+    return pollRuns(
+        runs.subList(Math.max(0, runs.size() - 1), runs.size()), /* readsAhead= */ true);
+  }
+
+  private @Nullable List<Slice> pollRuns(List<Run> runs, boolean readsAhead) {
     slicesByRun.keySet().retainAll(runs);
     double loadedShare = (double) maxRowCount * LOADED_BYTES_PER_ROW / Run.sumBytes(runs);
     List<Slice> slices = new ArrayList<>();
@@ -50,8 +60,11 @@ final class PageLoader {
       Segment segment = run.findSegment(fromHash);
       // Reading ahead of a restore's download would bypass its budget.
       if (!slicesByRun.containsKey(run)
-          && (!segment.isDownloadPending || segment.getData() != null)) {
+          && (readsAhead || !segment.isDownloadPending || segment.getData() != null)) {
         slicesByRun.put(run, Optional.empty());
+        if (readsAhead) {
+          segments.prefetchIndex(segment, LookupPriority.READER);
+        }
         loadSlice(run, segment, (int) (loadedShare * run.sizeBytes));
       }
       slicesByRun.getOrDefault(run, Optional.empty()).ifPresent(slice -> slices.add(0, slice));

@@ -2,6 +2,7 @@ package dev.braid.state.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.state.PageRead;
 import dev.braid.state.RowPage;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,26 @@ class PageReadTest {
     worker.loop.runUntil("the scan ends", () -> scan.pollPage(task));
 
     assertThat(worker.resources.getUsedMemoryBytes()).isEqualTo(usedBytes).isLessThan(1 << 20);
+  }
+
+  @Test
+  void sampleOfKeysDoesNotWaitForTheDownload() {
+    TestTask predecessor = worker.restoreTask();
+    predecessor.repeatCheckpoints(1, 0, 60_000);
+    predecessor.repeatCheckpoints(1, 0, 10_000);
+    worker.replaceMachine(TestWorker.SMALL_SEGMENTS);
+    worker.resources.setRestoreBudget(1, 100);
+    TestTask task = worker.restoreTask();
+    long pendingBytes = task.store.getPendingBytes();
+    PageRead sample = task.store.getLazyTable().sampleKeys(64);
+    assertThat(sample.pollPage()).isNull();
+
+    worker.loop.runFor(TestLoop.SECOND);
+
+    RowPage page = sample.pollPage();
+    assertThat(page).isNotNull();
+    assertThat(page.rows()).hasSize(64);
+    assertThat(task.store.getPendingBytes()).isGreaterThan(pendingBytes / 2);
   }
 
   @Test
