@@ -96,8 +96,12 @@ class ClaimScheduleTest {
                 .isPositive());
   }
 
-  @Test
-  void cancellationDeliversItsRowsIfTheClaimIsAcquiredAfterTheSourcesHaveStopped() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void cancellationDeliversItsRowsIfTheClaimIsAcquiredAfterTheSourcesHaveStopped(
+      int earlierEventCount) {
+    job.produceColdEvents(0, earlierEventCount);
+    job.simulation.runFor(20 * SECOND);
     var commits = job.holdKafkaRequests(job.sink, "commit");
     for (int index = 0; index < 2; index++) {
       job.produceKeyEvents(1);

@@ -58,6 +58,18 @@ class OversizedRowTest {
     job.assertConverges();
   }
 
+  @Test
+  void rowCountsTowardTheLagOfItsSink() {
+    rejectKey();
+    job.produceKeyEvents(1);
+
+    job.simulation.runFor(31 * SECOND);
+
+    assertThat(job.simulation.getMonitor().listSinkBacklogs(job.owner))
+        .singleElement()
+        .satisfies(backlog -> assertThat(backlog.ageMillis()).isGreaterThan(30_000));
+  }
+
   private void rejectKey() {
     int rejectedLength = job.key.encodeKey().length;
     job.simulation

@@ -248,7 +248,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
     maybeWriteMarksLocally(nowNanos);
     // Before the barrier, an empty queue does not mean that the topic has every change.
     if (isPublishing || isCurrent) {
-      progress.observeEdges(nowNanos, fill != null && !fill.isFinished());
+      progress.observeEdges(
+          nowNanos, (fill != null && !fill.isFinished()) || !rejectedRows.isEmpty());
     }
     return switch (scanProgress) {
       case IDLE -> deadline;

@@ -34,9 +34,9 @@ final class SinkProgress {
     Arrays.setAll(ages, edge -> new BacklogAge());
   }
 
-  /** While {@code isFilling}, the topic also lacks existing rows that are not queued yet. */
-  void observeEdges(long nowNanos, boolean isFilling) {
-    for (int edge = 0; edge < ages.length && !isFilling; edge++) {
+  /** While {@code hasUnqueuedRows}, the topic also lacks rows of a fill, or oversized ones. */
+  void observeEdges(long nowNanos, boolean hasUnqueuedRows) {
+    for (int edge = 0; edge < ages.length && !hasUnqueuedRows; edge++) {
       if (!hasUnconfirmedRows(edge)) {
         ages[edge].recordEmpty(nowNanos);
       } else if (ages[edge].isSampleDue(nowNanos)) {

@@ -453,7 +453,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       return 0;
     }
     long limit = Math.min(emitLimit.getLimit(), ruleSwitch.getReadLimit());
-    return isStopping ? Math.min(limit, StopOffset.computeOffset(context, initialHead)) : limit;
+    return isStopping
+        ? Math.min(limit, StopOffset.computeOffset(context, initialHead, reader.getPosition()))
+        : limit;
   }
 
   /**

@@ -13,9 +13,9 @@ final class StopOffset {
   /**
    * An earlier epoch may have sent everything before {@code initialHead}. Owners also deliver no
    * row before they have the offsets that a claim requires (R10), so it includes those unless they
-   * are a backlog away.
+   * are a backlog away from the current {@code position}.
    */
-  static long computeOffset(TaskContext context, long initialHead) {
+  static long computeOffset(TaskContext context, long initialHead, long position) {
     if (initialHead == SourceProgress.UNKNOWN_HEAD) {
       return initialHead;
     }
@@ -29,7 +29,8 @@ final class StopOffset {
         offset = Math.max(offset, requiredOffsets.get(source.index()));
       }
     }
-    return offset - initialHead <= context.getSettings().backlogThresholdOffsets()
+    return offset - Math.max(initialHead, position)
+            <= context.getSettings().backlogThresholdOffsets()
         ? offset
         : initialHead;
   }
