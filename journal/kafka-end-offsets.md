@@ -58,7 +58,7 @@ recreated topic, since `ListOffsets` names the topic.
 - An advertised address reaches the broker that advertises it.
 - Nobody lowers `min.insync.replicas` (cached for 5 s) or moves the partition to other brokers while the old leader is
   isolated.
-- For condition 2 only, and only if the job may not [ask the controller](bugs/deposed-leader-end-offset.md): it is not the case that a replica joins the in-sync set, the leader is isolated before its
+- For condition 2 only, and only if most brokers are isolated together or the job may not [ask the controller](bugs/deposed-leader-end-offset.md): it is not the case that a replica joins the in-sync set, the leader is isolated before its
   metadata shows that, the new member is elected, and the worker reaches the old leader but not the new one.
 
 ## Cost

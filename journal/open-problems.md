@@ -91,7 +91,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
   [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-remains).
 - `complete_through` can pass the events of an added partition while the worker of partition 0 reaches only brokers that have lost Kafka's
-  controller, if it may not ask that controller ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
+  controller, if they are a majority or it may not ask that controller ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
 - `braid cluster up` starts Kafka 4.4.0, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44). The broker shares
   its jars with Braid's client, which needs 4.4, and 4.4.1 is not released.
 - The fetch budget can be exceeded by one Kafka batch for each request in flight, of which a broker has at most twelve.

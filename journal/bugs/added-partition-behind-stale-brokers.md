@@ -18,13 +18,13 @@ gone silent delays it by 200 ms.
 
 ## Only stale brokers answer
 
-The partition was still missed for as long as that worker reached no broker with current metadata. If any known broker is silent, a time now counts only
+The partition was still missed for as long as that worker reached no broker with current metadata. If [half of the known brokers](silent-controller-stops-complete-through.md) are silent, a time now counts only
 if Kafka's controller has [confirmed the leader's metadata](deposed-leader-end-offset.md) within 2 s. With `--only-stale-broker`, the script's
 `complete_through` was 19.8 s after the missing events, and now stops before them.
 `MisleadingBrokerTest.partitionCountBesideASilentBrokerIsCurrentOnlyIfTheControllerConfirmsIt` tests it.
 
-The cost is that `complete_through` and expiry stop while a broker and the controller are both unavailable.
+The cost is that `complete_through` and expiry stop while those brokers and the controller are all unavailable.
 
-**What remains.** The partition is still missed if the job lacks `Describe` on the cluster, or if its leader is a broker that the stale ones have never
+**What remains.** The partition is still missed if the job lacks `Describe` on the cluster, if the stale brokers are a majority, or if its leader is a broker that the stale ones have never
 listed. `complete_through` can also advance for up to 4 s after the brokers have lost the controller.
 `MisleadingBrokerTest.partitionThatOnlyAnUnreachableBrokerKnowsIsCounted` is the expected failure.

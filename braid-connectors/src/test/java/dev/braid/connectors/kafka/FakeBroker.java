@@ -52,6 +52,7 @@ public final class FakeBroker implements AutoCloseable {
   public volatile String clusterId = CLUSTER_ID;
   public volatile Uuid topicId = TOPIC_ID;
   public volatile int partitionCount = 1;
+  public volatile long responseDelayMillis;
 
   /** Brokers that are replicas of every partition, but not in sync. */
   public volatile List<Integer> followerIds = List.of();
@@ -100,6 +101,7 @@ public final class FakeBroker implements AutoCloseable {
                 responseHeader.headerVersion(),
                 Objects.requireNonNull(responses.get(header.apiKey())).call(),
                 header.apiVersion());
+        Thread.sleep(responseDelayMillis);
         int length = response.remaining();
         socket
             .getOutputStream()

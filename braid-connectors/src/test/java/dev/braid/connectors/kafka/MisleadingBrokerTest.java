@@ -35,6 +35,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Brokers that answer, but have stale metadata or belong to another cluster. */
 class MisleadingBrokerTest {
@@ -198,6 +200,44 @@ class MisleadingBrokerTest {
     }
   }
 
+  /** The leader forwards no request, as during the 30 s after the active controller's loss. */
+  @Test
+  void majorityOfBrokersConfirmsOffsetsAndPartitionCountWithoutTheController() throws Exception {
+    try (FakeBroker leader = new FakeBroker(0);
+        FakeBroker silent = new FakeBroker(1);
+        FakeBroker nonReplica = new FakeBroker(2)) {
+      makeUnreachable(silent);
+      leader.liveBrokers.addAll(List.of(silent.node, nonReplica.node));
+      nonReplica.liveBrokers.addAll(List.of(leader.node, silent.node));
+      leader.followerIds = List.of(1);
+      nonReplica.followerIds = List.of(1);
+      setEndOffset(leader, 7);
+      InputPartition input = openFirstPartition(leader.createClient(thread));
+
+      assertThat(waitForResult(input::requestOffsets).endOffset()).isEqualTo(7);
+      waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partitionCountIsCurrentWhileBrokersAreSlow(boolean isOtherBrokerSilent) throws Exception {
+    try (FakeBroker leader = new FakeBroker(0);
+        FakeBroker other = new FakeBroker(1)) {
+      InputPartition input = openPartitionOfTwoBrokers(leader, other);
+      setMetadataLag(leader, 400);
+      if (isOtherBrokerSilent) {
+        makeUnreachable(other);
+        waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
+      }
+
+      leader.responseDelayMillis = 550;
+      other.responseDelayMillis = 550;
+
+      assertThat(retryUntilResult(input::requestOffsets).isPartitionCountCurrent()).isTrue();
+    }
+  }
+
   @Test
   void slowBrokerGetsOneRequestForAddedPartitionsAtATime() throws Exception {
     try (FakeBroker leader = new FakeBroker(0);
@@ -218,7 +258,8 @@ class MisleadingBrokerTest {
           .submitOperation(
               () ->
                   Futures.collectResults(
-                      Stream.generate(() -> client.metadata().requestPartitionCount(0))
+                      Stream.generate(
+                              () -> client.metadata().requestPartitionCount(0, System.nanoTime()))
                           .limit(20)
                           .toList()))
           .get(60, SECONDS);

@@ -58,12 +58,13 @@ public final class KafkaInputPartition implements InputPartition {
   public void close() {}
 
   private CompletableFuture<PartitionOffsets> resolveOffsets() {
+    long requestNanos = System.nanoTime();
     CompletableFuture<PartitionOffsets> request =
         hasDeliveredOffsets
             ? client.offsets().requestBatchedOffsets(partition)
             : client.offsets().requestOffsets(partition);
     return request
-        .thenCompose(this::confirmPartitionCount)
+        .thenCompose(offsets -> confirmPartitionCount(offsets, requestNanos))
         .thenCompose(
             offsets ->
                 client
@@ -73,11 +74,12 @@ public final class KafkaInputPartition implements InputPartition {
   }
 
   /** A view is complete only as far as all its partitions are, so one of them can check for all. */
-  private CompletableFuture<PartitionOffsets> confirmPartitionCount(PartitionOffsets offsets) {
+  private CompletableFuture<PartitionOffsets> confirmPartitionCount(
+      PartitionOffsets offsets, long requestNanos) {
     return partition == 0
         ? client
             .metadata()
-            .requestPartitionCount(partition)
+            .requestPartitionCount(partition, requestNanos)
             .thenApply(found -> offsets.withPartitionCount(found.count(), found.isCurrent()))
         : CompletableFuture.completedFuture(offsets);
   }

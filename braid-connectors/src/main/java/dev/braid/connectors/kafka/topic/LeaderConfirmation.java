@@ -21,7 +21,7 @@ final class LeaderConfirmation {
   private boolean isDeposed;
   private boolean isWaiting = true;
 
-  /** {@code hasCurrentMetadata} tells whether the leader has recently reached the controller. */
+  /** {@code hasCurrentMetadata} tells whether the answering brokers can answer for silent ones. */
   LeaderConfirmation(
       int leaderId, int leaderEpoch, int minInSyncReplicas, BooleanSupplier hasCurrentMetadata) {
     this.hasCurrentMetadata = hasCurrentMetadata;

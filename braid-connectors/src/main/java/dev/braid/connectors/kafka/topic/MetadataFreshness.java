@@ -26,7 +26,14 @@ final class MetadataFreshness {
   /** A healthy broker fetches the metadata log at least every 500 ms. */
   private static final long MAX_LAG_MILLIS = 2000;
 
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+
+  /** How long after a broker's last check its confirmation is still renewed. */
+  private static final Duration RENEWAL_PERIOD = Duration.ofSeconds(10);
+
   private final ClientThread client;
+  private final Map<Node, CompletableFuture<?>> lastRenewals = new HashMap<>();
+  private final Map<Node, Long> checkNanos = new HashMap<>();
   private final Map<Node, CachedRequest<Void>> requests = new HashMap<>();
 
   /** For each broker, when the last request that has confirmed it was sent. */
@@ -40,21 +47,36 @@ final class MetadataFreshness {
   }
 
   /**
-   * Returns whether {@code broker} was current within {@code maxAge}, or true if Kafka does not
-   * tell. It does not wait, but renews the confirmation for the next call.
+   * Returns whether {@code broker} was current at or after {@code sinceNanos}, or true if Kafka
+   * does not tell. It does not wait, but renews the confirmation for the next call.
    */
-  boolean checkBroker(Node broker, Duration maxAge) {
-    if (isRequestRefused) {
-      return true;
+  boolean checkBroker(Node broker, long sinceNanos) {
+    checkNanos.put(broker, System.nanoTime());
+    maybeRenewConfirmation(broker);
+    Long nanos = confirmationNanos.get(broker);
+    return isRequestRefused || (nanos != null && nanos - sinceNanos >= 0);
+  }
+
+  /** Requests a confirmation if {@link #checkBroker} has recently needed one for {@code broker}. */
+  void maybeRenewConfirmation(Node broker) {
+    Long nanos = checkNanos.get(broker);
+    if (isRequestRefused || nanos == null || System.nanoTime() - nanos > RENEWAL_PERIOD.toNanos()) {
+      return;
     }
-    Futures.handleOutcome(
+    CompletableFuture<Void> renewal =
         requests
             .computeIfAbsent(broker, node -> new CachedRequest<>(() -> describeQuorum(node)))
-            .requestResult(maxAge.dividedBy(3)),
+            .requestResult(RENEWAL_INTERVAL);
+    Futures.handleOutcome(
+        renewal,
         ignored -> {},
         failure -> isRequestRefused |= failure instanceof UnsupportedVersionException);
-    Long nanos = confirmationNanos.get(broker);
-    return nanos != null && System.nanoTime() - nanos <= maxAge.toNanos();
+    lastRenewals.put(broker, renewal.exceptionally(failure -> null));
+  }
+
+  /** Completes when the last request through {@code broker} has succeeded or failed. */
+  CompletableFuture<?> getLastRenewal(Node broker) {
+    return lastRenewals.getOrDefault(broker, CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<Void> describeQuorum(Node broker) {

@@ -12,9 +12,12 @@ import dev.braid.core.connector.PartitionOffsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.FencedLeaderEpochException;
@@ -24,6 +27,7 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to read the offsets of partitions that have the same leader, and then to confirm that
@@ -40,6 +44,7 @@ final class OffsetRound {
     final PartitionState state;
     final LeaderConfirmation confirmation;
     final CompletableFuture<PartitionOffsets> result;
+    final Set<Integer> answeringIds = new HashSet<>();
 
     /** The start, stable and end offsets, in the order of their requests. */
     final List<Long> offsets = new ArrayList<>();
@@ -51,7 +56,7 @@ final class OffsetRound {
               state.leaderId(),
               state.leaderEpoch(),
               minInSyncReplicas,
-              () -> metadata.checkFreshness(leader, MAX_METADATA_AGE));
+              () -> checkFreshness(answeringIds));
       this.result = result;
     }
   }
@@ -61,6 +66,10 @@ final class OffsetRound {
   private final Node leader;
   private final int minInSyncReplicas;
   private final Map<Integer, Query> queries = new HashMap<>();
+  private final long startNanos = System.nanoTime();
+
+  /** Completes when the brokers that are no replicas have answered, if they were asked. */
+  private @Nullable CompletableFuture<?> nonReplicaReports;
 
   OffsetRound(ClientThread client, TopicMetadata metadata, Node leader, int minInSyncReplicas) {
     this.client = client;
@@ -74,6 +83,7 @@ final class OffsetRound {
   }
 
   void startRequests() {
+    metadata.prepareFreshnessCheck(leader);
     Futures.handleOutcome(
         listOffsets(EARLIEST_TIMESTAMP, READ_UNCOMMITTED)
             .thenCompose(ignored -> listOffsets(LATEST_TIMESTAMP, READ_COMMITTED))
@@ -122,24 +132,49 @@ final class OffsetRound {
    */
   private CompletableFuture<Void> queryReplicas() {
     client.scheduleAction(REPLICA_WAIT_NANOS, this::stopWaiting);
-    Map<Integer, List<Integer>> partitionsByReplica = new HashMap<>();
+    return queryBrokers(PartitionState::replicaIds)
+        .thenRun(this::stopWaiting)
+        .thenCompose(
+            ignored ->
+                nonReplicaReports == null
+                    ? CompletableFuture.completedFuture(null)
+                    : nonReplicaReports.thenRun(this::stopWaiting));
+  }
+
+  /** If the replicas are not enough, the other brokers can complete a majority. */
+  private boolean checkFreshness(Set<Integer> answeringIds) {
+    if (metadata.checkFreshness(leader, answeringIds, startNanos - MAX_METADATA_AGE.toNanos())) {
+      return true;
+    }
+    if (nonReplicaReports == null) {
+      List<Integer> brokerIds = metadata.listKnownBrokerIds();
+      nonReplicaReports =
+          queryBrokers(
+              state -> brokerIds.stream().filter(id -> !state.replicaIds().contains(id)).toList());
+    }
+    return false;
+  }
+
+  private CompletableFuture<?> queryBrokers(
+      Function<PartitionState, List<Integer>> selectBrokerIds) {
+    Map<Integer, List<Integer>> partitionsByBroker = new HashMap<>();
     queries.forEach(
         (partition, query) -> {
           if (!query.result.isDone()) {
-            for (int id : query.state.replicaIds()) {
-              partitionsByReplica.computeIfAbsent(id, unused -> new ArrayList<>()).add(partition);
+            for (int id : selectBrokerIds.apply(query.state)) {
+              partitionsByBroker.computeIfAbsent(id, unused -> new ArrayList<>()).add(partition);
             }
           }
         });
     List<CompletableFuture<Void>> reports = new ArrayList<>();
-    partitionsByReplica.forEach(
+    partitionsByBroker.forEach(
         (id, partitions) ->
             reports.add(
                 metadata
                     .requestPartitionsFrom(id, partitions)
                     .exceptionally(failure -> Map.of())
                     .thenAccept(states -> addReport(id, states))));
-    return Futures.collectResults(reports).thenRun(this::stopWaiting);
+    return Futures.collectResults(reports);
   }
 
   private void addReport(int brokerId, Map<Integer, PartitionState> states) {
@@ -147,6 +182,7 @@ final class OffsetRound {
         (partition, query) -> {
           PartitionState state = states.get(partition);
           if (state != null) {
+            query.answeringIds.add(brokerId);
             query.confirmation.addReport(brokerId, state);
             maybeCompleteQuery(partition, query);
           }

@@ -3,7 +3,6 @@ package dev.braid.connectors.kafka.topic;
 import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MILLIS;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
-import static java.util.stream.Collectors.toSet;
 
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
@@ -11,9 +10,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
@@ -43,7 +45,7 @@ public final class TopicMetadata {
   /** Readers learn of a new leader from a failure, so this only updates the list of brokers. */
   private static final Duration BACKGROUND_MAX_AGE = Duration.ofMinutes(5);
 
-  /** How long a silent broker can delay {@link #requestPartitionCount}. */
+  /** How long a silent broker can delay a partition count that is current without it. */
   private static final Duration PARTITION_COUNT_TIMEOUT = Duration.ofMillis(200);
 
   /** How long after its last contact with the controller a broker can answer for silent ones. */
@@ -66,6 +68,9 @@ public final class TopicMetadata {
   private final CachedRequest<Void> leaders;
   private final CachedRequest<TopicSettings> settings;
   private int partitionCount;
+
+  /** The number of live brokers and of the topic's offline replicas. */
+  private int brokerCount;
 
   public TopicMetadata(ClientThread client, TopicReference topic) {
     this.client = client;
@@ -158,35 +163,60 @@ public final class TopicMetadata {
    * Asks for added partitions at all brokers but the leader of {@code partition}, which an {@link
    * OffsetRound} has asked. That leader may have lost Kafka's controller, but a broker that has
    * acknowledged a record knows its partition.
+   *
+   * @param requestNanos the instant for which the count has to be current
    */
-  public CompletableFuture<PartitionCount> requestPartitionCount(int partition) {
+  public CompletableFuture<PartitionCount> requestPartitionCount(int partition, long requestNanos) {
     Node leader = getLeader(partition);
-    List<CompletableFuture<Boolean>> answers = new ArrayList<>();
-    List<CompletableFuture<Boolean>> awaitedAnswers = new ArrayList<>();
+    Set<Integer> answeringIds = new HashSet<>(Set.of(leader.id()));
+    CompletableFuture<Boolean> majority = new CompletableFuture<>();
+    List<CompletableFuture<Void>> awaitedAnswers = new ArrayList<>();
     for (Node broker : brokers.listKnownBrokers()) {
       if (broker.id() == leader.id()) {
         continue;
       }
-      CompletableFuture<Boolean> answer = queuePartitionCheck(broker);
-      answers.add(answer);
+      CompletableFuture<Void> answer =
+          queuePartitionCheck(broker)
+              .thenAccept(
+                  hasAnswered -> {
+                    if (hasAnswered && answeringIds.add(broker.id()) && isMajority(answeringIds)) {
+                      majority.complete(true);
+                    }
+                  });
       if (!client.isFailing(broker)) {
         awaitedAnswers.add(answer);
       }
     }
-    return CompletableFuture.anyOf(
-            Futures.collectResults(awaitedAnswers),
-            client.startDelay(PARTITION_COUNT_TIMEOUT.toNanos()))
-        .thenApply(
+    BooleanSupplier isCurrent =
+        () ->
+            checkFreshness(leader, answeringIds, requestNanos - PARTITION_COUNT_MAX_AGE.toNanos());
+    CompletableFuture<?> allAnswers = Futures.collectResults(awaitedAnswers);
+    return CompletableFuture.anyOf(allAnswers, client.startDelay(PARTITION_COUNT_TIMEOUT.toNanos()))
+        .thenCompose(
             ignored ->
-                new PartitionCount(
-                    partitionCount,
-                    answers.stream().allMatch(answer -> answer.getNow(false))
-                        || checkFreshness(leader, PARTITION_COUNT_MAX_AGE)));
+                isCurrent.getAsBoolean()
+                    ? CompletableFuture.completedFuture(ignored)
+                    : CompletableFuture.anyOf(
+                        allAnswers, majority, freshness.getLastRenewal(leader)))
+        .thenApply(ignored -> new PartitionCount(partitionCount, isCurrent.getAsBoolean()));
   }
 
-  /** See {@link MetadataFreshness#checkBroker}. */
-  boolean checkFreshness(Node broker, Duration maxAge) {
-    return freshness.checkBroker(broker, maxAge);
+  /**
+   * Returns whether the brokers with {@code answeringIds}, which include {@code leader}, can answer
+   * for the silent ones. A majority needs no confirmation by the controller, because a broker
+   * forwards no request for 30 s after it has sent one to a controller that was lost.
+   */
+  boolean checkFreshness(Node leader, Set<Integer> answeringIds, long sinceNanos) {
+    return isMajority(answeringIds) || freshness.checkBroker(leader, sinceNanos);
+  }
+
+  /** Lets the controller answer during the requests that precede {@link #checkFreshness}. */
+  void prepareFreshnessCheck(Node leader) {
+    freshness.maybeRenewConfirmation(leader);
+  }
+
+  List<Integer> listKnownBrokerIds() {
+    return brokers.listKnownBrokers().stream().map(Node::id).toList();
   }
 
   /**
@@ -233,6 +263,10 @@ public final class TopicMetadata {
             .handle((ignored, failure) -> failure == null);
     lastChecksByBrokerId.put(broker.id(), new PartitionCheck(predecessor, answer));
     return answer;
+  }
+
+  private boolean isMajority(Set<Integer> brokerIds) {
+    return 2 * brokerIds.size() > brokerCount;
   }
 
   private void refreshLeadersInBackground(Duration maxAge) {
@@ -282,11 +316,10 @@ public final class TopicMetadata {
               partition.replicaNodes(),
               partition.isrNodes()));
     }
-    brokers.updateBrokers(
-        response.brokersById(),
-        partitions.values().stream()
-            .flatMap(state -> state.replicaIds().stream())
-            .collect(toSet()));
+    Set<Integer> brokerIds = new HashSet<>(response.brokersById().keySet());
+    partitions.values().forEach(state -> brokerIds.addAll(state.replicaIds()));
+    brokerCount = brokerIds.size();
+    brokers.updateBrokers(response.brokersById(), brokerIds);
   }
 
   /** Repeats the request from the response's cursor if the broker limits the size of a page. */

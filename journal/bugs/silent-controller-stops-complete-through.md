@@ -1,0 +1,19 @@
+# One lost Kafka node stopped `complete_through` and recoveries
+
+**Found by.** An independent tester (a model). The fix of [the deposed leader's end offset](deposed-leader-end-offset.md) caused it.
+
+**How it showed.** The active controller of three combined nodes was paused. Kafka acknowledged writes again after 11 s, but `complete_through` and
+recoveries stopped for 23 s more.
+
+**Cause.** While any broker was silent, Braid needed a `DescribeQuorum` that the partition's leader forwards. The duration suggests that the broker
+sends it to the lost controller, and forwards nothing until its timeout of 30 s. That was not traced.
+
+**Fix.** The answers of a majority of the known brokers replace the controller's confirmation. If the replicas are too few for that, the other brokers
+are asked for the leader epoch too. If all nodes are combined, that majority overlaps every quorum of controllers.
+
+**Test.** `MisleadingBrokerTest.majorityOfBrokersConfirmsOffsetsAndPartitionCountWithoutTheController`, and
+`reproductions/kafka/silent-controller-stops-complete-through`, also with `--recovery`.
+
+**Cost.** Most brokers that lose dedicated controllers together are believed again, as before the earlier fix. The README's known issues say so.
+
+**What remains.** With only two brokers, the loss of one that is also the active controller still causes the delay.
