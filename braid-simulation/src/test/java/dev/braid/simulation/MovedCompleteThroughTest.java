@@ -9,6 +9,7 @@ import dev.braid.simulation.checker.Observation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,6 +60,23 @@ class MovedCompleteThroughTest {
     assertThat(completeThroughMillis)
         .as("complete_through after the move")
         .isEqualTo(previousMillis);
+  }
+
+  @Test
+  void addedPartitionDoesNotLowerTheCompleteThroughOfARestoredOwner() {
+    job.produceKeyEvents(1);
+    job.simulation.runFor(2 * SECOND);
+    drainWorkersOf(Stream.of(job.owner));
+    job.runUntilEpoch(job.owner, 2);
+    job.simulation.runFor(10 * SECOND);
+    long previousMillis = readCompleteThroughMillis();
+
+    job.simulation.getKafka().addInputPartition(0);
+
+    for (long endNanos = job.getNanos() + 5 * SECOND; job.getNanos() < endNanos; ) {
+      assertThat(readCompleteThroughMillis()).isGreaterThanOrEqualTo(previousMillis);
+    }
+    assertThat(readCompleteThroughMillis()).isGreaterThan(previousMillis + 3000);
   }
 
   private long readCompleteThroughMillis() {

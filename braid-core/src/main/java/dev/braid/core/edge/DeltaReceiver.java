@@ -95,11 +95,14 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
 
   private long[] completeThroughMillis = new long[0];
 
-  /** A restarted source reports no time while a producer's transaction stays open. */
-  private final long restoredCompleteThroughMillis;
+  /**
+   * The restored time, or the time just before the last partition was added. A restarted source
+   * reports no time while a producer's transaction stays open, and an added one none at first.
+   */
+  private long fallbackCompleteThroughMillis;
 
   /**
-   * When the restored time takes the place of an unknown one. Current times normally precede it.
+   * When the fallback time takes the place of an unknown one. Current times normally precede it.
    */
   private long restoredTimeNanos = Clock.NEVER;
 
@@ -142,7 +145,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
                 context.getSettings().statusIntervalNanos() / 2,
                 context.getSettings().getIdleTimeoutNanos());
     this.cursors = new Cursors(metadata, Checkpointer.getMetadataVersion(store));
-    this.restoredCompleteThroughMillis =
+    this.fallbackCompleteThroughMillis =
         metadata
             .filter(unused -> Checkpointer.getMetadataVersion(store) >= COMPLETE_THROUGH_VERSION)
             .map(ByteReader::readVarLong)
@@ -207,6 +210,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       }
       consumedBytes = Arrays.copyOf(consumedBytes, cursors.size());
       creditBytes = Arrays.copyOf(creditBytes, cursors.size());
+      fallbackCompleteThroughMillis = computeLastKnownMillis();
       completeThroughMillis = Arrays.copyOf(completeThroughMillis, cursors.size());
       if (barrier != null && !barrier.isPassed()) {
         barrier.addPartitions(cursors.size());
@@ -288,10 +292,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
    * unknown.
    */
   public long computeCompleteThroughMillis() {
-    long millis = computeReportedMillis();
-    return millis == 0 && context.getNanos() >= restoredTimeNanos
-        ? restoredCompleteThroughMillis
-        : millis;
+    return context.getNanos() >= restoredTimeNanos
+        ? computeLastKnownMillis()
+        : computeReportedMillis();
   }
 
   /** Returns whether a replay task has served this epoch in place of a source. */
@@ -346,8 +349,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   public void captureMetadata(ByteWriter metadata) {
     capturedDeltaCount = deltaCount;
     cursors.capture(metadata);
-    long millis = computeReportedMillis();
-    metadata.writeVarLong(millis == 0 ? restoredCompleteThroughMillis : millis);
+    metadata.writeVarLong(computeLastKnownMillis());
   }
 
   @Override
@@ -385,6 +387,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         isRestoreVerified || isStopping ? cursors.getRetained(partition) : 0,
         isRecovering(partition),
         uncheckedPartitions.get(partition));
+  }
+
+  private long computeLastKnownMillis() {
+    long millis = computeReportedMillis();
+    return millis == 0 ? fallbackCompleteThroughMillis : millis;
   }
 
   private long computeReportedMillis() {
