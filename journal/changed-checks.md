@@ -73,7 +73,7 @@ These checks had been relaxed after failing runs. A developer (a model) who had 
 
 | Check | Now | Result |
 | --- | --- | --- |
-| `KafkaStalls` | A stall excuses only its own input partition, and only until any client has seen the event. The recorder stores each transaction's partitions and duration, as evidence of withheld records. `complete_through` depends on all partitions, so any stall still excuses its age. | Three new cases fail with the earlier checker. No broker's fault was run on real processes. |
+| `KafkaStalls` | A stall excuses only its own input partition, and only until any client has seen the event. The recorder stores each transaction's partitions and duration, as evidence of withheld records. `complete_through` depends on all partitions, so any stall still excuses its age. | Three new cases fail with the earlier checker. A run with eight killed leaders passes. In it, each stalled transaction had all four partitions. |
 | A loss of all nodes | It ends once clients have got a new event through every task, whatever state Braid reports. Faults of fewer tasks still end with `running`. | The longer excuse had hidden [late events](bugs/late-events-after-loss-of-all-nodes.md). |
 | Two mutations of R13 | Each changes only when a seal counts as durable. | The backup had masked them, but it has no counts above 4,096 windows. With 9,000, each mutant stops after one crash. |
 | `UpgradeIT` | 744d9a6b had already restored the wait for each node's exit after SIGTERM. | It passes from da05373. |
