@@ -350,6 +350,24 @@ class BackupScheduleTest {
   }
 
   @Test
+  void fillRepeatsNoRowAfterAFallbackBehindBothRetainedCheckpoints() {
+    startFillAfterACheckpointWithoutLimit();
+    String olderCheckpoint = findNewestCheckpoint(job.owner);
+    job.holdStoreRequests(job.owner, "delete", "");
+    job.simulation.runFor(3 * SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.FILLING_SINKS)).isZero();
+
+    listObjectNames(job.owner, ".checkpoint").stream()
+        .filter(name -> name.compareTo(olderCheckpoint) > 0)
+        .forEach(job.simulation.getBucket()::corruptObject);
+    job.restartTasks(job.owner);
+
+    job.simulation.runFor(5 * SECOND);
+    job.assertConverges();
+    assertThat(job.countPath("fallback to an older checkpoint")).isPositive();
+  }
+
+  @Test
   void fillRepeatsNoRowAfterBothRetainedCheckpointsWereDeleted() {
     startFillAfterACheckpointWithoutLimit();
     String olderCheckpoint = findNewestCheckpoint(job.owner);
@@ -493,6 +511,33 @@ class BackupScheduleTest {
   @EnumSource
   void backupThatNoSourceCanRefuseReturnsNoExpiredWindow(MissingTrimOffset cause) {
     restoreBackupOfExpiredWindow(cause, cause == MissingTrimOffset.OTHER_RECEIVER_HELD ? 1 : 2);
+  }
+
+  /** The state that is put back lacks the horizon's record, as that of an earlier release does. */
+  @Test
+  void backupReturnsNoExpiredWindowAfterOneReportOfAnUnrecordedHorizon() {
+    KeyHistory windowKey = startJobWithOldWindow();
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    job.faults.restartTask(new TaskId(job.owner.kind(), 0, 1 - job.owner.index()), 45 * SECOND);
+    job.simulation.runFor(SECOND);
+    var bucket = job.simulation.getBucket();
+    byte[] stateWithoutHorizon = bucket.findObject("cluster/state").orElseThrow().content();
+    expireWindow(windowKey);
+
+    job.faults.crashCluster();
+    job.simulation.runFor(SECOND);
+    bucket.putObject("cluster/state", stateWithoutHorizon);
+    replaceObjects(job.owner, backup);
+    job.faults.healCluster();
+    var reports = job.holdPackets(MessageType.ROW_FRAME, job.partials.subList(0, 1));
+    job.runUntilEpoch(job.owner, 2);
+    job.simulation.runFor(15 * SECOND);
+
+    assertThat(job.readKey(job.getLoop(job.owner), windowKey).row().version()).isZero();
+    reports.releaseItems();
+    startRepairing(false);
+    job.assertConverges();
+    assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isTrue();
   }
 
   @Test

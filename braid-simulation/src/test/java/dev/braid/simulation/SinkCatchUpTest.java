@@ -4,9 +4,11 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.fault.ResultPartitionFaults;
 import dev.braid.state.store.StoreSettings;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -52,6 +54,34 @@ class SinkCatchUpTest {
 
     job.assertConverges();
     assertThat(job.countPath(SCANNED_RECORDS)).isBetween(1L, KEY_COUNT / 4L);
+  }
+
+  @Test
+  void rowsThatAReplaySpillsAreNotRepeatedAfterTheScanOfTheRestoredSpill() {
+    ScriptedJob spillingJob =
+        new ScriptedJob(
+            options -> {
+              options.spillRowCount = 4;
+              // The replay takes many steps, so that most of its rows spill.
+              options.maxFrameBytes = 1000;
+              options.creditBytes = 2000;
+            });
+    var frames = spillingJob.holdPackets(MessageType.ROW_FRAME, List.of(spillingJob.owner));
+    produceLongKeys(spillingJob, "stored");
+    spillingJob.simulation.runFor(3 * SECOND);
+    assertThat(spillingJob.getMetric(spillingJob.owner, TaskMetric.SPILLED_EDGES)).isPositive();
+    var puts = spillingJob.holdStoreRequests(spillingJob.owner, "put", "");
+    frames.releaseItems();
+    produceLongKeys(spillingJob, "replayed");
+    spillingJob.simulation.runFor(10 * SECOND);
+    assertThat(spillingJob.getMetric(spillingJob.owner, TaskMetric.SPILLED_EDGES)).isZero();
+
+    // Without a checkpoint of the successor, its first scan covers only the restored marks.
+    spillingJob.restartTasks(spillingJob.owner);
+    spillingJob.simulation.runFor(10 * SECOND);
+    puts.dropItems();
+
+    spillingJob.assertConverges();
   }
 
   @Test
@@ -129,5 +159,15 @@ class SinkCatchUpTest {
     assertThat(job.countPath(SCANNED_RECORDS)).isGreaterThan(scannedCount);
     nextRequests.dropItems();
     initializations.releaseItems();
+  }
+
+  /** Long keys spill even while their sink takes rows. */
+  private static void produceLongKeys(ScriptedJob target, String prefix) {
+    var producer = target.simulation.getProducer();
+    for (int index = 0; index < 200; index++) {
+      producer.produceEvent(
+          0, List.of(producer.getKey(0, prefix + index + "x".repeat(400))), false);
+      target.simulation.runFor(SECOND / 100);
+    }
   }
 }
