@@ -6,7 +6,10 @@
 
 **Cause.** The [limit on spills](lookups-starve-checkpoints.md) took the runs of the outage for a sign that input outpaces the uploads.
 
-**Fix.** An outage raises the limit to three times its runs, until compactions have merged them.
+**Fix.** The limit is suspended for twice the outage's length.
+
+**Failed attempt.** The first fix tripled the limit after a segment's PUT had taken 4 s. Four of 16 tasks still stopped, probably because only their
+checkpoint object had waited. An overloaded task's checkpoint also waited for over 50 s again after an outage of 5 s.
 
 **Test.** `MemoryBudgetTest.spillsContinueWhileTheRunsOfAnOutageAreUploaded`, and `reproductions/core/deferred-spills-stall-input`.
 

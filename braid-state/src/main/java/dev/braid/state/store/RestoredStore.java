@@ -25,6 +25,9 @@ final class RestoredStore {
   /** Above this number of runs, compactions have fallen behind. */
   private static final int MAX_RUN_COUNT_FOR_SPILLS = 32;
 
+  /** The store has an outage if a checkpoint waits for this long and no PUT completes. */
+  private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   final LazyRows lazyRows;
   final ResidentRows resident;
   private final StoreContext context;
@@ -43,7 +46,11 @@ final class RestoredStore {
   private final RunScrubber scrubber;
   private final GarbageCollector collector;
   private @Nullable CheckpointWrite runningWrite;
-  private int spillRunLimit = MAX_RUN_COUNT_FOR_SPILLS;
+  private long writeStartNanos;
+
+  /** Until then, the uploads may still be those that an outage has delayed. */
+  private long catchUpDeadlineNanos = Long.MIN_VALUE;
+
   private @Nullable Manifest unconfirmedManifest;
 
   /** Until the first checkpoint, a predecessor may own the objects (R6). */
@@ -87,9 +94,9 @@ final class RestoredStore {
 
   long step(long nowNanos) {
     reportMemory();
-    updateSpillRunLimit();
     long deadline = Clock.NEVER;
     if (runningWrite != null) {
+      trackOutage(nowNanos);
       boolean isDeferred = isSpillDeferred();
       deadline =
           Math.min(
@@ -135,6 +142,7 @@ final class RestoredStore {
           unconfirmedManifest = manifest;
           onStored.run();
         };
+    writeStartNanos = context.getNanos();
     runningWrite =
         new CheckpointWrite(
             context, table, resident, runSet, cache, uploader, metadata, handleStored);
@@ -204,17 +212,15 @@ final class RestoredStore {
    * During an outage no PUT completes, so input never waits for the object store's return.
    */
   private boolean isSpillDeferred() {
-    return runSet.getRuns().size() > spillRunLimit
+    return runSet.getRuns().size() > MAX_RUN_COUNT_FOR_SPILLS
+        && context.getNanos() >= catchUpDeadlineNanos
         && context.getNanos() < uploader.getProgressDeadlineNanos();
   }
 
-  /** Input continues while an outage's runs are uploaded, unless their number triples meanwhile. */
-  private void updateSpillRunLimit() {
-    int runCount = runSet.getRuns().size();
-    if (uploader.pollEndedOutage()) {
-      spillRunLimit = Math.max(MAX_RUN_COUNT_FOR_SPILLS, 3 * runCount);
-    } else if (runCount <= MAX_RUN_COUNT_FOR_SPILLS / 2) {
-      spillRunLimit = MAX_RUN_COUNT_FOR_SPILLS;
+  private void trackOutage(long nowNanos) {
+    long outageNanos = nowNanos - Math.max(writeStartNanos, uploader.getProgressDeadlineNanos());
+    if (outageNanos >= MIN_OUTAGE_NANOS) {
+      catchUpDeadlineNanos = Math.max(catchUpDeadlineNanos, nowNanos + 2 * outageNanos);
     }
   }
 

@@ -25,9 +25,6 @@ final class SegmentUploader {
 
   private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The store has an outage if PUTs run for this long and none completes. */
-  private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(4);
-
   private final StoreContext context;
   private final SegmentCache cache;
 
@@ -39,8 +36,6 @@ final class SegmentUploader {
   private int runningCount;
   private long runningBytes;
   private long progressDeadlineNanos = Long.MIN_VALUE;
-  private long waitStartNanos;
-  private boolean hasEndedOutage;
 
   /** An outage can leave thousands of uploads, so a step visits them only after a change. */
   private boolean hasChanged;
@@ -144,13 +139,6 @@ final class SegmentUploader {
     return progressDeadlineNanos;
   }
 
-  /** Returns whether an outage has ended since the last call. */
-  boolean pollEndedOutage() {
-    boolean hasEnded = hasEndedOutage;
-    hasEndedOutage = false;
-    return hasEnded;
-  }
-
   void close() {
     uploads.keySet().forEach(segment -> cache.setPinned(segment, false));
   }
@@ -202,9 +190,7 @@ final class SegmentUploader {
   private void startUpload(Upload upload) {
     Segment segment = upload.segment;
     upload.remoteCopy = RemoteCopy.RUNNING;
-    if (runningCount++ == 0) {
-      waitStartNanos = context.getNanos();
-    }
+    runningCount++;
     runningBytes += segment.descriptor.getSizeBytes();
     if (segment.getData() != null) {
       putSegment(upload);
@@ -231,8 +217,6 @@ final class SegmentUploader {
         () -> {
           upload.remoteCopy = RemoteCopy.STORED;
           segment.isUploadPending = false;
-          hasEndedOutage |= context.getNanos() - waitStartNanos >= MIN_OUTAGE_NANOS;
-          waitStartNanos = context.getNanos();
           progressDeadlineNanos = context.getNanos() + PROGRESS_TIMEOUT_NANOS;
           runningCount--;
           runningBytes -= segment.descriptor.getSizeBytes();

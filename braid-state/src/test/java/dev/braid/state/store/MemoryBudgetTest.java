@@ -305,6 +305,7 @@ class MemoryBudgetTest {
     task.mergeKeys(0, KEY_COUNT);
     task.beginCheckpoint();
     loop.runFor(10 * TestLoop.SECOND);
+    task.store.step(loop.getNanos());
 
     worker.objects.releaseRequests();
     worker.objects.holdCondition = request -> request.name().endsWith(".checkpoint");
