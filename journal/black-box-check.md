@@ -358,3 +358,26 @@ The following figures are from 3b956fd9. Each is the worst event on a failed pat
 | `paused-worker` | 1.5 s | 1.5 s |
 | `racks-lost`, at 1 MB/s | 1.2 s | **38 s**, and 42 s on c0b32fbc |
 | `backlog`, until the key is readable after its owner and a source restart | **6.5 s**, and 2.8 s on 38259153 | |
+
+## Runs with a CPU record
+
+These are all runs of the earlier failures at a quarter of the default rate (`--rate 1000`), with unchanged bursts. Each had its own cores on a shared machine, whose
+counters in `/proc/stat` were read every second. No time was stolen. A second is *saturated* if the cores were at least 90% busy. Scenarios had seed 7301, and
+random runs had no `group-cut`. A pass at this load does not explain the earlier failure.
+
+| Run | Cores | Busy | Saturated seconds | Worst event off the paths, HTTP / topic | Result |
+| --- | --- | --- | --- | --- | --- |
+| `tasks-rebuilt` with windows | 4 | 86% | 107 of 187 | 0.5 / 0.8 s | Pass |
+| `large-state` | 8 | 48% | 8 of 153 | 0.4 / 0.8 s | Pass |
+| `racks-lost` | 8 | 50% | 4 of 179 | 0.5 / 0.5 s | Pass |
+| `workers-added-and-drained` | 8 | 51% | 6 of 122 | 0.3 / 0.3 s | Pass |
+| 127764 `--overlap 2`, without `export` | 8 | 69% | 79 of 299 | 0.5 / 0.7 s | Pass |
+
+The first ran on 4cdc9ef3, the next three with an early version of the [fix of read timeouts](bugs/read-times-out-in-own-inbox.md), and the seeds with its last.
+Short builds at a low priority, which the figures omit, overlapped the third and the fourth. Seeds 338471, 902277, 771905 and 4206 were not repeated.
+
+## P3 in CI
+
+`BlackBoxIT` shares its machine with other tests, so it cannot assert P3. `scenario short-outages --rate 500` is short enough for a stage of its own. It passed six
+of six runs on 4 cores, in 56 to 60 s. Their worst events off the paths took 388 to 424 ms, against a limit of over 2,000 ms, and `complete_through` was at most 424 to 592 ms old.
+With sources changed to wait for a silent owner, it failed with 3.1 s.

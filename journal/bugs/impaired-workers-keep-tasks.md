@@ -13,4 +13,7 @@ are healthy.
 **State.** A cut between groups of workers is fixed: in `reproductions/known/worker-group-cut-off`, events now wait 2.4 s during a cut of 60
 s. The thresholds remain, because lower ones would revoke healthy workers during an outage of Kafka or an overload.
 
+A report for each broker was considered, and not built. Every worker would have to probe every broker to prove that it is up. A slow broker also answers
+some workers long before others, and workers learn of a dead one at different times, so healthy workers would be revoked.
+
 **Test.** `ImpairedWorkerTest` and `PublicationDelayTest` have the expected failures.

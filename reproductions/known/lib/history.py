@@ -47,6 +47,14 @@ def declare_sink(name, view):
     )
 
 
+def declare_partition_counts(partition_count):
+    outputs = ", ".join(
+        f"COUNT(*) FILTER (WHERE amount = {index}) AS count_{index}"
+        for index in range(partition_count)
+    )
+    return f"CREATE MATERIALIZED VIEW totals AS SELECT k, {outputs} FROM events GROUP BY k;"
+
+
 def get_window_key(event):
     return event.key, event.time_ms // WINDOW_MS * WINDOW_MS
 
@@ -122,13 +130,13 @@ class History:
         self.events += events
         return events
 
-    def read_rows(self, node="w0", keys=KEYS, view="totals"):
+    def read_rows(self, node="w0", keys=KEYS, view="totals", timeout_ms=300):
         start = time.time()
         status, reply = self.cluster.call_node(
             node,
             "POST",
             f"{JOB_PATH}/views/{view}/batch-get",
-            {"keys": list(keys), "timeout_ms": 300},
+            {"keys": list(keys), "timeout_ms": timeout_ms},
             3,
         )
         end, reads = time.time(), []
@@ -259,6 +267,44 @@ class History:
             if read.status == "ok" and read.key in times
         ]
         return [(read, required) for read, required in pairs if read.version < required]
+
+
+def list_off_path_pairs(history, failed_workers):
+    """Return each (key, partition) whose owner and source are both outside `failed_workers`."""
+    tasks = history.cluster.get_tasks(JOB)
+    owners = {
+        key: history.cluster.get_json(f"{JOB_PATH}/views/totals/paths/{key}")["owner"]
+        for key in KEYS
+    }
+    return [
+        (key, partition)
+        for key in KEYS
+        for partition in history.partitions
+        if tasks[owners[key]]["worker"] not in failed_workers
+        and tasks[f"source-{partition}"]["worker"] not in failed_workers
+    ]
+
+
+def compute_delays(history, pairs, start, end):
+    """Return, for each event of the (key, partition) `pairs` that was acknowledged in the period, the seconds
+    until a read covered it."""
+    reads, events, delays = collections.defaultdict(list), collections.defaultdict(list), []
+    for read in history.reads:
+        reads[read.key] += [read] * (read.status == "ok")
+    for event in history.events:
+        events[event.key, event.partition].append(event)
+    for key, partition in pairs:
+        index = 0
+        for count, event in enumerate(events[key, partition], 1):
+            while index < len(reads[key]) and reads[key][index].row[f"count_{partition}"] < count:
+                index += 1
+            if start < event.acknowledged < end:
+                delays.append(
+                    reads[key][index].end - event.acknowledged
+                    if index < len(reads[key])
+                    else math.inf
+                )
+    return delays
 
 
 def find_topic_regressions(records):
