@@ -29,7 +29,7 @@ class BlackBoxIT {
           FaultKind.PAUSE_WORKER,
           FaultKind.SPLIT_CLUSTER);
 
-  /** P3 is only printed, because it limits delays, which a slow machine exceeds. */
+  /** P3 is only printed, because other tests share the machine. A stage of .ci/run asserts it. */
   @Test
   void resultsStayExactAndRecoveryStaysLocalUnderFaults(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
