@@ -170,7 +170,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - Events are [late just after a loss of all nodes](bugs/late-events-after-loss-of-all-nodes.md).
 - A worker that gets tasks within seconds of its start, or on a machine without idle CPU time, has not [warmed up](new-jvm.md). Reads through it
   can then break P3. Black-box seed 338471, with `--s3` and all features on 40797f9c, had 55 such events of up to 3.5 s, at a load of 5.7 per core.
-  Seed 553901 on 38259153 showed the same. The black box's nodes use no class cache, and no warm-up covers HTTP reads or a sink's scan.
+  Seed 553901 on 38259153 showed the same. Reads no longer [time out in that worker's inbox](bugs/read-times-out-in-own-inbox.md), but pages of exports can. The black box's nodes use no class cache, and no warm-up covers HTTP reads or a sink's scan.
 - On 8 shared cores, active keys [miss their goal](../docs/performance.md#a-killed-worker) with 3 GB of state, and narrowly in the topic with less.
   A quarter of the rack loss takes 2.8 s against 2 s. The full rack loss has not been repeated.
 - One of six runs of `braid-benchmark recovery --task-mb 75` with the new warm-ups was exact, but took 31 s for active keys and 26 s off the path.
@@ -204,5 +204,4 @@ These cases remain after fixes. Each has a test that is expected to fail.
 Each of these was relaxed after a failing run, and has not been restored.
 
 - `Convergence` allows `complete_through` to [lag with the clocks of most coordinators](bugs/one-coordinator-clock-behind.md).
-- `BlackBoxIT` never fails on P3.
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.
