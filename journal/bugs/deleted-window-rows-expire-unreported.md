@@ -24,8 +24,7 @@ The rows are reported, but not restored, since no task has them. Delaying each e
 Kafka and the coordinators could then stop expiry. That was not built.
 
 At first the samples were only in a coordinator's memory, so a restart of all coordinators hid a deletion (the script's `--restart-coordinator`). The
-cluster state now holds one sample for each topic (`TopicRetention`), which costs a write about once an hour. `ResultRetentionIT` tests that. After a
-restart, a deletion also counts as premature if its rows expired after that sample, so the report can be too cautious.
+cluster state now holds one sample for each topic (`TopicRetention`), which [each check renews](trimmed-expired-rows-count-as-loss.md). `ResultRetentionIT` tests that.
 Deriving the answer from the owners' checkpoints was rejected: they cannot tell which partition got a row, so routine retention on a sparse
 partition would degrade the job.
 

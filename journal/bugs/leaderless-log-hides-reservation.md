@@ -16,3 +16,4 @@ Braid has no permission to describe the transaction log itself.
 **Second fix.** A list can still be incomplete if a partition changes its leader between the two checks. So the winner also registers a decision id
 with a fixed name, and a new contender that finds it gives up without a list (`TopicReservationTest`). Only simultaneous contenders, and
 reservations that an earlier release holds, still depend on the list.
+`TopicReservationTest.reservationOfAnEarlierReleaseHoldsIfTheListOfIdsOmitsItsHolder` shows that, and is expected to fail.

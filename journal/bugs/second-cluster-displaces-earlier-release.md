@@ -17,3 +17,4 @@ each address, so it does not wait.
 
 **What remains:** The check needs a common network, cluster secret and spelling of the URI, and the handshake of release 0.1 names
 no store. An idle earlier release writes nothing to the store, so the store cannot show that it runs.
+`reproductions/upgrade/second-cluster-displaces-earlier-release` shows that with another spelling, and is expected to fail.

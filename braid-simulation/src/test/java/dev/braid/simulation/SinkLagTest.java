@@ -1,9 +1,12 @@
 package dev.braid.simulation;
 
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.job.TaskStatistics.SinkBacklog;
+import dev.braid.simulation.runtime.SimulationContext;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +28,24 @@ class SinkLagTest {
     job.runWithLoad(20 * SECOND);
     assertThat(listAgesMillis()).singleElement().matches(age -> age < 2000);
     job.assertConverges();
+  }
+
+  @Test
+  void eventsThatReachTheOwnerLateDoNotCountAsNew() {
+    job.runWithLoad(SECOND);
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.runWithLoad(15 * SECOND);
+    job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+
+    fetches.releaseItems();
+    job.runWithLoad(2 * SECOND);
+
+    long wallMillis = SimulationContext.START_WALL_MILLIS + job.getNanos() / MILLISECOND;
+    assertThat(job.simulation.getMonitor().listSinkBacklogs(job.owner))
+        .singleElement()
+        .satisfies(
+            backlog ->
+                assertThat(backlog.computeLagMillis(wallMillis)).isBetween(17_000L, 20_000L));
   }
 
   private List<Long> listAgesMillis() {

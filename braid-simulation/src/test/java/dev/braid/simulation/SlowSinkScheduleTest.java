@@ -6,9 +6,11 @@ import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.SinkPlan;
@@ -75,6 +77,74 @@ class SlowSinkScheduleTest {
 
     assertThat(job.getEpoch(job.sink)).isEqualTo(2);
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
+  void restartedSinkRunsWhileWithheldRowsWaitForTheCommitInterval() {
+    ScriptedJob job = createJob(60_000);
+    job.produceKeyEvents(10 * ScriptedJob.BLOCK_SIZE);
+    job.runWithLoad(2 * SECOND);
+    var snapshots = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    job.restartTasks(job.owner, job.sink);
+    job.runWithLoad(15 * SECOND);
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.LAGGING);
+
+    snapshots.releaseItems();
+    job.runWithLoad(10 * SECOND);
+
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
+  void readsAfterALeaderChangeDoNotWaitForTheCommitInterval() {
+    ScriptedJob job = createJob(60_000, options -> options.maxFrameBytes = 200);
+    job.runWithLoad(20 * SECOND);
+    for (TaskId task : job.simulation.getTopology().listTasks()) {
+      job.faults.restartTask(task, SECOND);
+    }
+    job.simulation.runFor(500 * MILLISECOND);
+
+    job.getInputLog().electLeader();
+    job.runWithLoad(6 * SECOND);
+
+    assertThat(job.readKey(job.getLoop(job.owner)).result().status())
+        .isEqualTo(ReadResult.Status.OK);
+  }
+
+  @Test
+  void cancellationEndsIfOneSinkTaskBlocksAFill() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.startsWithoutSink = true;
+              options.spillRowCount = 64;
+              options.resultPartitionCount = 3;
+              options.sinkTaskCount = 3;
+            });
+    job.produceEvents(1000, 1);
+    job.simulation.runFor(5 * SECOND);
+    job.simulation
+        .getTopology()
+        .listTasks()
+        .forEach(job.simulation.getCheckers().getScope()::addTask);
+    job.addSink();
+    job.simulation.runUntil(
+        "the sink is added", () -> !job.simulation.getTopology().results().isEmpty());
+    job.holdKafkaRequests(job.sink, "initialize");
+    job.simulation.runFor(5 * SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.FILLING_SINKS)).isOne();
+    CoordinatorProcess observer = job.simulation.getCluster().listCoordinators().get(0);
+    String name = job.simulation.getTopology().name();
+
+    observer.callCoordinator(
+        coordinator ->
+            coordinator.cancelJob(
+                name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
+
+    job.simulation.runFor(40 * SECOND);
+    assertThat(observer.findJobState(name)).isEqualTo(JobStatus.State.CANCELLING);
+    job.simulation.runFor(10 * SECOND);
+    assertThat(observer.findJobState(name)).isEqualTo(JobStatus.State.CANCELLED);
   }
 
   @Test

@@ -36,11 +36,27 @@ class TopicReservationTest {
         () -> assertThat(isReserved).as("second reservation").isFalse());
   }
 
+  @Test
+  void reservationOfAnEarlierReleaseHoldsIfTheListOfIdsOmitsItsHolder() throws TopicException {
+    ReservationIds holder = createIds(1);
+    kafka.registerIds(List.of(holder.lockId(), holder.earlierReleaseHolderId()));
+    assertThat(tryReserveTopic(2)).as("with a complete list").isFalse();
+    kafka.isListIncomplete = true;
+
+    boolean isReserved = tryReserveTopic(2);
+
+    expectFailure(
+        "A second cluster can miss the reservation of an empty result topic",
+        "second reservation",
+        () -> assertThat(isReserved).as("second reservation").isFalse());
+  }
+
   private boolean tryReserveTopic(long clusterId) throws TopicException {
-    return new TopicReservation(
-            kafka,
-            ReservationIds.ofTopic(
-                new ResultTopic("id", List.of(0L), 1), clusterId, "file:///store"))
-        .tryReserveTopic();
+    return new TopicReservation(kafka, createIds(clusterId)).tryReserveTopic();
+  }
+
+  private static ReservationIds createIds(long clusterId) {
+    return ReservationIds.ofTopic(
+        new ResultTopic("id", List.of(0L), 1), clusterId, "file:///store");
   }
 }

@@ -167,6 +167,8 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
         output.announceSnapshots();
       }
       output.setHasWithheldKeys(isPublishing() && snapshots.hasWithheldKeys());
+      output.setSnapshotUrgent(lostInput.isWaitingForSinks());
+      output.setCompleteThrough(isPublishing() ? completeThrough.getTaskMillis() : 0);
       boolean sendsRows = claimBarriers[index].checkProgress() && isPublishing();
       deadline = Math.min(deadline, output.step(nowNanos, sendsRows, isCurrent()));
     }

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 final class BacklogAge {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private record Sample(long nanos, long offsetSum) {}
+  private record Sample(long nanos, long offsetSum, long completeThroughMillis) {}
 
   private final ArrayDeque<Sample> samples = new ArrayDeque<>(0);
 
@@ -23,12 +23,26 @@ final class BacklogAge {
 
   private long confirmedThroughNanos;
   private long nextSampleNanos = Long.MIN_VALUE;
+  private long ownerCompleteThroughMillis;
+  private long topicCompleteThroughMillis;
+
+  /** Sets the owner's {@code complete_through} for the next observations. It is 0 if unknown. */
+  void setCompleteThrough(long completeThroughMillis) {
+    ownerCompleteThroughMillis = completeThroughMillis;
+    if (topicCompleteThroughMillis == 0) {
+      topicCompleteThroughMillis = completeThroughMillis;
+    }
+  }
+
+  /** Returns the newest {@code complete_through} whose changes are confirmed, or else the first. */
+  long getTopicCompleteThroughMillis() {
+    return topicCompleteThroughMillis;
+  }
 
   /** Records that the edge has no unconfirmed row. */
   void recordEmpty(long nowNanos) {
     samples.clear();
-    isKnown = true;
-    confirmedThroughNanos = nowNanos;
+    recordConfirmation(nowNanos, ownerCompleteThroughMillis);
     nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
   }
 
@@ -45,10 +59,11 @@ final class BacklogAge {
   void addSample(long nowNanos, long[] confirmedOffsets, long[] scanOffsets) {
     long scanOffsetSum = Arrays.stream(scanOffsets).sum();
     while (!samples.isEmpty() && samples.getFirst().offsetSum() < scanOffsetSum) {
-      isKnown = true;
-      confirmedThroughNanos = samples.removeFirst().nanos();
+      Sample confirmed = samples.removeFirst();
+      recordConfirmation(confirmed.nanos(), confirmed.completeThroughMillis());
     }
-    Sample sample = new Sample(nowNanos, Arrays.stream(confirmedOffsets).sum());
+    Sample sample =
+        new Sample(nowNanos, Arrays.stream(confirmedOffsets).sum(), ownerCompleteThroughMillis);
     if (!samples.isEmpty() && samples.getLast().offsetSum() == sample.offsetSum()) {
       samples.removeLast();
     }
@@ -59,5 +74,11 @@ final class BacklogAge {
 
   OptionalLong findAgeNanos(long nowNanos) {
     return isKnown ? OptionalLong.of(nowNanos - confirmedThroughNanos) : OptionalLong.empty();
+  }
+
+  private void recordConfirmation(long throughNanos, long completeThroughMillis) {
+    isKnown = true;
+    confirmedThroughNanos = throughNanos;
+    topicCompleteThroughMillis = Math.max(topicCompleteThroughMillis, completeThroughMillis);
   }
 }

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -168,6 +169,14 @@ final class SinkOutput implements UnconfirmedRows.Table {
     }
   }
 
+  void setSnapshotUrgent(boolean isSnapshotUrgent) {
+    sender.setSnapshotUrgent(isSnapshotUrgent);
+  }
+
+  void setCompleteThrough(long completeThroughMillis) {
+    progress.setCompleteThrough(completeThroughMillis);
+  }
+
   void handleStatus(Message message, boolean isPublishing) {
     if (message.header().sender().stage() == sink) {
       sender.handleStatus(message, isPublishing);
@@ -268,11 +277,18 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   /** Returns whether a stop that began at {@code stopNanos} should still wait for a sink task. */
   boolean isDelivering(long stopNanos) {
+    IntPredicate isBlocked =
+        edge ->
+            context.getNanos() - Math.max(stopNanos, sender.getProgressNanos(edge))
+                >= DELIVERY_TIMEOUT_NANOS;
+    // One blocked edge stops the fill, and the other edges then stay idle without timing out.
+    boolean isFillBlocked =
+        fill != null
+            && !fill.isFinished()
+            && IntStream.range(0, sender.getEdgeCount()).anyMatch(isBlocked);
     return streamPendingEdges()
-        .anyMatch(
-            edge ->
-                context.getNanos() - Math.max(stopNanos, sender.getProgressNanos(edge))
-                    < DELIVERY_TIMEOUT_NANOS);
+        .filter(edge -> !isFillBlocked || rows.countRows(edge) > 0 || hasSpilledRows(edge))
+        .anyMatch(isBlocked.negate());
   }
 
   boolean areSnapshotsConfirmed() {

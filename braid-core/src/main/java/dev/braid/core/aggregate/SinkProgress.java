@@ -34,6 +34,12 @@ final class SinkProgress {
     Arrays.setAll(ages, edge -> new BacklogAge());
   }
 
+  void setCompleteThrough(long completeThroughMillis) {
+    for (BacklogAge age : ages) {
+      age.setCompleteThrough(completeThroughMillis);
+    }
+  }
+
   /** While {@code hasUnqueuedRows}, the topic also lacks rows of a fill, or oversized ones. */
   void observeEdges(long nowNanos, boolean hasUnqueuedRows) {
     for (int edge = 0; edge < ages.length && !hasUnqueuedRows; edge++) {
@@ -54,9 +60,13 @@ final class SinkProgress {
             .max()
             .orElse(0);
     if (ageNanos != Long.MAX_VALUE) {
+      long completeThroughMillis =
+          Arrays.stream(ages).mapToLong(BacklogAge::getTopicCompleteThroughMillis).min().orElse(0);
       statistics
           .sinkBacklogs()
-          .add(new TaskStatistics.SinkBacklog(sink, NANOSECONDS.toMillis(ageNanos)));
+          .add(
+              new TaskStatistics.SinkBacklog(
+                  sink, NANOSECONDS.toMillis(ageNanos), completeThroughMillis));
     }
     IntStream.range(0, ages.length)
         .filter(this::hasUnconfirmedRows)

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param needsImmediateConfirmation more rows wait than the frame holds, so the receiver should not
  *     delay the confirmation
  * @param isCurrent the sender is current, its snapshot was confirmed, and no row waits for this
- *     edge except those that are being loaded, or were spilled after the snapshot
+ *     edge except those that are being loaded, or were spilled after the snapshot. With a long
+ *     commit interval, it is also true while rows wait only for that interval
  * @param completeThroughMillis the rows sent so far include every event before this time; zero if
  *     unknown
  * @param scanOffsets in the first frame for a sink, and in a notice that announces it: the result

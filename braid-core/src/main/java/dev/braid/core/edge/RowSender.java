@@ -71,6 +71,7 @@ public final class RowSender {
   private final BitSet edgesAwaitingInterval = new BitSet();
 
   private boolean hasLongCommitInterval;
+  private boolean isSnapshotUrgent;
   private int maxFrameBytes;
   private boolean isCurrent;
   private boolean isFilling;
@@ -103,6 +104,11 @@ public final class RowSender {
   /** With a long commit interval, a receiver becomes current without waiting for its end. */
   public void setLongCommitInterval(boolean hasLongCommitInterval) {
     this.hasLongCommitInterval = hasLongCommitInterval;
+  }
+
+  /** While reads wait for the snapshots, no frame of those waits for a long commit interval. */
+  public void setSnapshotUrgent(boolean isSnapshotUrgent) {
+    this.isSnapshotUrgent = isSnapshotUrgent;
   }
 
   public UnconfirmedRows getRows() {
@@ -367,11 +373,13 @@ public final class RowSender {
             : 0;
     boolean isRoundOpen = isFilling || roundRowCounts[edge] > 0;
     boolean hasMoreRows = isRoundOpen || table.hasSpilledRows(edge);
-    edgesAwaitingInterval.set(edge, !isFirstFrame && !hasMoreRows);
+    boolean needsImmediateConfirmation =
+        hasMoreRows || (hasLongCommitInterval && isSnapshotUrgent && !isAfterSnapshot);
+    edgesAwaitingInterval.set(edge, !isFirstFrame && !needsImmediateConfirmation);
     send(
         edge,
         false,
-        hasMoreRows,
+        needsImmediateConfirmation,
         isAfterSnapshot && !isRoundOpen,
         completeThroughMillis,
         scanOffsets,
@@ -381,9 +389,9 @@ public final class RowSender {
 
   private void sendNotice(int edge, long completeThroughMillis) {
     boolean isDrained =
-        isSnapshotSent(edge)
-            && (!edgesAwaitingConfirmation.get(edge)
-                || (hasLongCommitInterval && edgesAwaitingInterval.get(edge)));
+        edgesAwaitingConfirmation.get(edge)
+            ? hasLongCommitInterval && edgesAwaitingInterval.get(edge)
+            : isSnapshotSent(edge);
     send(edge, true, false, isDrained, completeThroughMillis, NO_OFFSETS, new ByteWriter(0));
   }
 

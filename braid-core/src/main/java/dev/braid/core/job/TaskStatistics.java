@@ -44,8 +44,20 @@ public record TaskStatistics(
         new ArrayList<>());
   }
 
-  /** The age of the oldest change that the sink with index {@code sink} has not confirmed. */
-  public record SinkBacklog(int sink, long ageMillis) {}
+  /**
+   * The age of the oldest change that the sink with index {@code sink} has not confirmed.
+   *
+   * @param completeThroughMillis the task's {@code complete_through} before that change, or 0 if
+   *     unknown
+   */
+  public record SinkBacklog(int sink, long ageMillis, long completeThroughMillis) {
+    /** Returns the age including the time that the change's events have waited in the input. */
+    public long computeLagMillis(long wallMillis) {
+      return completeThroughMillis == 0
+          ? ageMillis
+          : Math.max(ageMillis, wallMillis - completeThroughMillis);
+    }
+  }
 
   /** An encoded key of the view with index {@code view}. */
   public record HotKey(int view, byte[] key) {}

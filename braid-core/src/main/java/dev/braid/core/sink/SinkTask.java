@@ -60,6 +60,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   /** A small share of the memory area does not lower the split size below this. */
   private static final int MIN_SPLIT_BYTES = 8 << 10;
 
+  /** The longest wait for other owners' frames if a frame's confirmation is immediate. */
+  private static final long MAX_IMMEDIATE_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private record CommittedFrame(SinkFrame frame, long confirmationNanos) {}
 
   private final TaskContext context;
@@ -334,6 +337,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     if (readyFrames.isEmpty()) {
       lingerEndNanos = context.getNanos() + commitIntervalNanos / 10;
     }
+    if (isConfirmedImmediately(frame)) {
+      lingerEndNanos = Math.min(lingerEndNanos, context.getNanos() + MAX_IMMEDIATE_LINGER_NANOS);
+    }
     readyFrames.add(frame);
   }
 
@@ -440,9 +446,13 @@ public final class SinkTask implements Task, RowReceiver.Listener {
             }));
   }
 
+  /** A recovery ends only with the frame after the first. */
+  private static boolean isConfirmedImmediately(SinkFrame written) {
+    return written.frame().needsImmediateConfirmation() || written.frame().sequence() == 1;
+  }
+
   private void scheduleConfirmation(SinkFrame written) {
-    // A recovery ends only with the frame after the first.
-    if (written.frame().needsImmediateConfirmation() || written.frame().sequence() == 1) {
+    if (isConfirmedImmediately(written)) {
       confirmFrame(written);
     } else {
       committedFrames.add(new CommittedFrame(written, context.getNanos() + commitIntervalNanos));

@@ -22,6 +22,12 @@ final class RetentionPlanner {
 
   private static final long MAX_SAMPLE_AGE_MILLIS = TimeUnit.HOURS.toMillis(1);
 
+  /**
+   * The maximum age of a sample whose live offsets have moved. It is below the interval of the
+   * checks, and keeps all coordinators from storing a sample in the same interval.
+   */
+  private static final long MAX_STALE_SAMPLE_AGE_MILLIS = TimeUnit.SECONDS.toMillis(20);
+
   private RetentionPlanner() {}
 
   /** Returns {@code currentMillis} without the extension that it may include. */
@@ -56,10 +62,14 @@ final class RetentionPlanner {
    * deletion for a premature one.
    */
   static TopicRetention updateSample(TopicRetention stored, LiveRowOffsets sample) {
+    long maxAgeMillis =
+        sample.liveOffsets().equals(stored.liveOffsets())
+            ? MAX_SAMPLE_AGE_MILLIS
+            : MAX_STALE_SAMPLE_AGE_MILLIS;
     boolean isUsable =
         sample.canCompareWith(LiveRowOffsets.ofStoredSample(stored))
             && sample.liveFromMillis() - stored.liveFromMillis()
-                < Math.min(MAX_SAMPLE_AGE_MILLIS, sample.retentionMillis() / 4)
+                < Math.min(maxAgeMillis, sample.retentionMillis() / 4)
             && IntStream.range(
                     0, Math.min(stored.liveOffsets().size(), sample.logStartOffsets().size()))
                 .allMatch(

@@ -5,7 +5,6 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
-import dev.braid.core.job.TaskStatistics.SinkBacklog;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import java.util.List;
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * How far a result topic is behind.
  *
  * @param lagMs the age of the oldest change of the view that the topic lacks, or the age of the
- *     view's {@code complete_through} if that is higher. It is null while either is unknown.
+ *     view's {@code complete_through} before that change if that is higher. It is null while either
+ *     is unknown.
  */
 record SinkLag(String sink, String topic, String view, @Nullable Long lagMs) {
   static List<SinkLag> describeSinks(JobSnapshot job, JobStatistics statistics, long wallMillis) {
@@ -63,7 +63,7 @@ record SinkLag(String sink, String topic, String view, @Nullable Long lagMs) {
     }
     return owner.sinkBacklogs().stream()
         .filter(backlog -> backlog.sink() == sink)
-        .map(SinkBacklog::ageMillis)
+        .map(backlog -> backlog.computeLagMillis(wallMillis))
         .map(ageMillis -> Math.max(ageMillis, wallMillis - completeMillis))
         .findAny();
   }

@@ -69,16 +69,38 @@ class RetentionPlannerTest {
   void sampleIsStoredAgainOnlyIfItIsOldOrADeletionHasPassedIt() {
     TopicRetention stored = RetentionPlanner.updateSample(INITIAL, createSample(NOW_MILLIS, 0, 10));
 
-    assertThat(RetentionPlanner.updateSample(stored, createSample(NOW_MILLIS + 30_000, 10, 20)))
+    assertThat(RetentionPlanner.updateSample(stored, createSample(NOW_MILLIS + 10_000, 10, 20)))
+        .isEqualTo(stored);
+    assertThat(RetentionPlanner.updateSample(stored, createSample(NOW_MILLIS + 30_000, 10, 10)))
         .isEqualTo(stored);
     assertThat(
-            RetentionPlanner.updateSample(stored, createSample(NOW_MILLIS + 30_000, 11, 20))
+            RetentionPlanner.updateSample(stored, createSample(NOW_MILLIS + 10_000, 11, 20))
                 .liveOffsets())
         .containsExactly(20L);
     assertThat(
             RetentionPlanner.updateSample(stored, createSample(NOW_MILLIS + DAY_MILLIS, 0, 20))
                 .liveOffsets())
         .containsExactly(20L);
+  }
+
+  @Test
+  void onlyRowsThatWereLiveAtTheLastCheckCountAsLostAfterARestart() {
+    TopicRetention stored = INITIAL;
+    for (long check = 0; check <= 4; check++) {
+      stored =
+          RetentionPlanner.updateSample(
+              stored, createSample(NOW_MILLIS + check * 30_000, 0, check * 100));
+    }
+    LiveRowOffsets earlier = LiveRowOffsets.ofStoredSample(stored);
+
+    assertThat(
+            createSample(NOW_MILLIS + DAY_MILLIS, 400, 500)
+                .listPrematureDeletions(earlier, List.of(0L)))
+        .isEmpty();
+    assertThat(
+            createSample(NOW_MILLIS + DAY_MILLIS, 401, 500)
+                .listPrematureDeletions(earlier, List.of(0L)))
+        .containsExactly(0);
   }
 
   @Test
