@@ -372,9 +372,14 @@ random runs had no `group-cut`. A pass at this load does not explain the earlier
 | `racks-lost` | 8 | 50% | 4 of 179 | 0.5 / 0.5 s | Pass |
 | `workers-added-and-drained` | 8 | 51% | 6 of 122 | 0.3 / 0.3 s | Pass |
 | 127764 `--overlap 2`, without `export` | 8 | 69% | 79 of 299 | 0.5 / 0.7 s | Pass |
+| 553901 | 8 | 74% | 74 of 302 | 1.1 / 1.6 s | **P3 fails:** `complete_through` was up to 11.8 s old. |
+| 4205 | 8 | 73% | 40 of 301 | 0.8 / 1.0 s | **P3 fails:** it was up to 2.5 s old. |
 
 The first ran on 4cdc9ef3, the next three with an early version of the [fix of read timeouts](bugs/read-times-out-in-own-inbox.md), and the seeds with its last.
-Short builds at a low priority, which the figures omit, overlapped the third and the fourth. Seeds 338471, 902277, 771905 and 4206 were not repeated.
+Short builds at a low priority, which the figures omit, overlapped the third, the fourth and the last two. Seeds 338471, 902277, 771905 and 4206 were not repeated.
+
+All examples in the two failed reports directly follow a loss of all nodes, which is a [known issue](../README.md#known-issues). With all priorities included, the cores were then over 95%
+busy in the first run, and 95% in the second. All other checkers passed.
 
 ## P3 in CI
 
