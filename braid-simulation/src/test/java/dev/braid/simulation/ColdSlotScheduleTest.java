@@ -79,6 +79,31 @@ class ColdSlotScheduleTest {
   }
 
   @Test
+  void snapshotHasTheChangesOfALaterEpochThanTheOwnersCheckpointCovers() {
+    job = new ScriptedJob();
+    var partialPuts =
+        job.partials.stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
+    // A replay combines these events, and so makes fewer changes.
+    for (int index = 0; index < 200; index++) {
+      job.produceKeyEvents(1);
+      job.simulation.runFor(50 * MILLISECOND);
+    }
+    var ownerPuts = job.holdStoreRequests(job.owner, "put", "");
+    job.partials.forEach(job::restartTasks);
+    partialPuts.forEach(held -> held.dropItems());
+    job.produceKeyEvents(3 * BLOCK_SIZE);
+    job.readUntilKeyIsCurrent();
+    job.simulation.runFor(4 * SECOND);
+    assertThat(job.partials).map(job::getEpoch).containsOnly(2);
+
+    job.restartTasks(job.owner);
+    ownerPuts.dropItems();
+
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+  }
+
+  @Test
   void rowsBeyondAFullQueueAreSentLater() {
     job = new ScriptedJob(options -> options.spillRowCount = 2);
     var confirmations = job.holdPackets(MessageType.ROW_STATUS, List.of(job.owner));
