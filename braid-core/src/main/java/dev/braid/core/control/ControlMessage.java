@@ -111,6 +111,9 @@ public sealed interface ControlMessage {
    */
   record ShutdownNotice(long requestId, StopOutcome outcome) implements ControlMessage {}
 
+  /** A coordinator tells the others that it starts to store a change that only it can plan. */
+  record WriteNotice() implements ControlMessage {}
+
   /** A coordinator tells the others of a change that it has stored, and of the object's new tag. */
   record StoredChange(StateChange change, String tag) implements ControlMessage {}
 

@@ -26,6 +26,7 @@ import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
 import dev.braid.core.control.ControlMessage.UnheardSession;
 import dev.braid.core.control.ControlMessage.VersionNotice;
+import dev.braid.core.control.ControlMessage.WriteNotice;
 import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
@@ -198,7 +199,8 @@ public final class MessageCodec {
               },
               reader ->
                   new PreloadedTasks(
-                      reader.readVarInt(), FieldCodec.readList(reader, ByteReader::readVarLong))));
+                      reader.readVarInt(), FieldCodec.readList(reader, ByteReader::readVarLong))),
+          new Format<>(WriteNotice.class, (writer, notice) -> {}, reader -> new WriteNotice()));
 
   private record Format<T extends ControlMessage>(
       Class<T> type, BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) {

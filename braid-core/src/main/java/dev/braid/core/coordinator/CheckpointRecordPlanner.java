@@ -16,16 +16,31 @@ final class CheckpointRecordPlanner {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long INTERVAL_PER_TASK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
+  /** Covers a slow peer's lost write, its read of the state, and its next write. */
+  private static final long MAX_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final Clock clock;
   private final ReportTable reports;
   private long nextWriteNanos = Long.MIN_VALUE;
+
+  /** When a peer first announced a write since the last change of the state. */
+  private long firstNoticeNanos = Clock.NEVER;
 
   CheckpointRecordPlanner(Clock clock, ReportTable reports) {
     this.clock = clock;
     this.reports = reports;
   }
 
+  /**
+   * Defers records until the state changes. A peer whose write takes longer than their interval
+   * would otherwise lose every compare-and-swap.
+   */
+  void handleWriteNotice() {
+    firstNoticeNanos = Math.min(firstNoticeNanos, clock.getNanos());
+  }
+
   void handleStateChange(ClusterState previous, StateChange change) {
+    firstNoticeNanos = Clock.NEVER;
     if (change.tasks().stream().anyMatch(placement -> hasNewRecord(placement, previous))) {
       long taskCount =
           previous.getJobs().stream().mapToLong(job -> job.getTopology().countTasks()).sum();
@@ -36,7 +51,9 @@ final class CheckpointRecordPlanner {
 
   /** Adds the records that are due to {@code draft}, whose base is {@code state}. */
   void editDraft(StateDraft draft, ClusterState state) {
-    if (clock.getNanos() < nextWriteNanos) {
+    boolean isPeerWriting =
+        firstNoticeNanos != Clock.NEVER && clock.getNanos() - firstNoticeNanos < MAX_DEFERRAL_NANOS;
+    if (clock.getNanos() < nextWriteNanos || (isPeerWriting && draft.isEmpty())) {
       return;
     }
     ClusterState edited = draft.getState();

@@ -209,6 +209,11 @@ public final class Coordinator {
     if (envelope == null || isHalted) {
       return;
     }
+    if (envelope.message() instanceof ControlMessage.WriteNotice) {
+      // The sender may be unregistered, so this is no evidence of a running cluster.
+      planner.handleWriteNotice();
+      return;
+    }
     if (!membership.isRegistered()) {
       if (getClusterState().getVersion() > 0
           && envelope.clusterId() == getClusterState().getClusterId()) {
@@ -616,6 +621,9 @@ public final class Coordinator {
     }
     if (!membership.isRegistered() || isReady()) {
       membership.editDraft(draft);
+    }
+    if (!draft.isEmpty()) {
+      messenger.broadcastMessage(listPeerAddresses(), new ControlMessage.WriteNotice());
     }
     boolean shouldWrite =
         isReady()

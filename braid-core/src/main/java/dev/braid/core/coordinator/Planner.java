@@ -112,6 +112,10 @@ final class Planner {
     return health.isQuarantined(sessionId);
   }
 
+  void handleWriteNotice() {
+    checkpointRecords.handleWriteNotice();
+  }
+
   void recordCrash(ControlMessage.CrashReport report) {
     crashes.recordReport(report);
   }

@@ -162,6 +162,7 @@ class MessageCodecTest {
         new ControlMessage.CrashReport(9, 1, task, 3, "cause"),
         new ControlMessage.StoredChange(change, "tag"),
         new ControlMessage.StateCopyRequest(-3),
+        new ControlMessage.WriteNotice(),
         new ControlMessage.StateCopy(-3, change),
         status,
         new ControlMessage.RelayedStatus("origin:1", "target:1", status, true),

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** An object store with 30 ms of latency, whose failed writes can take effect later. */
 final class TestStore {
@@ -19,6 +20,7 @@ final class TestStore {
 
   final TreeMap<String, StoredObject> objects = new TreeMap<>();
   Predicate<TestProcess> isUnreachable = process -> false;
+  ToLongFunction<TestProcess> getLatencyMillis = process -> LATENCY_MILLIS;
 
   /** The probability with which a request reports a failure and takes effect up to 5 s later. */
   double faultProbability;
@@ -119,7 +121,7 @@ final class TestStore {
     }
 
     private <T> void runRequest(Supplier<T> request, Callback<T> callback) {
-      long halfNanos = TestScheduler.toNanos(LATENCY_MILLIS) / 2;
+      long halfNanos = TestScheduler.toNanos(getLatencyMillis.applyAsLong(process)) / 2;
       boolean isLate = cluster.random.nextDouble() < faultProbability;
       if (isLate) {
         cluster.scheduler.scheduleEvent(

@@ -167,7 +167,17 @@ final class TestWorker extends TestProcess {
         });
   }
 
+  /** Reports {@code checkpoints} for the first of this worker's tasks. */
+  void reportCheckpoints(CheckpointRecord checkpoints) {
+    reportState(epochs.get(0).assignment, TaskState.RUNNING, null, checkpoints);
+  }
+
   private void reportState(TaskAssignment task, TaskState state, String cause) {
+    reportState(task, state, cause, CheckpointRecord.NONE);
+  }
+
+  private void reportState(
+      TaskAssignment task, TaskState state, String cause, CheckpointRecord checkpoints) {
     TaskReport report =
         new TaskReport(
             task.jobId(),
@@ -182,7 +192,7 @@ final class TestWorker extends TestProcess {
                 : StopProgress.NONE,
             0,
             false,
-            CheckpointRecord.NONE,
+            checkpoints,
             List.of());
     submitAction(0, () -> agent.handleTaskReport(report));
   }
