@@ -73,7 +73,7 @@ byte storedLimit = NONE;
 byte storedLimitEpoch;
 byte previousLimit = NONE; /* The lowest of that epoch's earlier checkpoints. */
 
-/* The cluster state has released the limits below this offset. Only DELETIONS needs that rule. */
+/* The cluster state or flags have released the limits below this offset. Only DELETIONS needs that rule. */
 byte releasedEnd;
 #ifdef RELEASED_LIMIT_IS_TRUSTED
 #define isTrusted(epoch) (storedLimitEpoch == epoch - 1)
@@ -182,8 +182,8 @@ endLoop:
      }
 #endif
 #ifdef DELETIONS
-  :: d_step { /* A coordinator releases a limit of the current epoch. */
-       currentEpoch[SOURCE] == epoch && releasedEnd < min(confirmedLimit, EVENT_COUNT);
+  :: d_step { /* A coordinator releases a limit, or the source's flag does, which may land late. */
+       releasedEnd < min(confirmedLimit, EVENT_COUNT);
        releasedEnd++
      }
   :: d_step { /* The newest checkpoints of an ended epoch are deleted, or a backup replaces them. */

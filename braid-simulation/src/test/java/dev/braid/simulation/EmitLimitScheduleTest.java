@@ -45,6 +45,22 @@ class EmitLimitScheduleTest {
   }
 
   @Test
+  void sourceReadsItsBacklogWhileTheClusterStateCannotBeWritten() {
+    ScriptedJob job = createLaggingJob();
+    job.faults.disturbStore(
+        "refuse writes of the cluster state",
+        RemoteService.ServiceFault.ofOutage(
+            request ->
+                request.target().equals("cluster/state") && !request.operation().startsWith("get")),
+        60 * SECOND);
+    job.produceKeyEvents(600);
+
+    job.simulation.runFor(15 * SECOND);
+
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(600);
+  }
+
+  @Test
   void limitBindsAlthoughItsPutSeemedToFail() {
     ScriptedJob job = createLaggingJob();
     job.faults.disturbStore(

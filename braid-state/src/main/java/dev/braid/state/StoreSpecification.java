@@ -5,7 +5,8 @@ import dev.braid.state.table.RowMerger;
 /**
  * Identifies one epoch's store.
  *
- * @param prefix the task's object name prefix, ending with a slash; the store uses no other
+ * @param prefix the task's object name prefix, ending with a slash; the store uses no other, except
+ *     {@link #getFlagPrefix}
  * @param stateName identifies the job and the task. Each checkpoint holds it, and the store
  *     restores none with another one.
  * @param merger the width and merge operation of {@link LazyTable} rows
@@ -24,5 +25,10 @@ public record StoreSpecification(
   /** Specifies a store whose resident rows have only words. */
   public StoreSpecification(String prefix, int epoch, RowMerger merger, int residentWidth) {
     this(prefix, prefix, epoch, merger, residentWidth, 0, 0);
+  }
+
+  /** Returns the prefix of the task's flags, which a backup of {@code prefix} does not replace. */
+  public String getFlagPrefix() {
+    return prefix.substring(0, prefix.length() - 1) + ".flags/";
   }
 }

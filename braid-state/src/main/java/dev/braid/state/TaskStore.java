@@ -7,7 +7,8 @@ import java.util.function.Consumer;
  * The saved state of one epoch of a task. No method blocks, and transient storage failures are
  * retried without limit. Until {@link #isRestored}, only {@link #step}, {@link #getRestoredBytes}
  * and {@link #close} may be called. The store writes and deletes no object before the first {@link
- * #writeCheckpoint}, so a successor may open it before its predecessor is fenced (R6).
+ * #writeCheckpoint} or {@link #writeFlag}, so a successor may open it before its predecessor is
+ * fenced (R6).
  */
 public interface TaskStore {
   /**
@@ -34,6 +35,15 @@ public interface TaskStore {
 
   /** Lists the checkpoints again. The result is true if the newest is the one that opening saw. */
   void checkNoNewerCheckpoint(Consumer<Boolean> onResult);
+
+  /**
+   * Stores an object under {@link StoreSpecification#getFlagPrefix}, which stays until the job is
+   * deleted. Like a checkpoint, it must not be written before the predecessor is fenced.
+   */
+  void writeFlag(String name, Runnable onStored);
+
+  /** The result is true if any epoch has stored the flag with this {@code name}. */
+  void readFlag(String name, Consumer<Boolean> onResult);
 
   LazyTable getLazyTable();
 

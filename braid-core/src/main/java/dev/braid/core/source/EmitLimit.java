@@ -15,7 +15,7 @@ final class EmitLimit {
 
   private final TaskSettings settings;
 
-  /** The confirmed limits of this epoch that the cluster state has not released. */
+  /** The confirmed limits of this epoch that are not released. */
   private final NavigableSet<Long> bindingLimits = new TreeSet<>();
 
   private long releasableLimit;
@@ -43,8 +43,9 @@ final class EmitLimit {
   }
 
   /**
-   * A lower limit binds once its PUT is issued, and until the cluster state has released it. A
-   * successor cannot tell from the store that later checkpoints were deleted or replaced.
+   * A lower limit binds once its PUT is issued, and until the cluster state or one of the {@link
+   * ReleaseFlags} has released it. A successor cannot tell from the store that later checkpoints
+   * were deleted or replaced.
    */
   long getLimit() {
     return Math.min(bindingLimits.isEmpty() ? NONE : bindingLimits.first(), capturedLimit);
@@ -55,9 +56,7 @@ final class EmitLimit {
     return releasableLimit;
   }
 
-  /**
-   * Takes the cluster state's record that no successor trusts a limit up to {@code releasedLimit}.
-   */
+  /** Takes a stored record that no successor trusts a limit up to {@code releasedLimit}. */
   void releaseLimits(long releasedLimit, long position) {
     hasWaitedAtLimit |= position >= getLimit();
     bindingLimits.headSet(Math.min(releasedLimit, confirmedLimit - 1), true).clear();
@@ -83,6 +82,8 @@ final class EmitLimit {
     capturedPosition = position;
     capturedNanos = nowNanos;
     capturedLimit = isLagging(head, stableOffset) ? head + strideOffsets : NONE;
+    // The stride may have shrunk, and no successor trusts a limit up to a released one.
+    capturedLimit = Math.max(capturedLimit, releasableLimit + 1);
     return capturedLimit;
   }
 

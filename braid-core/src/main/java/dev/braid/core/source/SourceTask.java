@@ -63,6 +63,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private final Receivers receivers;
   private final DeltaSender sender;
   private final EmitLimit emitLimit;
+  private final ReleaseFlags releaseFlags;
   private final RuleSwitch ruleSwitch;
   private final Checkpointer checkpointer;
   private final OutputBuffer buffer;
@@ -135,6 +136,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     gaps.findOmittedStart(lastCheckedOffset).ifPresent(leaderEpochs::discardFrom);
 
     this.emitLimit = new EmitLimit(context.getSettings(), position, context.getNanos());
+    this.releaseFlags = new ReleaseFlags(store, emitLimit);
     this.ruleSwitch = new RuleSwitch(context, onSwitchProposal);
     this.checkpointer = new Checkpointer(context, store, this);
     this.receivers = new Receivers(context, leaderEpochs);
@@ -179,6 +181,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       // The checkpoint is a backup, or the later ones were deleted.
       inheritedLimit = EmitLimit.NONE;
     }
+    releaseFlags.checkInheritedLimit(inheritedLimit, () -> inheritedLimit = EmitLimit.NONE);
     if (monitor.hasUncheckedLoss() && reader.getPosition() > captured.position()) {
       // This epoch was loaded before the loss was stored, and may have read replacements.
       throw getStoredLoss().createFailure();
@@ -231,7 +234,12 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     if (!buffer.discardCoveredSections(receivers.size(), receivers::getNeededOffset)) {
       buffer.evictOverBudget();
     }
-    if (sender.isStarted()) {
+    // The monitor's first answer sets the head, which depends on the inherited limit.
+    if (sender.isStarted() && !releaseFlags.isCheckingInheritedLimit()) {
+      deadline =
+          Math.min(
+              deadline,
+              releaseFlags.maybeWriteFlag(getReleasedLimit(), reader.getPosition(), nowNanos));
       deadline =
           Math.min(
               deadline,

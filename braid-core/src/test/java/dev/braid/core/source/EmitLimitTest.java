@@ -40,6 +40,27 @@ class EmitLimitTest {
   }
 
   @Test
+  void limitStaysAboveTheReleasedOneAfterTheStrideHasShrunk() {
+    long position = 0;
+    for (int second = 1; second <= 3; second++) {
+      position = limit.captureLimit(position, position, BACKLOG_END, second * SECOND);
+      limit.confirmLimit(position);
+      limit.releaseLimits(limit.getReleasableLimit(), position);
+    }
+    long releasedLimit = limit.captureLimit(position, position, BACKLOG_END, 4 * SECOND);
+    limit.confirmLimit(position);
+    limit.releaseLimits(position, position);
+    position = (position + releasedLimit) / 2 + 1;
+    limit.captureLimit(position, position, BACKLOG_END, 5 * SECOND);
+    limit.confirmLimit(position);
+    assertThat(limit.getReleasableLimit()).isEqualTo(releasedLimit);
+    limit.releaseLimits(releasedLimit, position);
+
+    assertThat(limit.captureLimit(position, position, BACKLOG_END, 60 * SECOND))
+        .isGreaterThan(releasedLimit);
+  }
+
+  @Test
   void onlyTheNewestCheckpointOfThePrecedingEpochIsTrusted() {
     assertThat(EmitLimit.selectTrustedLimit(9, createCheckpoint(2, true), 3)).isEqualTo(9);
     assertThat(EmitLimit.selectTrustedLimit(9, createCheckpoint(1, true), 3))

@@ -101,7 +101,8 @@ public final class LocalRecoveryChecker {
   }
 
   public void checkStoreRequest(StoreSpecification store, RemoteService.Request request) {
-    if (!request.target().startsWith(store.prefix())) {
+    if (!request.target().startsWith(store.prefix())
+        && !request.target().startsWith(store.getFlagPrefix())) {
       throw new Violation(
           LocalRecoveryChecker.class, "the task of " + store.prefix() + " sends " + request);
     }

@@ -76,6 +76,17 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
+  public void writeFlag(String name, Runnable onStored) {
+    context.putObject(context.specification.getFlagPrefix() + name, new byte[1], onStored);
+  }
+
+  @Override
+  public void readFlag(String name, Consumer<Boolean> onResult) {
+    context.getObject(
+        context.specification.getFlagPrefix() + name, flag -> onResult.accept(flag.isPresent()));
+  }
+
+  @Override
   public LazyTable getLazyTable() {
     return getRestored().lazyRows;
   }

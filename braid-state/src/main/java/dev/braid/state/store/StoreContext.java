@@ -137,7 +137,10 @@ final class StoreContext {
   }
 
   void getObject(ObjectName name, Consumer<Optional<StoredObject>> onResult) {
-    String fullName = getFullName(name);
+    getObject(getFullName(name), onResult);
+  }
+
+  void getObject(String fullName, Consumer<Optional<StoredObject>> onResult) {
     sendRequest("GET " + fullName, reply -> getObjects().get(fullName, reply), onResult, 0);
   }
 
@@ -150,9 +153,12 @@ final class StoreContext {
         0);
   }
 
-  /** A retry writes the same content, so a failed attempt that lands late changes nothing. */
   void putObject(ObjectName name, byte[] content, Runnable onStored) {
-    String fullName = getFullName(name);
+    putObject(getFullName(name), content, onStored);
+  }
+
+  /** A retry writes the same content, so a failed attempt that lands late changes nothing. */
+  void putObject(String fullName, byte[] content, Runnable onStored) {
     this.<String>sendRequest(
         "PUT " + fullName,
         reply -> getObjects().put(fullName, content, reply),
