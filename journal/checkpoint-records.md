@@ -34,5 +34,6 @@ loss, and could demand `--accept-loss` for an exact rebuild.
 ## Costs
 
 The cluster state used to change only with placements and operations. It now also changes while windows expire or a source has a backlog, at most
-twice a second, or every 2 s with 40,000 tasks. Expiry and such a source wait while no coordinator can write. More writes also make it more likely
+twice a second, or every 2 s with 40,000 tasks. Expiry waits while no coordinator can write. Such a source waits for 3 s, and then
+[stores flags](bugs/coordinator-loss-stops-backlog.md). Records [yield to a peer's write](bugs/records-starve-slow-coordinator.md). More writes also make it more likely
 that a coordinator goes silent during one. The effect on throughput was not measured.
