@@ -262,6 +262,7 @@ public final class MessageCodec {
     writeHeartbeat(writer, grant.heartbeat());
     writer.writeVarLong(grant.slot());
     writer.writeSignedVarLong(grant.wallMillis());
+    writer.writeVarLong(grant.confirmedWallMillis());
     FieldCodec.writeIntegers(writer, grant.generations());
     writer.writeVarLong(grant.stateVersion());
     writer.writeVarLong(grant.receivedReportSequence());
@@ -274,6 +275,7 @@ public final class MessageCodec {
         readHeartbeat(reader, WorkerHealth.NORMAL, LeaseStatus.UNKNOWN),
         reader.readVarInt(),
         reader.readSignedVarLong(),
+        reader.readVarLong(),
         FieldCodec.readIntegers(reader),
         reader.readVarLong(),
         reader.readVarLong(),

@@ -4,9 +4,8 @@ import dev.braid.base.runtime.Clock;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The wall time that a coordinator's grants carry. It is at least the latest time that a worker's
- * clock and a majority of the coordinators have confirmed, plus the monotonic time since. So a
- * coordinator's clock that is set back, or is behind after a restart, lowers no worker's time.
+ * The latest time that a worker has confirmed, plus the monotonic time since. It never replaces a
+ * coordinator's wall clock. A worker uses it only for a coordinator that it has never heard.
  */
 final class ConfirmedClock {
   private static final long NO_OFFSET = Long.MIN_VALUE;
@@ -48,10 +47,10 @@ final class ConfirmedClock {
     }
   }
 
+  /** Returns 0 until a heartbeat has carried a confirmed time. */
   long getWallMillis() {
-    long wallMillis = clock.getWallMillis();
     return offsetMillis == NO_OFFSET
-        ? wallMillis
-        : Math.max(wallMillis, TimeUnit.NANOSECONDS.toMillis(clock.getNanos()) + offsetMillis);
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(clock.getNanos()) + offsetMillis;
   }
 }

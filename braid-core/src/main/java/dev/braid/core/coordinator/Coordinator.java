@@ -171,6 +171,11 @@ public final class Coordinator {
     return isGranting() && replica.hasReadStore();
   }
 
+  /** Returns whether it grants from a state, read or copied, that no peer has superseded. */
+  public boolean isGrantingFromCurrentState() {
+    return isGranting() && !peers.knowsVersionAbove(getClusterState().getVersion());
+  }
+
   private boolean isGranting() {
     return !isHalted && membership.isRegistered() && pauseGuard.permitsGrants();
   }
@@ -426,6 +431,23 @@ public final class Coordinator {
     return state.getJobs().stream().map(job -> statusView.describeJob(state, job)).toList();
   }
 
+  /**
+   * Reads the store if an unreachable peer may have submitted or resumed {@code jobName}, and
+   * completes with whether it has. A cancellation that names an outdated status would be refused.
+   */
+  public void refreshJob(String jobName, Callback<Boolean> callback) {
+    ClusterState state = getClusterState();
+    JobState job = state.findJob(jobName);
+    if ((job == null || job.getDefinition().phase() != JobDefinition.Phase.RUNNING)
+        && isReady()
+        && replica.isStoreReachable()
+        && !IntStream.range(0, state.getCoordinators().size()).allMatch(peers::isReachable)) {
+      addOperation(new RefreshOperation(), callback);
+    } else {
+      callback.handleSuccess(false);
+    }
+  }
+
   public @Nullable JobStatus findJob(String jobName) {
     JobState job = getClusterState().findJob(jobName);
     return job == null ? null : statusView.describeJob(getClusterState(), job);
@@ -488,6 +510,7 @@ public final class Coordinator {
         new Grant(
             heartbeat,
             membership.getSlot(),
+            clock.getWallMillis(),
             confirmedClock.getWallMillis(),
             membership.getGenerations(),
             state.getVersion(),

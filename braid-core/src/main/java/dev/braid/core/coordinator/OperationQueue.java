@@ -15,9 +15,13 @@ final class OperationQueue {
   private static final int TIMEOUT_SECONDS = 30;
   private static final long STORE_OUTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** One slow request makes the store unreachable, and must not fail a long operation. */
+  private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   private final Clock clock;
   private final StateReplica replica;
   private final List<Pending<?>> operations = new ArrayList<>();
+  private long outageStartNanos = Clock.NEVER;
 
   /** An operation is evaluated only after {@code readNumber}, so no stale state refuses it. */
   private record Pending<T>(
@@ -37,6 +41,8 @@ final class OperationQueue {
    * write, which may be none.
    */
   StateDraft advanceOperations(boolean isCoordinatorReady) {
+    outageStartNanos =
+        replica.isStoreReachable() ? Clock.NEVER : Math.min(outageStartNanos, clock.getNanos());
     ClusterState state = replica.getState();
     StateDraft selected = new StateDraft(state);
     List<Pending<?>> batch = List.copyOf(operations);
@@ -76,7 +82,8 @@ final class OperationQueue {
     String cause;
     if (operations.size() >= MAX_OPERATION_COUNT) {
       cause = MAX_OPERATION_COUNT + " operations are already waiting";
-    } else if (ageNanos >= STORE_OUTAGE_TIMEOUT_NANOS && !replica.isStoreReachable()) {
+    } else if (ageNanos >= STORE_OUTAGE_TIMEOUT_NANOS
+        && outageStartNanos <= clock.getNanos() - MIN_OUTAGE_NANOS) {
       cause = "the object store is unreachable; it may still take effect";
     } else if (ageNanos >= TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS)) {
       cause = "it took over " + TIMEOUT_SECONDS + " s; it may still take effect";

@@ -29,8 +29,8 @@ final class PeerTracker {
   /** The sessions that the valid statuses of a majority have confirmed at one time. */
   private final Set<Integer> confirmedSessionIds = new TreeSet<>();
 
-  /** By slot, when its last status arrived without a relay. */
-  private final Map<Integer, Long> directArrivalNanos = new TreeMap<>();
+  /** By slot, the last status that arrived without a relay. */
+  private final Map<Integer, Peer> directPeers = new TreeMap<>();
 
   private record Peer(PeerStatus status, long arrivalNanos) {}
 
@@ -51,7 +51,7 @@ final class PeerTracker {
       return;
     }
     if (!isRelayed) {
-      directArrivalNanos.put(slot, clock.getNanos());
+      directPeers.put(slot, new Peer(status, clock.getNanos()));
     }
     PeerStatus previous = findRecentStatus(slot);
     if (previous == null || status.sequence() > previous.sequence()) {
@@ -95,7 +95,7 @@ final class PeerTracker {
     peers
         .keySet()
         .removeIf(slot -> isReachable(slot) && records.get(slot).node().address().equals(address));
-    directArrivalNanos.keySet().retainAll(peers.keySet());
+    directPeers.keySet().retainAll(peers.keySet());
   }
 
   boolean isKnownToMajority(long stateVersion, ClusterState state) {
@@ -107,8 +107,18 @@ final class PeerTracker {
 
   /** Returns whether a recent status of {@code slot} has arrived without a relay. */
   boolean isReachable(int slot) {
-    Long arrivalNanos = directArrivalNanos.get(slot);
-    return arrivalNanos != null && clock.getNanos() - arrivalNanos < timeoutNanos;
+    Peer peer = directPeers.get(slot);
+    return peer != null && clock.getNanos() - peer.arrivalNanos() < timeoutNanos;
+  }
+
+  /** Returns whether the statuses of {@code slot} arrive without a relay while they are valid. */
+  boolean hasValidDirectStatus(int slot, int ownSlot) {
+    Peer peer = directPeers.get(slot);
+    return peer != null && isReachable(slot) && statusClock.isValid(peer.status(), ownSlot);
+  }
+
+  boolean knowsVersionAbove(long stateVersion) {
+    return streamRecentStatuses().anyMatch(status -> status.stateVersion() > stateVersion);
   }
 
   boolean hasMajorityStatus(ClusterState state) {
@@ -127,7 +137,8 @@ final class PeerTracker {
 
   /**
    * A peer counts only once it knows of the exit of {@code ownSlot}. So of two coordinators that
-   * exit together, at most one counts on the other.
+   * exit together, at most one counts on the other. A peer that misses both the store and a state
+   * version does not count, because a copied state never gets the later sessions.
    */
   RemainingMajority checkRemainingMajority(int ownSlot, ClusterState state) {
     List<PeerStatus> remaining =
@@ -140,7 +151,11 @@ final class PeerTracker {
     }
 
     long informedCount =
-        remaining.stream().filter(status -> status.exitingSlots().contains(ownSlot)).count();
+        remaining.stream()
+            .filter(status -> status.exitingSlots().contains(ownSlot))
+            .filter(
+                status -> status.isStoreReachable() || status.stateVersion() >= state.getVersion())
+            .count();
     return informedCount >= state.getMajorityCount()
         ? RemainingMajority.CONFIRMED
         : RemainingMajority.UNCONFIRMED;

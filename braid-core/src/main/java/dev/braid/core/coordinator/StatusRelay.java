@@ -9,8 +9,8 @@ import dev.braid.core.placement.WorkerSession;
 import java.util.List;
 
 /**
- * Exchanges statuses through workers with the peers that this coordinator does not hear. A cut link
- * between two coordinators therefore does not look like a lost majority.
+ * Exchanges statuses through workers with the peers that this coordinator does not hear in time. A
+ * cut or slow link between two coordinators therefore does not look like a lost majority.
  */
 final class StatusRelay {
   private static final int RELAY_WORKER_COUNT = 2;
@@ -31,7 +31,7 @@ final class StatusRelay {
     roundCount++;
     List<NodeInfo> nodes = state.listCoordinatorNodes();
     for (int slot = 0; slot < nodes.size(); slot++) {
-      if (slot == status.slot() || peers.isReachable(slot)) {
+      if (slot == status.slot() || peers.hasValidDirectStatus(slot, status.slot())) {
         continue;
       }
       List<WorkerSession> workers =

@@ -1,6 +1,9 @@
 package dev.braid.core.lease;
 
 import dev.braid.base.runtime.Clock;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,6 +12,9 @@ import java.util.function.ToLongFunction;
 /**
  * Checks a worker's wall clock against those of the coordinators, which their grants carry. Between
  * two grants it extrapolates them with the worker's monotonic clock.
+ *
+ * <p>A slot without a reading counts with the latest time that was confirmed earlier. Such slots
+ * are a minority, so that time decides between differing clocks, and never overrides a majority.
  *
  * <p>One thread records readings. Any thread may ask for the time.
  */
@@ -29,23 +35,40 @@ final class CoordinatorClocks {
   }
 
   private final Clock clock;
+  private final int coordinatorCount;
   private final int majorityCount;
+  private final Map<Integer, OffsetRange> confirmedRangesBySlot = new TreeMap<>();
   private final Map<Integer, OffsetRange> rangesBySlot = new TreeMap<>();
   private volatile List<OffsetRange> ranges = List.of();
 
   CoordinatorClocks(Clock clock, int coordinatorCount) {
     this.clock = clock;
+    this.coordinatorCount = coordinatorCount;
     majorityCount = coordinatorCount / 2 + 1;
   }
 
-  /** Takes {@code wallMillis}, which {@code slot} has read between {@code sendNanos} and now. */
-  void recordReading(int slot, long wallMillis, long sendNanos) {
-    OffsetRange range =
-        new OffsetRange(
-            wallMillis - Math.floorDiv(clock.getNanos(), NANOS_PER_MILLI) - ROUNDING_MILLIS,
-            wallMillis - Math.floorDiv(sendNanos, NANOS_PER_MILLI) + ROUNDING_MILLIS);
-    rangesBySlot.merge(slot, range, OffsetRange::narrowTo);
-    ranges = List.copyOf(rangesBySlot.values());
+  /** Takes the times that {@code slot} has read between {@code sendNanos} and now. */
+  void recordReading(int slot, long wallMillis, long confirmedWallMillis, long sendNanos) {
+    rangesBySlot.merge(slot, computeRange(wallMillis, sendNanos), OffsetRange::narrowTo);
+    if (confirmedWallMillis != 0) {
+      confirmedRangesBySlot.merge(
+          slot, computeRange(confirmedWallMillis, sendNanos), OffsetRange::narrowTo);
+    }
+
+    List<OffsetRange> slotRanges = new ArrayList<>(rangesBySlot.values());
+    if (rangesBySlot.size() >= majorityCount) {
+      int unheardCount = Math.max(0, coordinatorCount - rangesBySlot.size());
+      confirmedRangesBySlot.values().stream()
+          .max(Comparator.comparingLong(OffsetRange::minMillis))
+          .ifPresent(range -> slotRanges.addAll(Collections.nCopies(unheardCount, range)));
+    }
+    ranges = List.copyOf(slotRanges);
+  }
+
+  private OffsetRange computeRange(long wallMillis, long sendNanos) {
+    return new OffsetRange(
+        wallMillis - Math.floorDiv(clock.getNanos(), NANOS_PER_MILLI) - ROUNDING_MILLIS,
+        wallMillis - Math.floorDiv(sendNanos, NANOS_PER_MILLI) + ROUNDING_MILLIS);
   }
 
   /** Implements {@link Lease#getConfirmedWallMillis}. */

@@ -69,10 +69,12 @@ public final class MajorityLease implements Lease {
   }
 
   /**
-   * Takes the wall time at which {@code slot} has granted the heartbeat sent at {@code sendTime}.
+   * Takes the wall time at which {@code slot} has granted the heartbeat sent at {@code sendTime},
+   * and the confirmed time that it had then, or 0.
    */
-  public void recordCoordinatorTime(int slot, long wallMillis, SendTime sendTime) {
-    coordinatorClocks.recordReading(slot, wallMillis, sendTime.nanos());
+  public void recordCoordinatorTime(
+      int slot, long wallMillis, long confirmedWallMillis, SendTime sendTime) {
+    coordinatorClocks.recordReading(slot, wallMillis, confirmedWallMillis, sendTime.nanos());
   }
 
   /**

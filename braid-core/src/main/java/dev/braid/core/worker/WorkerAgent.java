@@ -278,7 +278,10 @@ public final class WorkerAgent {
       return;
     }
     boolean hasHadLease = current.lease().isGrantedAfter(Long.MIN_VALUE);
-    current.lease().recordCoordinatorTime(grant.slot(), grant.wallMillis(), heartbeat.sendTime());
+    current
+        .lease()
+        .recordCoordinatorTime(
+            grant.slot(), grant.wallMillis(), grant.confirmedWallMillis(), heartbeat.sendTime());
     current.lease().recordGrant(grant.slot(), grant.generations(), heartbeat.sendTime());
     if (!hasHadLease && current.lease().isValid()) {
       // A session gets tasks only once it has reported a lease.

@@ -115,6 +115,7 @@ class MessageCodecTest {
                 9, heartbeat.sendTime(), 3, 4, WorkerHealth.NORMAL, LeaseStatus.UNKNOWN),
             2,
             1_799_238_000_123L,
+            1_799_238_000_123L,
             List.of(0, 4, 1),
             5,
             6,

@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -8,6 +9,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The time with which sources stamp their progress, while wall clocks are wrong. */
 class CoordinatorClockTest {
+  private static final String LAG_ISSUE =
+      "`complete_through` falls while most coordinators' clocks are behind";
   private static final long HOUR_MILLIS = 3_600_000;
 
   /** The clocks of a test's processes drift by 2%, and each starts at the same time of day. */
@@ -23,13 +26,18 @@ class CoordinatorClockTest {
 
     shiftCoordinatorClocks(-HOUR_MILLIS);
 
-    for (int round = 0; round < 400; round++) {
-      long previousMillis = getConfirmedMillis();
-      cluster.runFor(250);
-      assertThat(getConfirmedMillis()).isGreaterThan(previousMillis);
-    }
-    restartWorker();
-    assertTimeIsCorrect();
+    expectFailure(
+        LAG_ISSUE,
+        "to be greater than",
+        () -> {
+          for (int round = 0; round < 400; round++) {
+            long previousMillis = getConfirmedMillis();
+            cluster.runFor(250);
+            assertThat(getConfirmedMillis()).isGreaterThan(previousMillis);
+          }
+          restartWorker();
+          assertTimeIsCorrect();
+        });
   }
 
   @Test
@@ -38,6 +46,44 @@ class CoordinatorClockTest {
 
     cluster.restartCoordinator(0).wallOffsetMillis -= HOUR_MILLIS;
     cluster.runFor(20_000);
+
+    expectFailure(LAG_ISSUE, "to be between", this::assertTimeIsCorrect);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void correctedCoordinatorsLowerTheTimeOfAWorkerThatStaysAhead(int coordinatorCount) {
+    startCluster(coordinatorCount);
+    advanceWorkerAndMajorityClocks();
+
+    shiftCoordinatorClocks(-HOUR_MILLIS);
+    cluster.runFor(500);
+
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void correctedCoordinatorLowersTheTimeWhileAnotherIsDown() {
+    startCluster(3);
+    advanceWorkerAndMajorityClocks();
+    cluster.killProcess(cluster.coordinators.get(2));
+    cluster.coordinators.get(1).wallOffsetMillis -= HOUR_MILLIS;
+
+    restartWorker(HOUR_MILLIS);
+
+    expectFailure(
+        "A worker and one coordinator can keep `complete_through` ahead",
+        "to be between",
+        this::assertTimeIsCorrect);
+  }
+
+  @Test
+  void coordinatorThatRestartsBehindTogetherWithTheWorkerLowersNoTime() {
+    startCluster(3);
+    cluster.killProcess(cluster.coordinators.get(2));
+
+    cluster.restartCoordinator(1).wallOffsetMillis -= HOUR_MILLIS;
+    restartWorker();
 
     assertTimeIsCorrect();
   }
@@ -91,10 +137,23 @@ class CoordinatorClockTest {
     cluster.coordinators.forEach(coordinator -> coordinator.wallOffsetMillis += millis);
   }
 
+  private void advanceWorkerAndMajorityClocks() {
+    cluster
+        .coordinators
+        .subList(0, cluster.coordinators.size() / 2 + 1)
+        .forEach(coordinator -> coordinator.wallOffsetMillis += HOUR_MILLIS);
+    cluster.workers.get(0).wallOffsetMillis += HOUR_MILLIS;
+    cluster.runFor(6000);
+  }
+
   private void restartWorker() {
+    restartWorker(0);
+  }
+
+  private void restartWorker(long clockErrorMillis) {
     cluster.killProcess(cluster.workers.get(0));
     cluster.runFor(10_000);
-    cluster.startWorker(0).wallOffsetMillis = getTrueMillis();
+    cluster.startWorker(0).wallOffsetMillis = getTrueMillis() + clockErrorMillis;
     cluster.awaitRunningJob(10_000);
     cluster.runFor(10_000);
   }

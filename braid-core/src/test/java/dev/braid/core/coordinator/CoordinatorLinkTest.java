@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobTopology;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -135,6 +136,36 @@ class CoordinatorLinkTest {
 
     assertThat(exiting.announceExit()).isEqualTo(RemainingMajority.UNCONFIRMED);
     cluster.runUntil(() -> exiting.announceExit() == RemainingMajority.CONFIRMED, 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1400, 1600, 2900, 10_000})
+  void lostWorkerIsFencedWhileTheLinkOfTheTwoSurvivingCoordinatorsIsSlow(long delayMillis) {
+    cluster.killProcess(cluster.coordinators.get(2));
+    cluster.network.coordinatorDelayNanos = TestScheduler.toNanos(delayMillis);
+    cluster.assertHoldsFor(25_000, this::areAllTasksPublishing);
+
+    worker.isAlive = false;
+    cluster.runFor(10_000);
+
+    assertThat(areAllTasksPublishing()).isTrue();
+  }
+
+  @Test
+  void refreshedStatusCountsAResumptionBeyondACutLink() {
+    TestCoordinator other = cluster.coordinators.get(1);
+    cutLink(cluster.getObserver(), other, Direction.BOTH);
+    cluster.cancelJob(false);
+    cluster.runFor(2000);
+    JobTopology job = other.coordinator.findJob(TestCluster.JOB_NAME).topology();
+    cluster.<JobTopology>runOperation(
+        (coordinator, callback) -> coordinator.resumeJob(job, callback));
+
+    cluster.<Boolean>runOperation(
+        (observer, callback) ->
+            other.submitAction(0, () -> other.coordinator.refreshJob(job.name(), callback)));
+
+    assertThat(other.coordinator.findJob(job.name()).resumeCount()).isEqualTo(1);
   }
 
   @Test

@@ -329,6 +329,22 @@ class JobOperationsTest {
   }
 
   @Test
+  void shortStoreOutageDoesNotFailALongDeletion() {
+    for (int index = 0; index < 5000; index++) {
+      cluster.store.putObject(
+          "jobs/" + getJob().topology().uniqueName() + "/" + index, new byte[0]);
+    }
+    cluster.scheduler.scheduleEvent(
+        TestScheduler.toNanos(6000), () -> cluster.store.isUnreachable = process -> true);
+    cluster.scheduler.scheduleEvent(
+        TestScheduler.toNanos(8000), () -> cluster.store.isUnreachable = process -> false);
+
+    cluster.cancelJob(true);
+
+    assertThat(cluster.store.objects.keySet()).noneMatch(name -> name.startsWith("jobs/"));
+  }
+
+  @Test
   void writesThatFailAndLandLaterCreateEachJobOnce() {
     cluster.store.faultProbability = 0.4;
 

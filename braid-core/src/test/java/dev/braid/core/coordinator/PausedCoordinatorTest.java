@@ -125,6 +125,24 @@ class PausedCoordinatorTest {
   }
 
   @Test
+  void copiedStateCountsTowardTheRemainingMajorityOnlyWhileItIsCurrent() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    TestCoordinator restarted = cluster.restartCoordinator(2);
+    cluster.store.isUnreachable = process -> process == restarted;
+    Coordinator exiting = cluster.coordinators.get(0).coordinator;
+    cluster.runFor(8000);
+    cluster.runUntil(() -> exiting.announceExit() == RemainingMajority.CONFIRMED, 1000);
+    assertThat(restarted.coordinator.isGrantingFromCurrentState()).isTrue();
+
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.startWorker(0);
+    cluster.runFor(5000);
+
+    assertThat(exiting.announceExit()).isNotEqualTo(RemainingMajority.CONFIRMED);
+    assertThat(restarted.coordinator.isGrantingFromCurrentState()).isFalse();
+  }
+
+  @Test
   void coordinatorsThatRestartTogetherGrantLeases() {
     TestCluster cluster = startWithStoreOutage(3);
     cluster.restartCoordinator(0);

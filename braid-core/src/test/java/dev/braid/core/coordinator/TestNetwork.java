@@ -14,6 +14,9 @@ final class TestNetwork {
   /** Selects the pairs of workers whose tasks exchange packets. If it is null, none do. */
   BiPredicate<TestWorker, TestWorker> exchangesPackets;
 
+  /** The additional delay of each message between two coordinators. */
+  long coordinatorDelayNanos;
+
   private final TestCluster cluster;
   private final Map<String, List<TestProcess>> processes = new HashMap<>();
   private final List<BiPredicate<TestProcess, TestProcess>> cuts = new ArrayList<>();
@@ -61,7 +64,10 @@ final class TestNetwork {
         continue;
       }
       if (!drawFault()) {
-        deliverMessage(receiver, message, 500_000);
+        boolean isBetweenCoordinators =
+            sender instanceof TestCoordinator && receiver instanceof TestCoordinator;
+        deliverMessage(
+            receiver, message, 500_000 + (isBetweenCoordinators ? coordinatorDelayNanos : 0));
       }
       if (drawFault()) {
         deliverMessage(receiver, message, cluster.random.nextLong(TestScheduler.toNanos(4000)));

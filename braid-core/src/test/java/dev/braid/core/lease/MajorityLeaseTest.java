@@ -28,6 +28,16 @@ class MajorityLeaseTest {
   private final MajorityLease lease = new MajorityLease(clock, TimeUnit.SECONDS.toNanos(1), 3);
 
   @Test
+  void oneClockThatIsBehindLowersNoTimeWhileAnotherCoordinatorIsDown() {
+    wallMillis = 7_200_000;
+    lease.recordCoordinatorTime(
+        0, 7_200_000, /* confirmedWallMillis= */ 7_200_000, SendTime.readClock(clock));
+    recordCoordinatorTimes(lease, 7_200_000, 3_600_000);
+
+    assertThat(lease.getConfirmedWallMillis()).isEqualTo(wallMillis);
+  }
+
+  @Test
   void majorityLowersTheTimeWhileAnotherCoordinatorIsDown() {
     wallMillis = 7_200_000;
     recordCoordinatorTimes(lease, 3_600_000, 3_600_000);
@@ -50,7 +60,7 @@ class MajorityLeaseTest {
     recordCoordinatorTimes(singleLease, 3_600_000);
 
     expectFailure(
-        "`complete_through` lags if a cluster starts while its coordinators' clocks are behind",
+        "`complete_through` falls while most coordinators' clocks are behind",
         "to be greater than or equal to",
         () -> assertThat(singleLease.getConfirmedWallMillis()).isGreaterThanOrEqualTo(wallMillis));
   }
@@ -140,7 +150,7 @@ class MajorityLeaseTest {
 
   private void recordCoordinatorTimes(MajorityLease target, long... millisBySlot) {
     for (int slot = 0; slot < millisBySlot.length; slot++) {
-      target.recordCoordinatorTime(slot, millisBySlot[slot], SendTime.readClock(clock));
+      target.recordCoordinatorTime(slot, millisBySlot[slot], 0, SendTime.readClock(clock));
     }
   }
 

@@ -29,6 +29,8 @@ import java.util.stream.Collectors;
 
 /** A coordinator's routes: it manages jobs and reports on them, and forwards reads. */
 public final class CoordinatorRoutes {
+  private static final long REFRESH_TIMEOUT_MILLIS = 500;
+
   /** The usual time in which a coordinator learns of a job that another one has stored. */
   private static final long PROPAGATION_DELAY_MILLIS = 300;
 
@@ -128,7 +130,13 @@ public final class CoordinatorRoutes {
   }
 
   private CompletableFuture<Response> getJob(Request request) {
-    return captureJob(request.getSegment(Routes.JOB))
+    String name = request.getSegment(Routes.JOB);
+    // If the store does not answer, the status comes from memory.
+    return access
+        .<Boolean>runOperation((coordinator, callback) -> coordinator.refreshJob(name, callback))
+        .completeOnTimeout(false, REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(failure -> false)
+        .thenComposeAsync(hasReadStore -> captureJob(name), access.executor())
         .thenCompose(this::describeJob)
         .thenApply(Response::ofJson);
   }

@@ -122,7 +122,7 @@ public final class CoordinatorNode {
    */
   private Optional<StopOutcome> prepareExit(Duration timeout) {
     isExiting = true;
-    if (!hasBeenReady) {
+    if (!hasBeenReady && !loop.submitQuery(coordinator::isGrantingFromCurrentState).join()) {
       return Optional.empty();
     }
 

@@ -17,13 +17,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts the nodes and routes their messages. A machine's name is also its address. */
 public final class SimulatedCluster {
-  private final Set<String> forwardSteppedMachines = new TreeSet<>();
   private final Infrastructure infrastructure;
   private final SimulationContext context;
   private final ClusterShape shape;
@@ -193,18 +192,10 @@ public final class SimulatedCluster {
     return times[(times.length - 1) / 2];
   }
 
-  /** Records a step forward of the wall clock of {@code machine}. */
-  public void recordForwardClockStep(String machine) {
-    forwardSteppedMachines.add(machine);
-  }
-
-  /**
-   * Returns whether most coordinators' clocks were set ahead. Their restart does not undo a time
-   * that they have confirmed.
-   */
+  /** Returns whether {@link #getCoordinatorWallMillis} is ahead by more than drift explains. */
   public boolean areCoordinatorClocksAhead() {
-    List<String> machines = listCoordinatorMachines();
-    return machines.stream().filter(forwardSteppedMachines::contains).count() > machines.size() / 2;
+    return getCoordinatorWallMillis() - context.getWallMillis()
+        > 1 + shape.maxClockDrift() * TimeUnit.NANOSECONDS.toMillis(context.getNanos());
   }
 
   ControlEnvironment createControlEnvironment(SimulatedThread thread) {

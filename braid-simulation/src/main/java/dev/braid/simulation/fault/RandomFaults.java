@@ -244,9 +244,6 @@ final class RandomFaults {
     long millis = random.chooseInt(-1, 1) * random.drawLogUniform(50, 3_600_000);
     faults.recordFault("shift the wall clock of " + machine + " by " + millis + " ms", 0);
     cluster.getProcess(machine).getClock().shiftWallClock(millis);
-    if (millis > 0) {
-      cluster.recordForwardClockStep(machine);
-    }
   }
 
   private InterruptionPoint drawPoint() {
