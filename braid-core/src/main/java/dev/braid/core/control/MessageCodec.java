@@ -58,6 +58,7 @@ public final class MessageCodec {
                 writer.writeBoolean(heartbeat.lease().wasValid());
                 FieldCodec.writeIntegers(writer, heartbeat.lease().generations());
                 writer.writeVarLong(heartbeat.lease().confirmedWallMillis());
+                writer.writeBoolean(heartbeat.lease().hasUnheardSlot());
                 writeHeartbeat(writer, heartbeat);
               },
               reader ->
@@ -67,7 +68,8 @@ public final class MessageCodec {
                       new LeaseStatus(
                           reader.readBoolean(),
                           FieldCodec.readIntegers(reader),
-                          reader.readVarLong()))),
+                          reader.readVarLong(),
+                          reader.readBoolean()))),
           new Format<>(Grant.class, MessageCodec::writeGrant, MessageCodec::readGrant),
           new Format<>(
               JoinRequest.class,
@@ -260,9 +262,13 @@ public final class MessageCodec {
 
   private static void writeGrant(ByteWriter writer, Grant grant) {
     writeHeartbeat(writer, grant.heartbeat());
-    writer.writeVarLong(grant.slot());
+    // Most grants have no confirmed time, so the slot's lowest bit says whether it follows.
+    boolean hasConfirmedTime = grant.confirmedWallMillis() != 0;
+    writer.writeVarLong(2L * grant.slot() + (hasConfirmedTime ? 1 : 0));
     writer.writeSignedVarLong(grant.wallMillis());
-    writer.writeVarLong(grant.confirmedWallMillis());
+    if (hasConfirmedTime) {
+      writer.writeVarLong(grant.confirmedWallMillis());
+    }
     FieldCodec.writeIntegers(writer, grant.generations());
     writer.writeVarLong(grant.stateVersion());
     writer.writeVarLong(grant.receivedReportSequence());
@@ -271,11 +277,13 @@ public final class MessageCodec {
   }
 
   private static Grant readGrant(ByteReader reader) {
+    Heartbeat heartbeat = readHeartbeat(reader, WorkerHealth.NORMAL, LeaseStatus.UNKNOWN);
+    int slotAndFlag = reader.readVarInt();
     return new Grant(
-        readHeartbeat(reader, WorkerHealth.NORMAL, LeaseStatus.UNKNOWN),
-        reader.readVarInt(),
+        heartbeat,
+        slotAndFlag / 2,
         reader.readSignedVarLong(),
-        reader.readVarLong(),
+        slotAndFlag % 2 == 0 ? 0 : reader.readVarLong(),
         FieldCodec.readIntegers(reader),
         reader.readVarLong(),
         reader.readVarLong(),

@@ -511,7 +511,7 @@ public final class Coordinator {
             heartbeat,
             membership.getSlot(),
             clock.getWallMillis(),
-            confirmedClock.getWallMillis(),
+            heartbeat.lease().hasUnheardSlot() ? confirmedClock.getWallMillis() : 0,
             membership.getGenerations(),
             state.getVersion(),
             reports.getReceivedSequence(sessionId),

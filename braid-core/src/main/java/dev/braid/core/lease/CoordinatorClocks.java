@@ -57,12 +57,15 @@ final class CoordinatorClocks {
 
     List<OffsetRange> slotRanges = new ArrayList<>(rangesBySlot.values());
     if (rangesBySlot.size() >= majorityCount) {
-      int unheardCount = Math.max(0, coordinatorCount - rangesBySlot.size());
       confirmedRangesBySlot.values().stream()
           .max(Comparator.comparingLong(OffsetRange::minMillis))
-          .ifPresent(range -> slotRanges.addAll(Collections.nCopies(unheardCount, range)));
+          .ifPresent(range -> slotRanges.addAll(Collections.nCopies(countUnheardSlots(), range)));
     }
     ranges = List.copyOf(slotRanges);
+  }
+
+  int countUnheardSlots() {
+    return Math.max(0, coordinatorCount - rangesBySlot.size());
   }
 
   private OffsetRange computeRange(long wallMillis, long sendNanos) {

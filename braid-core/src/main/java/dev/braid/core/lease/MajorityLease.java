@@ -108,7 +108,8 @@ public final class MajorityLease implements Lease {
         new LeaseStatus(
             wasValid || isValid(),
             Arrays.stream(generations).boxed().toList(),
-            coordinatorClocks.computeLowerBoundMillis());
+            coordinatorClocks.computeLowerBoundMillis(),
+            coordinatorClocks.countUnheardSlots() > 0);
     wasValid = false;
     return status;
   }

@@ -95,7 +95,7 @@ class MessageCodecTest {
                     new WorkerHealth.SilentService(ExternalService.OBJECT_STORE, 0),
                     new WorkerHealth.SilentService(
                         new ExternalService(ExternalService.Kind.KAFKA, "k:9092"), 2000))),
-            new LeaseStatus(true, List.of(0, 3, 1), 1_799_238_000_000L));
+            new LeaseStatus(true, List.of(0, 3, 1), 1_799_238_000_000L, true));
     ControlMessage.PeerStatus status =
         new ControlMessage.PeerStatus(
             1,
