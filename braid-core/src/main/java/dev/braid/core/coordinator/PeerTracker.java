@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The latest status of every coordinator, this one included, and what a majority of them says. */
 final class PeerTracker {
   private static final int TIMEOUT_HEARTBEAT_COUNT = 3;
+  private static final long NO_STAMP = 0;
 
   private final Clock clock;
   private final StatusClock statusClock;
@@ -111,10 +112,13 @@ final class PeerTracker {
     return peer != null && clock.getNanos() - peer.arrivalNanos() < timeoutNanos;
   }
 
-  /** Returns whether the statuses of {@code slot} arrive without a relay while they are valid. */
-  boolean hasValidDirectStatus(int slot, int ownSlot) {
+  /** Returns whether the last direct status of {@code slot} echoes a stamp that has expired. */
+  boolean isLinkSlow(int slot, int ownSlot) {
     Peer peer = directPeers.get(slot);
-    return peer != null && isReachable(slot) && statusClock.isValid(peer.status(), ownSlot);
+    return peer != null
+        && ownSlot < peer.status().stamps().size()
+        && peer.status().stamps().get(ownSlot) != NO_STAMP
+        && !statusClock.isValid(peer.status(), ownSlot);
   }
 
   boolean knowsVersionAbove(long stateVersion) {
@@ -228,7 +232,7 @@ final class PeerTracker {
   private long findLastStamp(int slot) {
     Peer peer = peers.get(slot);
     return peer == null || slot >= peer.status().stamps().size()
-        ? 0
+        ? NO_STAMP
         : peer.status().stamps().get(slot);
   }
 

@@ -31,7 +31,8 @@ final class StatusRelay {
     roundCount++;
     List<NodeInfo> nodes = state.listCoordinatorNodes();
     for (int slot = 0; slot < nodes.size(); slot++) {
-      if (slot == status.slot() || peers.hasValidDirectStatus(slot, status.slot())) {
+      if (slot == status.slot()
+          || (peers.isReachable(slot) && !peers.isLinkSlow(slot, status.slot()))) {
         continue;
       }
       List<WorkerSession> workers =
