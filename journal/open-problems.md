@@ -129,6 +129,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A worker that goes silent within 10 s of getting tasks, or after stalls or starvation, is revoked only after 1.8 to 3.6 s, which misses the goal of 1.4 s.
 - A cut between workers that flaps with outages below the timeout (1.5 s, or 2.5 s for one pair) is never resolved, and keys can be 7 s late. With the next entry,
   it fails about 5 of 3,000 failover seeds ([partial failures](health-reports.md)).
+- A moderately starved worker [kept its sink for over 15 s](bugs/slow-coordinator-link-blocks-recovery.md) in one simulated run. No fixed seed shows that now.
 - Quarantined workers count for neither side of a cut, so repeated cuts can leave all tasks on a minority. In `run --seed 41 --workers 5 --faults group-cut`,
   two workers kept them, and reads were up to 8.1 s late, probably through the other three. In that run, on 4 cores, planned moves between two cuts delayed events by 5.7 s.
 - A starved worker is [not relieved](bugs/impaired-workers-keep-tasks.md) if it stays below the thresholds, or while over a third of the workers are slow.

@@ -19,6 +19,8 @@ a worker's. A worker therefore takes the lower of two readings again.
 **Cost.** A heartbeat has six more bytes. If a worker and a majority were ahead together, correcting only the coordinators no longer corrects
 `complete_through`. `LeakCheck` therefore sends no future events to a worker that is ahead once most coordinators' clocks have been set ahead.
 
+**Later change.** That fix [lost data](corrected-coordinator-clock-stays-ahead.md). The confirmed time now counts only for unheard coordinators, and the change to `LeakCheck` is undone.
+
 ## What remains
 
 If all nodes start while the coordinators' clocks are an hour behind, they observe exactly what they would an hour earlier with the workers' clocks an hour ahead.
