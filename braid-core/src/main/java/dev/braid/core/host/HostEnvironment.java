@@ -9,7 +9,7 @@ import dev.braid.core.job.Endpoint;
 import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.TaskStoreOpener;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,7 +25,7 @@ public record HostEnvironment(
     Clock clock,
     RandomGenerator random,
     PacketSender network,
-    Executor inbox,
+    Consumer<Runnable> inbox,
     TaskStoreOpener stores,
     BackgroundExecutor background,
     Connectors connectors,

@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -36,7 +35,7 @@ public final class ReadRouter {
 
   private final Clock clock;
   private final Outbox outbox;
-  private final Executor inbox;
+  private final Consumer<Runnable> inbox;
   private final MemoryPool memory;
   private final IntFunction<@Nullable JobPlacement> jobs;
   private final Long2ObjectLinkedOpenHashMap<PendingRead> reads =
@@ -56,7 +55,7 @@ public final class ReadRouter {
       Clock clock,
       RandomGenerator random,
       Outbox outbox,
-      Executor inbox,
+      Consumer<Runnable> inbox,
       IntFunction<@Nullable JobPlacement> jobs,
       MemoryPool memory) {
     this.memory = memory;
@@ -118,7 +117,7 @@ public final class ReadRouter {
         scheduleSweep(read);
       }
       if (mayStartPass && !readsInPass.isEmpty()) {
-        inbox.execute(this::finishInboxPass);
+        inbox.accept(this::finishInboxPass);
       }
       nextSweepNanos = Math.max(nextSweepNanos, nowNanos + MIN_SWEEP_INTERVAL_NANOS);
     }
