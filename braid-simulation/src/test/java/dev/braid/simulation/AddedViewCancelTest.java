@@ -5,14 +5,21 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.CancelMode;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.workload.EventProducer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cancellation is complete only if no view still needs the input that another one has read. */
 class AddedViewCancelTest {
+  private static final TaskId ADDED_SOURCE = TaskId.ofSource(1, 0);
+
   private final ScriptedJob job = new ScriptedJob(options -> options.viewCount = 2);
   private final List<Object> outcomes = new ArrayList<>();
 
@@ -40,6 +47,44 @@ class AddedViewCancelTest {
     runWithLoad();
 
     assertThat(outcomes).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void viewsStopAtOneOffsetAfterASourceRestartsDuringTheCancellation(int restartedGroup) {
+    addView();
+    runWithLoad();
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    requestCancellation();
+    runWithLoad();
+    long firstStopOffset = job.getMetric(ADDED_SOURCE, TaskMetric.POSITION);
+
+    job.restartTasks(TaskId.ofSource(restartedGroup, 0));
+    job.simulation.runFor(3 * SECOND);
+
+    assertThat(job.getMetric(ADDED_SOURCE, TaskMetric.POSITION))
+        .isEqualTo(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION))
+        .isGreaterThan(firstStopOffset);
+    puts.releaseItems();
+    job.simulation.runUntil("the job stops", () -> !outcomes.isEmpty());
+    assertThat(outcomes).containsExactly(true);
+  }
+
+  @Test
+  void cancellationIsIncompleteIfASourceCannotReachTheOffsetOfARestartedOne() {
+    addView();
+    runWithLoad();
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    var offsets = job.holdPackets(MessageType.STOP_POSITION, List.of(ScriptedJob.SOURCE));
+    requestCancellation();
+    runWithLoad();
+
+    job.restartTasks(ScriptedJob.SOURCE);
+    puts.releaseItems();
+    job.simulation.runUntil("the job stops", () -> !outcomes.isEmpty());
+
+    assertThat(outcomes).containsExactly(false);
+    assertThat(offsets.getHeldCount()).isPositive();
   }
 
   private void addView() {

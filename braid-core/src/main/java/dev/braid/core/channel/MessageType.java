@@ -23,7 +23,9 @@ public enum MessageType {
   /** Any event loop to an owner: a range of its rows to export. */
   PAGE_QUERY(12),
   /** An owner to the event loop that asked. */
-  PAGE_REPLY(13);
+  PAGE_REPLY(13),
+  /** A stopping source to the other sources of its partition: its position as a Kafka offset. */
+  STOP_POSITION(14);
 
   private static final MessageType[] TYPES = values();
 

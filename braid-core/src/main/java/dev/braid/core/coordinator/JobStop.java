@@ -5,7 +5,6 @@ import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobOffsets;
-import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.JobState;
@@ -55,7 +54,7 @@ final class JobStop {
 
   /** Returns the outcome if the tasks stopped now. */
   StopOutcome computeOutcome() {
-    if (hasLostState || findUnsavedTask().isPresent() || hasLaggingViews()) {
+    if (hasLostState || findUnsavedTask().isPresent() || !listTrailingSources().isEmpty()) {
       return StopOutcome.INCOMPLETE_CHECKPOINTS;
     }
     // A sink may have failed because its topic has lost the rows that it had confirmed.
@@ -74,6 +73,10 @@ final class JobStop {
         .map(task -> "the final checkpoint of " + getName(task))
         .or(
             () ->
+                findAligningSource()
+                    .map(task -> getName(task) + " to reach the offset of the other views"))
+        .or(
+            () ->
                 findDeliveringOwner()
                     .map(task -> "the sinks to write the rows of " + getName(task)));
   }
@@ -90,27 +93,33 @@ final class JobStop {
   }
 
   /**
-   * Returns whether a source that lagged has stopped before another one of its partition. Its views
-   * then need input that the job has read.
+   * Returns the sources that have stopped before another one of their partition. Their views need
+   * input that the job has read.
    */
-  private boolean hasLaggingViews() {
-    JobTopology topology = job.getTopology();
-    for (int partition = 0; partition < topology.countSources(); partition++) {
-      long highestOffset = 0;
-      long lowestLaggingOffset = Long.MAX_VALUE;
-      for (int group = 0; group < topology.countGroups(); group++) {
-        StopProgress progress = getProgress(job.getPlacement(TaskId.ofSource(group, partition)));
-        long offset = JobOffsets.toKafkaOffset(progress.offsetSum());
-        highestOffset = Math.max(highestOffset, offset);
-        if (progress.checkpoint() != FinalCheckpoint.COMPLETE_WITHOUT_LAG) {
-          lowestLaggingOffset = Math.min(lowestLaggingOffset, offset);
-        }
-      }
-      if (lowestLaggingOffset < highestOffset) {
-        return true;
-      }
+  private List<TaskPlacement> listTrailingSources() {
+    long[] highestOffsets = new long[job.getTopology().countSources()];
+    List<TaskPlacement> sources =
+        tasks.stream().filter(task -> task.task().kind() == TaskKind.SOURCE).toList();
+    for (TaskPlacement source : sources) {
+      int partition = source.task().index();
+      highestOffsets[partition] = Math.max(highestOffsets[partition], getKafkaOffset(source));
     }
-    return false;
+    return sources.stream()
+        .filter(source -> getKafkaOffset(source) < highestOffsets[source.task().index()])
+        .toList();
+  }
+
+  private Optional<TaskPlacement> findAligningSource() {
+    return hasLostState
+        ? Optional.empty()
+        : listTrailingSources().stream()
+            .filter(
+                source -> getProgress(source).checkpoint() == FinalCheckpoint.COMPLETE_WITHOUT_LAG)
+            .findFirst();
+  }
+
+  private long getKafkaOffset(TaskPlacement source) {
+    return JobOffsets.toKafkaOffset(getProgress(source).offsetSum());
   }
 
   /** A sink has no state: the owners' checkpoints hold the keys that it has not confirmed (R10). */

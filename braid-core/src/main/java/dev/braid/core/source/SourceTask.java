@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one partition and turns it into deltas. Its checkpoint holds no deltas, only what it needs
@@ -83,8 +84,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   private int capturedLeaderEpoch;
   private boolean isCurrent;
-  private boolean isStopping;
-  private boolean hasStoppedWithoutLag;
+
+  /** Exists while the job stops. */
+  private @Nullable StopAlignment stopAlignment;
 
   /** The last captured checkpoint, the last confirmed one, and the one before that. */
   private Coverage captured;
@@ -195,6 +197,12 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   @Override
   public void handleMessage(Message message) {
+    if (message.header().type() == MessageType.STOP_POSITION) {
+      if (stopAlignment != null) {
+        stopAlignment.handlePosition(message);
+      }
+      return;
+    }
     if (message.header().type() != MessageType.DELTA_STATUS) {
       throw new FormatException("a source task got a message of type " + message.header().type());
     }
@@ -245,6 +253,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
               deadline,
               monitor.step(nowNanos, Math.max(initialHead, sender.getHighestSeenOffset())));
       deadline = Math.min(deadline, checkpointer.step(nowNanos));
+      if (stopAlignment != null) {
+        deadline = Math.min(deadline, stopAlignment.step(nowNanos, reader.getPosition()));
+      }
     }
     return deadline;
   }
@@ -266,23 +277,22 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   @Override
   public FinalCheckpoint prepareFinalCheckpoint() {
-    if (!isStopping) {
-      hasStoppedWithoutLag =
-          monitor.hasReachedAnyRecentEnd(reader.getPosition(), context.getNanos());
+    if (stopAlignment == null) {
+      stopAlignment = new StopAlignment(context, gaps);
     }
-    isStopping = true;
+    if (monitor.hasReachedAnyRecentEnd(reader.getPosition(), context.getNanos())) {
+      stopAlignment.recordReachedEnd();
+    }
     FinalCheckpoint progress =
         FinalCheckpoint.of(
             !isAheadOfRetained(),
             isPublishing() && findCheckpointedOffset() >= reader.getPosition());
-    return progress == FinalCheckpoint.COMPLETE && hasStoppedWithoutLag
-        ? FinalCheckpoint.COMPLETE_WITHOUT_LAG
-        : progress;
+    return stopAlignment.refineProgress(progress, reader.getPosition());
   }
 
   @Override
   public void abandonFinalCheckpoint() {
-    isStopping = false;
+    stopAlignment = null;
   }
 
   @Override
@@ -366,7 +376,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     if (emitLimit.needsCheckpoint(position, computeHead(position), getStableOffset())) {
       return Urgency.IMMEDIATE;
     }
-    if (isStopping && isAheadOfRetained()) {
+    if (stopAlignment != null && isAheadOfRetained()) {
       return Urgency.IMMEDIATE;
     }
     if (position - captured.position() > context.getCadence().getReplayBudget()) {
@@ -461,9 +471,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       return 0;
     }
     long limit = Math.min(emitLimit.getLimit(), ruleSwitch.getReadLimit());
-    return isStopping
-        ? Math.min(limit, StopOffset.computeOffset(context, initialHead, reader.getPosition()))
-        : limit;
+    if (stopAlignment == null) {
+      return limit;
+    }
+    long stopOffset = StopOffset.computeOffset(context, initialHead, reader.getPosition());
+    return Math.min(limit, Math.max(stopOffset, stopAlignment.getTargetOffset()));
   }
 
   /**

@@ -11,7 +11,7 @@ public enum FinalCheckpoint {
   SAVED,
   /** They also cover all that any epoch has published. A source's receivers have saved it too. */
   COMPLETE,
-  /** A source also had no lag when it stopped reading. */
+  /** A source will also read on if another source of its partition has stopped later. */
   COMPLETE_WITHOUT_LAG,
   /** An owner has delivered its rows, except to sink tasks that reject them or confirm nothing. */
   DELIVERY_BLOCKED,
