@@ -18,7 +18,7 @@ for as long as it stayed cancelled. After 1,000 payments, a cancellation and a d
 
 In the phase `CHECKPOINTING`, a source reads only up to its head. Each task checkpoints until both of its retained checkpoints hold its
 current offsets. A receiver reports `COMPLETE` once it has also passed its barrier, and a source once it has reached its head and all its
-receivers have acknowledged that position (R3, R11). An epoch never reads again after it has seen the phase, so a source's report stays
+receivers have acknowledged that position (R3, R11). An epoch never reads again after it has seen the phase, except to [reach another source of its partition](bugs/restart-during-cancel-separates-views.md), so equal reports stay
 true. The coordinator counts only reports of current epochs, and the compare-and-swap that stops the job fails if one has changed.
 
 For that reason a resumption cannot abort the phase: a stale `COMPLETE` of the first cancellation could end a second one. It waits.

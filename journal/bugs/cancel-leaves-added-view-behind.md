@@ -10,8 +10,8 @@ view had counted. The resumed job needed `--accept-loss`, and the added view kep
 **Fix.** A source reports whether it had reached an end offset of the last 1.5 s when it stopped. If it had not, and another source of its partition is ahead, the
 stop is incomplete. The sources of added views commit to a consumer group of their own, and the job's group gets the lowest offset.
 
-Waiting for the view was rejected, because its backlog can take hours. Requiring equal positions would make every such stop under load incomplete.
+Waiting for the view was rejected, because its backlog can take hours. A [later fix](restart-during-cancel-separates-views.md) also requires equal positions.
 
 **Test.** `AddedViewCancelTest`, and `reproductions/operator/cancel-leaves-added-view-behind`, also with `--group-offset`.
 
-**Cost.** Each update that adds views adds a consumer group. Under load, views still stop up to about 2 s of input apart.
+**Cost.** Each update that adds views adds a consumer group.
