@@ -273,9 +273,17 @@ final class AdminSession implements TransactionalIds {
     return producers;
   }
 
+  /**
+   * Makes one call for each id. Within a call, the admin client sends a broker one id at a time and
+   * applies its exponential retry backoff between them, which reaches 1 s per id.
+   */
   @Override
   public void registerIds(Collection<String> ids) throws TopicException {
-    waitForResult(admin.fenceProducers(ids).all());
+    List<KafkaFuture<Void>> registrations =
+        ids.stream().distinct().map(id -> admin.fenceProducers(List.of(id)).all()).toList();
+    for (KafkaFuture<Void> registration : registrations) {
+      waitForResult(registration);
+    }
   }
 
   @Override
