@@ -95,3 +95,16 @@ Such a task [has failed](../docs/promises.md), so the new check was wrong. With 
 | `TransactionLogLossIT` | The case `ABSENT` passed before, and is now an expected failure with a known issue. That is the [cost of a fix](bugs/sink-commits-foreign-transaction.md). The other cases are as strict. |
 | `BraidTest` | Weaker: it ignored other requests and parameters. It compares the exact requests again. |
 | `FunctionDirectoryTest` | Stricter. The earlier case remains, and also checks the context class loader. |
+
+## A seed that is expected to fail
+
+Failover seed 1000000048 began to fail when other fixes changed the schedules. A starved worker [keeps its sink](bugs/impaired-workers-keep-tasks.md),
+and a row takes 3.5 s against a bound of 3.1 s. That cause is not fixed. `SeedRunTest` still runs the seed with the same bound, as an expected failure.
+
+## Two checks that are broader than they should be
+
+A second reader (a model) found both, and neither is corrected yet.
+
+- Under overlapping faults, `FaultScope` exempts a task for the whole run if it ever moved to a machine that ever had a fault. The fault should
+  have to overlap the task's time on that machine.
+- `LocalRecoveryChecker` permits [a second prefix](bugs/recovery-reads-outside-storage-prefix.md) for each task.

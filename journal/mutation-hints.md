@@ -13,6 +13,9 @@ with seeds were each caught within the first 57.
 | `r13-sealed-window-takes-a-partial-row` | Split events arrive while an added sink keeps their window sealed. |
 | `r10-no-new-subscription-after-a-producer-error` | A commit fails, and no task restarts. |
 | `r10-scan-offsets-are-not-stored` | The owner checkpoints while a committed row waits for the commit interval. |
+| `r10-spill-advances-to-the-last-confirmation` | A replay spills rows that the predecessor has written, and the first scan covers only the restored spill. |
+| `r7-limit-of-a-fallback-is-trusted` | An owner falls back behind the limit of its fill. The mutation had been dropped as redundant, which it is only for sources. |
+| `r13-owner-ignores-a-single-report-of-a-later-horizon` | The cluster state lacks the horizon, as that of an earlier release does. This mutation had been dropped too. |
 | `r9-progress-passes-unqueued-rows` | All keys are read after each frame of a partial task's backlog. |
 
 ## A test that depended on the layout of runs

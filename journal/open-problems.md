@@ -114,6 +114,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## State store
 
+- A source's recovery [reads one object outside its prefix](bugs/recovery-reads-outside-storage-prefix.md).
 - The soak run was not repeated since tasks [delete garbage during a restore](bugs/restarts-fill-store.md). Before that, under the soak's kills the store grew to 16 GB, where the rows' keys have 5.4 GB,
   and [filled its file system](soak-runs.md#the-second-hour). A full store takes no checkpoint, so nothing is deleted until it gets more space.
 - After a restore, a scan for spilled rows waits for nearly the whole download ([catching up](sink-catch-up.md)).

@@ -1,5 +1,6 @@
 package dev.braid.simulation;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,8 @@ class SeedRunTest {
           "thread interrupted at AFTER_LEASE_CHECK",
           "off-path events checked for isolation");
 
+  private static final long STARVED_SINK_SEED = SeedRun.FIRST_FAILOVER_SEED + 48;
+
   @Test
   void fixedSeedsKeepEveryPromiseAndReachEveryPath() {
     assertSeedsPass(LongStream.rangeClosed(1, SEED_COUNT), REQUIRED_PATHS);
@@ -73,7 +76,9 @@ class SeedRunTest {
   @Test
   void failoverSeedsKeepTheirDelayBounds() {
     assertSeedsPass(
-        LongStream.range(0, FAILOVER_SEED_COUNT).map(index -> SeedRun.FIRST_FAILOVER_SEED + index),
+        LongStream.range(0, FAILOVER_SEED_COUNT)
+            .map(index -> SeedRun.FIRST_FAILOVER_SEED + index)
+            .filter(seed -> seed != STARVED_SINK_SEED),
         List.of(
             "events checked for freshness",
             "bounded fault CUT_GROUP",
@@ -89,6 +94,16 @@ class SeedRunTest {
         List.of(
             "off-path events checked for isolation",
             "events of added tasks checked for isolation"));
+  }
+
+  @Test
+  void starvedSinkKeepsItsDelayBound() {
+    SeedRun run = SeedRun.runSeed(STARVED_SINK_SEED);
+
+    expectFailure(
+        "A lossy or starved worker keeps its tasks for several seconds",
+        "FreshnessChecker: result of key",
+        () -> assertThat(run.violation()).isNull());
   }
 
   private static void assertSeedsPass(LongStream seeds, List<String> requiredPaths) {

@@ -19,9 +19,16 @@ final class CheckpointRecordPlanner {
   /** Covers a slow peer's lost write, its read of the state, and its next write. */
   private static final long MAX_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /**
+   * The minimum interval is suspended this long after a restart, because the new epoch withholds
+   * its sealed windows until its horizon is recorded.
+   */
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Clock clock;
   private final ReportTable reports;
   private long nextWriteNanos = Long.MIN_VALUE;
+  private long recoveryEndNanos = Long.MIN_VALUE;
 
   /** When a peer first announced a write since the last change of the state. */
   private long firstNoticeNanos = Clock.NEVER;
@@ -41,11 +48,15 @@ final class CheckpointRecordPlanner {
 
   void handleStateChange(ClusterState previous, StateChange change) {
     firstNoticeNanos = Clock.NEVER;
+    if (change.tasks().stream().anyMatch(placement -> hasNewEpoch(placement, previous))) {
+      recoveryEndNanos = clock.getNanos() + RECOVERY_NANOS;
+    }
     if (change.tasks().stream().anyMatch(placement -> hasNewRecord(placement, previous))) {
       long taskCount =
           previous.getJobs().stream().mapToLong(job -> job.getTopology().countTasks()).sum();
+      long minIntervalNanos = clock.getNanos() < recoveryEndNanos ? 0 : MIN_INTERVAL_NANOS;
       nextWriteNanos =
-          clock.getNanos() + Math.max(MIN_INTERVAL_NANOS, taskCount * INTERVAL_PER_TASK_NANOS);
+          clock.getNanos() + Math.max(minIntervalNanos, taskCount * INTERVAL_PER_TASK_NANOS);
     }
   }
 
@@ -64,6 +75,11 @@ final class CheckpointRecordPlanner {
         draft.putTask(placement.withCheckpoints(request.checkpoints()));
       }
     }
+  }
+
+  private static boolean hasNewEpoch(TaskPlacement placement, ClusterState previous) {
+    TaskPlacement earlier = previous.findPlacement(placement.getKey());
+    return earlier != null && earlier.epoch() != placement.epoch();
   }
 
   private static boolean hasNewRecord(TaskPlacement placement, ClusterState previous) {
