@@ -35,7 +35,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A cancellation does not commit its final offsets to the consumer group ([details](bugs/cancel-leaves-old-group-offsets.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it ([details](bugs/second-cluster-displaces-earlier-release.md)).
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
-- A crash report that arrives after the second revocation costs a third worker before the task fails.
+- If neither of two crash reports arrives before the second revocation, the task [ends a third worker](bugs/overtaken-crash-report.md) before it fails.
 
 ## Sinks
 

@@ -21,13 +21,15 @@ final class CrashPlanner {
   /** How long before or after the revocation of its session a report is expected. */
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  private record TaskEpoch(long taskKey, int epoch) {}
+
   private record PendingReport(CrashReport report, long expiryNanos) {}
 
   private record AwaitedReport(int epoch, long deadlineNanos) {}
 
   private final Clock clock;
   private final FailureDetector detector;
-  private final Map<Long, PendingReport> reportsByTaskKey = new LinkedHashMap<>();
+  private final Map<TaskEpoch, PendingReport> reportsByTaskEpoch = new LinkedHashMap<>();
 
   private final Map<Long, AwaitedReport> awaitedByTaskKey = new HashMap<>();
 
@@ -37,8 +39,8 @@ final class CrashPlanner {
   }
 
   void recordReport(CrashReport report) {
-    reportsByTaskKey.put(
-        TaskPlacement.packKey(report.jobId(), report.task()),
+    reportsByTaskEpoch.put(
+        new TaskEpoch(TaskPlacement.packKey(report.jobId(), report.task()), report.epoch()),
         new PendingReport(report, clock.getNanos() + REPORT_LIFETIME_NANOS));
   }
 
@@ -48,25 +50,34 @@ final class CrashPlanner {
    */
   boolean isAwaitingReport(TaskPlacement task) {
     CrashRecord crash = task.crash();
-    if (crash == null
-        || crash.failsTask()
-        || crash.epoch() == task.epoch()
-        || !crash.isRecent(clock.getWallMillis())) {
+    if (crash == null || crash.failsTask() || !crash.isRecent(clock.getWallMillis())) {
       return false;
     }
     maybeStartWait(task);
     AwaitedReport awaited = awaitedByTaskKey.get(task.getKey());
-    return awaited != null && clock.getNanos() < awaited.deadlineNanos();
+    return awaited != null
+        && (crash.epoch() != task.epoch() || awaited.epoch() == task.epoch() - 1)
+        && clock.getNanos() < awaited.deadlineNanos();
   }
 
   /** Starts the same waits as the coordinator that has stored {@code change}. */
   void handleChange(StateChange change) {
-    change.tasks().stream()
-        .filter(task -> task.crash() != null && !task.isAssigned())
-        .forEach(this::maybeStartWait);
+    change.tasks().stream().filter(task -> !task.isAssigned()).forEach(this::maybeStartWait);
+    for (TaskPlacement task : change.tasks()) {
+      if (task.crash() == null && task.isAssigned() && !task.isFenced()) {
+        // Only a crash of this epoch makes the task wait for its predecessor's report.
+        awaitedByTaskKey.put(
+            task.getKey(),
+            new AwaitedReport(task.epoch() - 1, clock.getNanos() + REPORT_LIFETIME_NANOS));
+      }
+    }
   }
 
   private void maybeStartWait(TaskPlacement task) {
+    CrashRecord crash = task.crash();
+    if (crash == null || crash.epoch() == task.epoch()) {
+      return;
+    }
     AwaitedReport awaited = awaitedByTaskKey.get(task.getKey());
     if (!task.isFenced() && (awaited == null || awaited.epoch() != task.epoch())) {
       awaitedByTaskKey.put(
@@ -76,15 +87,26 @@ final class CrashPlanner {
 
   /** Adds the reports of revoked sessions to {@code draft}, whose base is {@code state}. */
   void editDraft(StateDraft draft, ClusterState state) {
-    reportsByTaskKey.values().removeIf(pending -> isObsolete(pending, state));
-    awaitedByTaskKey.keySet().removeIf(key -> state.findPlacement(key) == null);
-    for (PendingReport pending : reportsByTaskKey.values()) {
+    reportsByTaskEpoch.values().removeIf(pending -> isObsolete(pending, state));
+    awaitedByTaskKey
+        .entrySet()
+        .removeIf(
+            entry -> {
+              TaskPlacement task = state.findPlacement(entry.getKey());
+              return task == null
+                  || (task.crash() == null && clock.getNanos() >= entry.getValue().deadlineNanos());
+            });
+    for (PendingReport pending : reportsByTaskEpoch.values()) {
       CrashReport report = pending.report();
       JobState job = draft.getState().findJob(report.jobId());
       if (job != null && !draft.getState().isSessionActive(report.session())) {
+        CrashRecord stored = job.getPlacement(report.task()).crash();
         CrashRecord crash =
             new CrashRecord(
-                report.epoch(), countRecentCrashes(job) + 1, clock.getWallMillis(), report.cause());
+                Math.max(report.epoch(), stored == null ? 0 : stored.epoch()),
+                countRecentCrashes(job) + 1,
+                clock.getWallMillis(),
+                report.cause());
         draft.putTask(job.getPlacement(report.task()).withCrash(crash));
       }
     }
@@ -109,6 +131,10 @@ final class CrashPlanner {
       return true;
     }
     CrashRecord stored = job.getPlacement(report.task()).crash();
-    return stored != null && stored.epoch() >= report.epoch();
+    if (stored == null) {
+      return false;
+    }
+    boolean isOvertaken = stored.epoch() == report.epoch() + 1 && stored.crashCount() == 1;
+    return stored.epoch() >= report.epoch() && !isOvertaken;
   }
 }

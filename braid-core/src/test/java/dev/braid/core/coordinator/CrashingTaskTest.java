@@ -93,6 +93,22 @@ class CrashingTaskTest {
   }
 
   @Test
+  void taskDoesNotReachAThirdWorkerIfTheSecondReportOvertakesTheFirst() {
+    TestWorker worker = findWorker(task);
+    TaskAssignment assignment = findAssignment(worker, task);
+    worker.pauseProcess(9000);
+    cluster.runFor(5000);
+    endWorker(task, true);
+    assertThat(findStatus(task).worker()).isNull();
+
+    worker.submitAction(
+        0, () -> worker.agent.reportCrash(assignment, "java.lang.StackOverflowError"));
+    cluster.runFor(3000);
+
+    assertOnlyTaskHasFailed(task);
+  }
+
+  @Test
   void taskDoesNotReachAThirdWorkerBeforeALateSecondReport() {
     endWorker(task, true);
     TestWorker worker = findWorker(task);
