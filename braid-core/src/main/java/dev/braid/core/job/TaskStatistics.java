@@ -3,6 +3,7 @@ package dev.braid.core.job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -24,6 +25,13 @@ public record TaskStatistics(
     Map<Integer, Long> rejectedCountsByView,
     List<DeliveryProblem> problems,
     List<SinkBacklog> sinkBacklogs) {
+  /** The JSON of a worker before release 0.3.0 lacks the last three collections. */
+  public TaskStatistics {
+    rejectedCountsByView = Objects.requireNonNullElse(rejectedCountsByView, Map.of());
+    problems = Objects.requireNonNullElse(problems, List.of());
+    sinkBacklogs = Objects.requireNonNullElse(sinkBacklogs, List.of());
+  }
+
   /** Creates statistics whose other collections are empty and modifiable. */
   public TaskStatistics(
       int jobId,
