@@ -20,4 +20,4 @@ change of the trace can make it fail.
 
 **Cost.** A read of a silent owner can outlast a short timeout by up to three times the inbox's delay, which is about 2 ms in all on an idle loop.
 
-**What remains.** A page of an export still counts the inbox's delay toward its timeout.
+A [later fix](reads-outlast-timeout.md) removed that cost, and covers the pages of exports.

@@ -35,6 +35,11 @@ public enum MessageType {
     this.code = code;
   }
 
+  /** Returns true for the queries and replies of reads and exports, which need no order. */
+  public boolean isRead() {
+    return this == READ_QUERY || this == READ_REPLY || this == PAGE_QUERY || this == PAGE_REPLY;
+  }
+
   int getCode() {
     return code;
   }

@@ -5,6 +5,8 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.TaskId;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -25,8 +27,7 @@ public final class PacketFormat {
   /** Passes the packet's messages to {@code consumer} in order. Their payloads share its array. */
   public static void readMessages(byte[] packet, Consumer<Message> consumer) {
     ByteReader reader = new ByteReader(packet);
-    reader.checkFormatVersion("packet", VERSION);
-    Endpoint origin = new Endpoint(reader.readString(), reader.readVarInt());
+    Endpoint origin = readPreamble(reader);
     MessageHeader header = null;
     while (reader.hasRemaining()) {
       int tag = reader.readByte();
@@ -44,6 +45,28 @@ public final class PacketFormat {
         consumer.accept(new Message(header, origin, target, reader.readSizedSlice()));
       }
     }
+  }
+
+  /** Returns the types of the packet's messages, without decoding them. */
+  public static Set<MessageType> collectTypes(byte[] packet) {
+    ByteReader reader = new ByteReader(packet);
+    readPreamble(reader);
+    Set<MessageType> types = EnumSet.noneOf(MessageType.class);
+    while (reader.hasRemaining()) {
+      int tag = reader.readByte();
+      if (tag != ENTRY_TAG) {
+        types.add(MessageType.fromCode(tag));
+        reader.readVarInt();
+      }
+      reader.readVarInt();
+      reader.skipBytes(reader.readVarInt());
+    }
+    return types;
+  }
+
+  private static Endpoint readPreamble(ByteReader reader) {
+    reader.checkFormatVersion("packet", VERSION);
+    return new Endpoint(reader.readString(), reader.readVarInt());
   }
 
   /** Writes the start of a packet, which alone is a packet without messages. */

@@ -16,7 +16,8 @@ import java.util.random.RandomGenerator;
  * Everything outside that one event loop's tasks use. The server and the simulation each supply it.
  *
  * @param endpoint the address at which other event loops reach this one
- * @param inbox runs an action on this loop after the packets that have arrived, and then a step
+ * @param inbox runs an action on this loop after the read messages that have arrived, and then a
+ *     step
  * @param memory shared by all event loops of the worker
  * @param chunkBudget bounds the chunks of input that the worker's sources decode in the background
  */

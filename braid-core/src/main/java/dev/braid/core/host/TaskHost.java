@@ -28,6 +28,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,6 +140,17 @@ public final class TaskHost {
    */
   public void handlePacket(byte[] packet) {
     PacketFormat.readMessages(packet, this::handleMessage);
+  }
+
+  /** Delivers only those messages of a packet whose type matches {@code filter}. */
+  public void handlePacket(byte[] packet, Predicate<MessageType> filter) {
+    PacketFormat.readMessages(
+        packet,
+        message -> {
+          if (filter.test(message.header().type())) {
+            handleMessage(message);
+          }
+        });
   }
 
   /**

@@ -24,15 +24,20 @@ final class CoreWiring {
    * Queues {@code message} for {@code handler} on {@code loop}, or returns false if that is full.
    */
   static boolean offerMessage(EventLoop loop, byte[] message, Consumer<byte[]> handler) {
-    return loop.offerMessage(
-        message.length,
-        () -> {
-          try {
-            handler.accept(message);
-          } catch (FormatException malformed) {
-            LOG.warn("Dropping a malformed message of {} bytes", message.length, malformed);
-          }
-        });
+    return loop.offerMessage(message.length, () -> deliverMessage(message, handler));
+  }
+
+  /** Passes {@code message} to {@code handler}, and drops it if it is malformed. */
+  static void deliverMessage(byte[] message, Consumer<byte[]> handler) {
+    try {
+      handler.accept(message);
+    } catch (FormatException malformed) {
+      logMalformedMessage(message, malformed);
+    }
+  }
+
+  static void logMalformedMessage(byte[] message, FormatException cause) {
+    LOG.warn("Dropping a malformed message of {} bytes", message.length, cause);
   }
 
   static ControlEnvironment createControlEnvironment(Transport transport) {

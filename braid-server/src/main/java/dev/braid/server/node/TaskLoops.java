@@ -1,5 +1,8 @@
 package dev.braid.server.node;
 
+import dev.braid.base.bytes.FormatException;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.PacketFormat;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.job.TaskId;
@@ -13,26 +16,52 @@ import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.Futures;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** A worker's task hosts. Each method may be called on any thread, and moves to the host's loop. */
 record TaskLoops(List<HostLoop> hostLoops) implements LocalTasks {
-  record HostLoop(EventLoop loop, TaskHost host) {}
+  record HostLoop(EventLoop loop, TaskHost host) {
+    boolean offerReadMessages(byte[] packet) {
+      return loop.offerPriorityMessage(
+          packet.length,
+          () ->
+              CoreWiring.deliverMessage(
+                  packet, bytes -> host.handlePacket(bytes, MessageType::isRead)));
+    }
+
+    boolean offerOtherMessages(byte[] packet) {
+      return CoreWiring.offerMessage(
+          loop, packet, bytes -> host.handlePacket(bytes, type -> !type.isRead()));
+    }
+  }
 
   void applyAssignment(int loopIndex, HostAssignment assignment) {
     HostLoop target = hostLoops.get(loopIndex);
     target.loop().execute(() -> target.host().applyAssignment(assignment));
   }
 
-  /** Returns false if the inbox is full, or if only an earlier process had such a loop. */
+  /**
+   * Returns false if an inbox is full, or if only an earlier process had such a loop. Read messages
+   * take the priority inbox, so that no backlog of deltas counts toward a read's timeout.
+   */
   boolean deliverPacket(int loopIndex, byte[] packet) {
     if (loopIndex >= hostLoops.size()) {
       return false;
     }
     HostLoop target = hostLoops.get(loopIndex);
-    return CoreWiring.offerMessage(target.loop(), packet, target.host()::handlePacket);
+    Set<MessageType> types;
+    try {
+      types = PacketFormat.collectTypes(packet);
+    } catch (FormatException malformed) {
+      CoreWiring.logMalformedMessage(packet, malformed);
+      return true;
+    }
+    boolean hasReads = types.removeIf(MessageType::isRead);
+    boolean areOthersQueued = types.isEmpty() || target.offerOtherMessages(packet);
+    return (!hasReads || target.offerReadMessages(packet)) && areOthersQueued;
   }
 
   /** Returns the longest {@link EventLoop#measureBusyNanos} of any loop. */
@@ -42,7 +71,7 @@ record TaskLoops(List<HostLoop> hostLoops) implements LocalTasks {
 
   @Override
   public Executor getLoop(int loopIndex) {
-    return hostLoops.get(loopIndex).loop();
+    return hostLoops.get(loopIndex).loop()::executeWithPriority;
   }
 
   @Override
@@ -54,7 +83,7 @@ record TaskLoops(List<HostLoop> hostLoops) implements LocalTasks {
   public CompletableFuture<List<ReadResult>> readRows(int loopIndex, ReadRequest request) {
     CompletableFuture<List<ReadResult>> results = new CompletableFuture<>();
     HostLoop target = hostLoops.get(loopIndex);
-    target.loop().execute(() -> target.host().read(request, results::complete));
+    target.loop().executeWithPriority(() -> target.host().read(request, results::complete));
     return results;
   }
 
@@ -62,7 +91,7 @@ record TaskLoops(List<HostLoop> hostLoops) implements LocalTasks {
   public CompletableFuture<Optional<PageResult>> readPage(int loopIndex, PageRequest request) {
     CompletableFuture<Optional<PageResult>> result = new CompletableFuture<>();
     HostLoop target = hostLoops.get(loopIndex);
-    target.loop().execute(() -> target.host().readPage(request, result::complete));
+    target.loop().executeWithPriority(() -> target.host().readPage(request, result::complete));
     return result;
   }
 

@@ -173,7 +173,7 @@ public final class WorkerNode {
                 SystemClock.INSTANCE,
                 CoreWiring.createRandom(),
                 this::sendPacket,
-                loop::execute,
+                loop::executeWithPriority,
                 new LogStructuredStores(
                     runtime.objectStore.bindToLoop(loop),
                     SystemClock.INSTANCE,

@@ -50,6 +50,11 @@ public final class EventLoop implements Executor, AutoCloseable {
   private final ManualIoEventLoop ioLoop;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private volatile ByteBudget inboxBudget = new ByteBudget(INBOX_LIMIT_BYTES);
+
+  /** Has its own phase before each step, so that neither inbox waits for the other's backlog. */
+  private final Queue<Runnable> priorityInbox = new ConcurrentLinkedQueue<>();
+
+  private volatile ByteBudget priorityBudget = new ByteBudget(INBOX_LIMIT_BYTES);
   private StateMachine stateMachine = () -> Clock.NEVER;
   private volatile boolean isClosed;
 
@@ -66,7 +71,7 @@ public final class EventLoop implements Executor, AutoCloseable {
         new ManualIoEventLoop(thread, NioIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
-            return inbox.isEmpty();
+            return !hasEntries();
           }
         };
   }
@@ -94,8 +99,17 @@ public final class EventLoop implements Executor, AutoCloseable {
   /** Queues {@code action} from any thread. The caller bounds the number that it has queued. */
   @Override
   public void execute(Runnable action) {
+    addEntry(inbox, action);
+  }
+
+  /** Like {@link #execute}, but {@code action} may overtake the entries of the ordinary inbox. */
+  public void executeWithPriority(Runnable action) {
+    addEntry(priorityInbox, action);
+  }
+
+  private void addEntry(Queue<Runnable> queue, Runnable action) {
     if (!isClosed) {
-      inbox.add(action);
+      queue.add(action);
       if (!ioLoop.inEventLoop()) {
         ioLoop.wakeup();
       }
@@ -105,16 +119,27 @@ public final class EventLoop implements Executor, AutoCloseable {
   /** Makes the messages that are offered from now on count toward {@code pool}. */
   public void setInboxPool(MemoryPool pool) {
     inboxBudget = new ByteBudget(INBOX_LIMIT_BYTES, pool);
+    priorityBudget = new ByteBudget(INBOX_LIMIT_BYTES, pool);
   }
 
   /** Queues the delivery of a message of {@code sizeBytes}, or returns false if too many wait. */
   public boolean offerMessage(int sizeBytes, Runnable delivery) {
+    return offerEntry(inbox, inboxBudget, sizeBytes, delivery);
+  }
+
+  /** Like {@link #offerMessage}, in the order of {@link #executeWithPriority}. */
+  public boolean offerPriorityMessage(int sizeBytes, Runnable delivery) {
+    return offerEntry(priorityInbox, priorityBudget, sizeBytes, delivery);
+  }
+
+  private boolean offerEntry(
+      Queue<Runnable> queue, ByteBudget budget, int sizeBytes, Runnable delivery) {
     long costBytes = (long) sizeBytes + ENTRY_OVERHEAD_BYTES;
-    ByteBudget budget = inboxBudget;
     if (!budget.tryReserve(costBytes)) {
       return false;
     }
-    execute(
+    addEntry(
+        queue,
         () -> {
           budget.release(costBytes);
           delivery.run();
@@ -173,12 +198,12 @@ public final class EventLoop implements Executor, AutoCloseable {
     while (!isClosed) {
       iterationCount.lazySet(iterationCount.get() + 1);
       long nowNanos = clock.getNanos();
-      boolean hasBacklog = !inbox.isEmpty();
+      boolean hasBacklog = hasEntries();
       if (deadlineNanos <= nowNanos) {
         ioLoop.runNow(PHASE_LIMIT_NANOS);
       } else {
         long sleepNanos = Math.min(deadlineNanos - nowNanos, MAX_SLEEP_NANOS);
-        if (inbox.isEmpty()) {
+        if (!hasEntries()) {
           busySinceNanos = Clock.NEVER;
         }
         ioLoop.run(sleepNanos + ROUND_UP_NANOS, PHASE_LIMIT_NANOS);
@@ -188,7 +213,9 @@ public final class EventLoop implements Executor, AutoCloseable {
       }
       long socketNanos =
           hasBacklog ? Math.min(clock.getNanos() - nowNanos, MAX_BACKLOG_PHASE_NANOS) : 0;
-      boolean hasRunEntries = runInbox(Math.max(PHASE_LIMIT_NANOS, socketNanos));
+      long phaseNanos = Math.max(PHASE_LIMIT_NANOS, socketNanos);
+      boolean hasRunEntries = runInbox(inbox, phaseNanos);
+      hasRunEntries |= runInbox(priorityInbox, phaseNanos);
       if (!isClosed && (hasRunEntries || deadlineNanos <= clock.getNanos())) {
         deadlineNanos = stateMachine.step();
       }
@@ -199,13 +226,17 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
   }
 
+  private boolean hasEntries() {
+    return !inbox.isEmpty() || !priorityInbox.isEmpty();
+  }
+
   /** Runs queued actions for at most {@code durationNanos}. */
-  private boolean runInbox(long durationNanos) {
-    if (inbox.isEmpty()) {
+  private boolean runInbox(Queue<Runnable> queue, long durationNanos) {
+    if (isClosed || queue.isEmpty()) {
       return false;
     }
     long limitNanos = clock.getNanos() + durationNanos;
-    for (Runnable entry = inbox.poll(); entry != null; entry = inbox.poll()) {
+    for (Runnable entry = queue.poll(); entry != null; entry = queue.poll()) {
       entry.run();
       if (isClosed || clock.getNanos() >= limitNanos) {
         break;
