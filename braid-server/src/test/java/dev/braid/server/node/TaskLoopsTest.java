@@ -169,13 +169,15 @@ class TaskLoopsTest {
 
   /** Reads the clock only on the loop's thread. */
   private <T> TimedResult<T> measureRead(Supplier<CompletableFuture<T>> read) {
-    return loop.submitQuery(
-            () -> {
+    return CompletableFuture.completedFuture(read)
+        .thenComposeAsync(
+            starter -> {
               long startNanos = clock.nanos;
-              return read.get()
+              return starter
+                  .get()
                   .thenApply(result -> new TimedResult<>(result, clock.nanos - startNanos));
-            })
-        .join()
+            },
+            loop)
         .join();
   }
 
