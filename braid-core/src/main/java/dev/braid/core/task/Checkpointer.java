@@ -23,7 +23,7 @@ public final class Checkpointer {
   public static final int PARTIAL_RESETS_VERSION = 2;
 
   private static final int OLDEST_METADATA_VERSION = 1;
-  private static final int METADATA_VERSION = 5;
+  private static final int METADATA_VERSION = 6;
   private static final long NOT_STORED = -1;
   private static final long MAX_NORMAL_WRITE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
