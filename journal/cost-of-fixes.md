@@ -1,0 +1,26 @@
+# What the fixes cost
+
+The release `da05373` and `eb99b82` ran alternately, three times each, on an idle VM with 32 AMD EPYC cores, of which Braid had 8. Every run was exact, and
+restarted no task that a fault had not hit. Nothing was tuned afterwards.
+
+```
+bin/braid-benchmark throughput --events 40000000 --warm-runs 2 --directory /dev/shm
+bin/braid-benchmark freshness --warm-up 25s --steady 8s --window 8s --directory /dev/shm --faults restart-source,pause-worker,kill-worker
+```
+
+| Figure | `da05373` | `eb99b82` |
+| --- | --- | --- |
+| Thousands of events per CPU-second, second job | 445, 520, 535 | 616, 541, 623 |
+| The same, third job | 640, 784, 787 | 644, 609, 667 |
+| Cores at 500,000 events/s | 2.94, 2.74, 2.64 | 3.36, 3.50, 3.39 |
+| Steady p99 over HTTP, in ms | 34, 37, 35 | 34, 34, 37 |
+| Steady p99 in the topic | 130, 130, 129 | 143, 144, 142 |
+| A killed worker, worst event on its path over HTTP | 850, 951, 863 | 273, 225, 299 |
+| The same in the topic | 1,123, 1,201, 1,112 | 434, 317, 353 |
+| A killed worker, worst event off its path over HTTP | 83, 93, 86 | 138, 112, 135 |
+| The same in the topic | 156, 157, 147 | 236, 199, 300 |
+| A paused worker, worst event on its path over HTTP | 2,078, 2,032, 1,975 | 1,098, 1,142, 1,193 |
+| The same in the topic | 2,292, 2,194, 2,126 | 1,331, 1,265, 1,381 |
+
+By the medians, the third job's throughput fell by 18%, although the second job's rose by as much. A steady load takes 24% more CPU time, and rows reach the
+topic 13 ms later. The runs do not say which fix costs what. Recoveries are faster because of the [new ways to fence a worker](recovery-time.md#the-third-round).
