@@ -6,6 +6,8 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.coordinator.CancelMode;
+import dev.braid.core.coordinator.OperationException;
+import dev.braid.core.coordinator.OperationException.Reason;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -19,8 +21,8 @@ import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.simulation.workload.WindowShape;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,18 +119,9 @@ final class LeakCheck {
     simulation.getBucket().getService().applyLateRequests();
     simulation.runFor(RemoteService.TIMEOUT_NANOS);
     simulation.getContext().trace().recordEvent("operator", "deletes the job");
-    List<Object> outcomes = new ArrayList<>();
-    simulation
-        .getCluster()
-        .listCoordinators()
-        .get(0)
-        .callCoordinator(
-            coordinator ->
-                coordinator.cancelJob(
-                    topology.name(),
-                    CancelMode.DELETE_STATE,
-                    Callback.of(outcomes::add, outcomes::add)));
-    runUntil("the deletion completes", () -> outcomes.stream().anyMatch(Boolean.class::isInstance));
+    AtomicBoolean isDeleted = new AtomicBoolean();
+    requestDeletion(isDeleted, /* isRetry= */ false);
+    runUntil("the deletion completes", isDeleted::get);
     simulation.runFor(SECOND);
     checkZero("open Kafka clients", simulation.getKafka().countOpenClients());
 
@@ -136,6 +129,33 @@ final class LeakCheck {
         "objects",
         simulation.getBucket().listObjects("jobs/" + topology.uniqueName() + "/").size());
     simulation.getContext().coverage().countPath("job deleted");
+  }
+
+  /** Repeats the request while its outcome is unknown. An earlier one may have deleted the job. */
+  private void requestDeletion(AtomicBoolean isDeleted, boolean isRetry) {
+    Callback<Boolean> callback =
+        Callback.of(
+            unused -> isDeleted.set(true),
+            failure -> {
+              Reason reason =
+                  failure instanceof OperationException refusal ? refusal.getReason() : null;
+              if (reason == Reason.UNAVAILABLE) {
+                simulation.getContext().coverage().countPath("deletion repeated");
+                simulation
+                    .getContext()
+                    .scheduler()
+                    .schedule(SECOND, () -> requestDeletion(isDeleted, /* isRetry= */ true));
+              } else if (reason == Reason.NOT_FOUND && isRetry) {
+                isDeleted.set(true);
+              }
+            });
+    simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(
+            coordinator ->
+                coordinator.cancelJob(topology.name(), CancelMode.DELETE_STATE, callback));
   }
 
   /** A corrupt checkpoint may still stop a task, and then its input is rightly kept. */

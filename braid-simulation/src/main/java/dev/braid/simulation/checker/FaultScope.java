@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * The tasks and workers that the faults of a run have hit. P3 and P4 are promises about all others.
@@ -21,15 +22,20 @@ import java.util.Set;
 public final class FaultScope {
   private record SinkHandover(int epoch, long endNanos) {}
 
+  private final LongSupplier clockNanos;
   private final Map<TaskId, SinkHandover> sinkHandovers = new HashMap<>();
   private final Map<TaskId, Long> startNanosByAddedTask = new HashMap<>();
   private final Set<TaskId> tasks = new HashSet<>();
-  private final Set<String> machines = new HashSet<>();
+  private final Map<String, Long> faultEndNanosByMachine = new HashMap<>();
   private final Set<String> drainedMachines = new HashSet<>();
-  private final Map<TaskId, Set<String>> moveTargets = new HashMap<>();
+  private final Map<TaskId, String> lastMoveTargets = new HashMap<>();
   private boolean isBounded = true;
   private boolean hasOverlappingFaults;
   private Runnable onClusterFault = () -> {};
+
+  FaultScope(LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
+  }
 
   /** Removes this job's bound once a fault of {@code other} reaches beyond that job's tasks. */
   public void shareClusterWith(FaultScope other) {
@@ -55,9 +61,9 @@ public final class FaultScope {
     startNanosByAddedTask.put(task, Clock.NEVER);
   }
 
-  /** A fault of {@code machine} also hits an added task that is first placed there. */
+  /** A fault of {@code machine} also hits an added task that is first placed there meanwhile. */
   void recordFirstAssignment(TaskId task, String machine) {
-    if (isAddedTask(task) && machines.contains(machine)) {
+    if (isAddedTask(task) && hasActiveFault(machine)) {
       addTask(task);
     }
   }
@@ -66,19 +72,32 @@ public final class FaultScope {
     return startNanosByAddedTask.containsKey(task);
   }
 
-  /** From now on, a fault of a planned move's target also hits the moving task. */
+  /**
+   * From now on, a fault of a planned move's target hits the task, unless it ends before the
+   * handover.
+   */
   public void declareOverlappingFaults() {
     hasOverlappingFaults = true;
   }
 
   void recordMoveTarget(TaskId task, String machine) {
     if (hasOverlappingFaults) {
-      moveTargets.computeIfAbsent(task, unused -> new HashSet<>()).add(machine);
+      lastMoveTargets.put(task, machine);
+      if (hasActiveFault(machine)) {
+        addTask(task);
+      }
     }
   }
 
-  public void addMachine(String machine) {
-    machines.add(machine);
+  /** Records a fault of {@code machine} that begins now and lasts for {@code durationNanos}. */
+  public void addMachine(String machine, long durationNanos) {
+    faultEndNanosByMachine.merge(machine, clockNanos.getAsLong() + durationNanos, Math::max);
+    lastMoveTargets.forEach(
+        (task, target) -> {
+          if (target.equals(machine)) {
+            addTask(task);
+          }
+        });
     onClusterFault.run();
   }
 
@@ -134,17 +153,21 @@ public final class FaultScope {
   }
 
   boolean includesTask(TaskId task) {
-    return !isBounded
-        || tasks.contains(task)
-        || !Collections.disjoint(machines, moveTargets.getOrDefault(task, Set.of()));
+    return !isBounded || tasks.contains(task);
   }
 
   /** Returns whether {@code machine} is drained, or a worker may have rejoined for its share. */
   boolean permitsMoveFrom(String machine) {
-    return !isBounded || drainedMachines.contains(machine) || !machines.isEmpty();
+    return !isBounded || drainedMachines.contains(machine) || !faultEndNanosByMachine.isEmpty();
   }
 
   boolean includesMachine(String machine) {
-    return !isBounded || machines.contains(machine);
+    return !isBounded || faultEndNanosByMachine.containsKey(machine);
+  }
+
+  /** A fault counts for as long as it may still get its worker revoked. */
+  private boolean hasActiveFault(String machine) {
+    Long endNanos = faultEndNanosByMachine.get(machine);
+    return endNanos != null && clockNanos.getAsLong() - endNanos <= RevocationChecker.HEALING_NANOS;
   }
 }

@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** Shows everything that clients and operators observe to the checkers of P1 to P5. */
 public final class PromiseCheckers {
   private final SimulationContext context;
-  private final FaultScope scope = new FaultScope();
+  private final FaultScope scope;
   private final LateSinks lateSinks = new LateSinks();
   private final ExactlyOnceChecker exactlyOnce;
   private final ForwardOnlyChecker forwardOnly;
-  private final LocalRecoveryChecker localRecovery = new LocalRecoveryChecker(scope);
+  private final LocalRecoveryChecker localRecovery;
   private final NeverWrongChecker neverWrong;
   private final ExpiryChecker expiry;
   private final TaskFailureChecker taskFailure = new TaskFailureChecker();
@@ -32,6 +32,8 @@ public final class PromiseCheckers {
       List<SinkPlan> sinks,
       LongSupplier maxWallErrorMillis) {
     this.context = context;
+    scope = new FaultScope(context::getNanos);
+    localRecovery = new LocalRecoveryChecker(scope);
     delayBounds = new DelayBounds(context.scheduler());
     revocation = new RevocationChecker(context.scheduler());
     exactlyOnce = new ExactlyOnceChecker(producer, sinks, lateSinks);

@@ -16,8 +16,7 @@ public final class RevocationChecker {
    * Nobody can know that a cut has healed before the next retransmission. The rest is for one
    * heartbeat, and for a write of the cluster state that had begun.
    */
-  private static final long HEALING_NANOS =
-      PacketPaths.MAX_RETRANSMISSION_NANOS + 400 * MILLISECOND;
+  static final long HEALING_NANOS = PacketPaths.MAX_RETRANSMISSION_NANOS + 400 * MILLISECOND;
 
   private final Scheduler scheduler;
   private final Map<String, Long> faultEndNanos = new HashMap<>();

@@ -57,7 +57,7 @@ public final class FaultInjector {
   /** Kills a node's process. Its connections close, unless it is silent as after a power loss. */
   public void crashNode(String machine, boolean isSilent) {
     recordFault("crash " + machine + (isSilent ? " silently" : ""), 0);
-    addToScope(machine);
+    addToScope(machine, 0);
     cluster.getProcess(machine).crash();
     if (!isSilent) {
       cluster.closeConnections(machine);
@@ -81,13 +81,13 @@ public final class FaultInjector {
 
   public void pauseNode(String machine, long durationNanos) {
     recordFault("pause " + machine, durationNanos);
-    addToScope(machine);
+    addToScope(machine, durationNanos);
     cluster.getProcess(machine).pauseFor(durationNanos);
   }
 
   public void pauseThread(SimulatedThread thread, long durationNanos) {
     recordFault("pause " + thread.getName(), durationNanos);
-    addToScope(thread.getProcess().getMachine());
+    addToScope(thread.getProcess().getMachine(), durationNanos);
     thread.pauseFor(durationNanos);
   }
 
@@ -104,20 +104,20 @@ public final class FaultInjector {
   public void disturbLinksOf(
       String machine, String description, SimulatedNetwork.LinkFault fault, long durationNanos) {
     recordFault(description, durationNanos);
-    addToScope(machine);
+    addToScope(machine, durationNanos);
     infrastructure.network().getFaults().addFault(fault, durationNanos);
   }
 
   /** Makes the coordinators take a live worker for dead, while its lease still holds. */
   public void closeConnections(String machine) {
     recordFault("close the connections of " + machine, 0);
-    addToScope(machine);
+    addToScope(machine, 0);
     cluster.closeConnections(machine);
   }
 
   public void freezeNode(String machine, long durationNanos) {
     recordFault("freeze " + machine, durationNanos);
-    addToScope(machine);
+    addToScope(machine, durationNanos);
     cluster.getProcess(machine).freezeFor(durationNanos);
   }
 
@@ -258,7 +258,7 @@ public final class FaultInjector {
   }
 
   private void cutOffFromService(String machine, RemoteService service, long durationNanos) {
-    addToScope(machine);
+    addToScope(machine, durationNanos);
     service
         .getFaults()
         .addFault(
@@ -267,8 +267,8 @@ public final class FaultInjector {
             durationNanos);
   }
 
-  void addToScope(String machine) {
-    checkers.getScope().addMachine(machine);
+  void addToScope(String machine, long durationNanos) {
+    checkers.getScope().addMachine(machine, durationNanos);
     for (TaskId task : topology.get().listTasks()) {
       TaskRegistry.Instance instance = tasks.findInstance(task);
       if (instance != null && instance.loop().getWorker().getMachine().equals(machine)) {

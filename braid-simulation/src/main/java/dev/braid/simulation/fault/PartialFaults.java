@@ -151,7 +151,7 @@ public final class PartialFaults {
   private void recordFault(String description, List<String> machines, long durationNanos) {
     simulation.getFaults().recordFault(description, durationNanos);
     for (String machine : machines) {
-      simulation.getFaults().addToScope(machine);
+      simulation.getFaults().addToScope(machine, durationNanos);
       simulation.getCheckers().getRevocation().recordFault(machine, durationNanos);
     }
   }
