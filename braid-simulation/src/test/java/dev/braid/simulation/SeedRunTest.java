@@ -1,6 +1,5 @@
 package dev.braid.simulation;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -96,14 +95,20 @@ class SeedRunTest {
             "events of added tasks checked for isolation"));
   }
 
+  /**
+   * Whether this seed shows the known delay of a mildly starved sink depends on its schedule.
+   * {@code ImpairedWorkerTest} has the expected failure.
+   */
   @Test
-  void starvedSinkKeepsItsDelayBound() {
+  void starvedSinkCausesNoViolationExceptALateResult() {
     SeedRun run = SeedRun.runSeed(STARVED_SINK_SEED);
 
-    expectFailure(
-        "A lossy or starved worker keeps its tasks for several seconds",
-        "FreshnessChecker: result of key",
-        () -> assertThat(run.violation()).isNull());
+    assertThat(run.coverage().getCounts()).containsKey("bounded fault STARVED_WORKER");
+    assertThat(run.violation())
+        .satisfiesAnyOf(
+            violation -> assertThat(violation).isNull(),
+            violation ->
+                assertThat(String.valueOf(violation)).contains("FreshnessChecker: result of key"));
   }
 
   private static void assertSeedsPass(LongStream seeds, List<String> requiredPaths) {

@@ -4,6 +4,7 @@ import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.health.ExternalService;
+import dev.braid.core.health.WorkerThread;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,19 @@ class ImpairedWorkerTest extends PartialFailureFixture {
     TestWorker worker = workers.get(3);
     worker.prober.delayMillis = 200;
     cluster.runFor(2000);
+
+    expectTasksToStay(
+        "A lossy or starved worker keeps its tasks for several seconds", List.of(worker));
+  }
+
+  /** A result row waits for a sink's threads several times, so this lag delays it by seconds. */
+  @Test
+  void tasksLeaveAMildlyStarvedWorker() {
+    TestWorker worker = workers.get(3);
+    List.of(WorkerThread.KAFKA, WorkerThread.TASKS)
+        .forEach(thread -> worker.prober.lagMillis.put(thread, 350L));
+
+    cluster.runFor(30_000);
 
     expectTasksToStay(
         "A lossy or starved worker keeps its tasks for several seconds", List.of(worker));
