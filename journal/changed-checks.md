@@ -99,12 +99,27 @@ Such a task [has failed](../docs/promises.md), so the new check was wrong. With 
 ## A seed that is expected to fail
 
 Failover seed 1000000048 began to fail when other fixes changed the schedules. A starved worker [keeps its sink](bugs/impaired-workers-keep-tasks.md),
-and a row takes 3.5 s against a bound of 3.1 s. That cause is not fixed. `SeedRunTest` still runs the seed with the same bound, as an expected failure.
+and a row takes 3.5 s against a bound of 3.1 s. That cause is not fixed. Whether the seed shows it depends on the schedule, so
+`ImpairedWorkerTest.tasksLeaveAMildlyStarvedWorker` now has the expected failure. `SeedRunTest` still runs the seed, and permits no violation but a late result row.
 
 ## Two checks that are broader than they should be
 
-A second reader (a model) found both, and neither is corrected yet.
+A second reader (a model) found both.
 
-- Under overlapping faults, `FaultScope` exempts a task for the whole run if it ever moved to a machine that ever had a fault. The fault should
-  have to overlap the task's time on that machine.
+- Under overlapping faults, `FaultScope` exempted a task if it ever moved to a machine that ever had a fault. That is corrected: the fault, or the 1.5 s after it in which
+  the worker may still be revoked, must overlap the task's handover or its time there. The same holds for an added task (`FaultScopeTest`).
+  Of 800 seeds with overlap only 2000000667 fails, as it does with the earlier check.
 - `LocalRecoveryChecker` permits [a second prefix](bugs/recovery-reads-outside-storage-prefix.md) for each task.
+
+## Six checks that changed after 948b6a5
+
+A second reader (a model) compared them by reading the changes.
+
+| Check | Verdict |
+| --- | --- |
+| `SinkMemoryTest` | As strict. Both bounds remain, and the held confirmation guarantees a record to scan. |
+| `PublicationDelayTest` | As strict. One expected failure has fewer concurrent reads and the same assertion, and another is new. |
+| `RetentionPlannerTest` | The requirement changed: a sample whose offsets advance is stored again after 30 s. An unchanged one still is not, and a new case checks the exact boundary of a loss. |
+| `SeedRunTest` | Stricter by 50 seeds with overlap, and [weaker by one failover seed](#a-seed-that-is-expected-to-fail), whose bug is open. |
+| `MajorityLeaseTest` | One expected failure became an assertion. One case is weaker, because it now begins with a confirmed time. Without that, both cases have the same readings and opposite requirements, so it cannot be restored. The README lists the lost case as a known issue. |
+| `reverse-lookup-stalls-sasl` | As strict. Only the broker gets the hosts file, so Braid's nodes still depend on the silent name server. |

@@ -66,7 +66,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
   flaps with outages of under 1.6 s, which delays keys by over 5 s or gets a healthy worker revoked. Most others have a worker that is slow, but not slow enough to be relieved.
 - Rare seeds with the smallest frames or segments [exceed the limits on time or memory](bugs/smallest-limits-exceed-simulation-checks.md).
-- `LeakCheck` does not repeat a deletion that a recently paused coordinator refuses as unavailable. That failed seed 1342 on 03f67871.
+- Seed 2000000667 fails P3 with a window that is unavailable for 2 s. A drain moves an owner while an event loop of another worker is paused. The cause was not analysed.
 - Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's second checkpoint after the
   upgrade, the deletion of all its objects and all those of its partial tasks can therefore go unnoticed.
 - An owner that always has over 4,096 live window times, or had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).

@@ -10,4 +10,8 @@ was unavailable for 2 s, which was not analysed. With the present threshold, key
 **Failed attempt.** Writing the marks to the local disk every 100 ms left the rows over 2 s late. The lower threshold was not restored, because it is part of
 the product and would only make more rows late.
 
+**Second attempt.** Without the rule that long keys spill before their sink stalls, the test's rows arrived in time, unless the store's budget was only 64 KiB.
+`WorkerMemoryTest` and `SinkMemoryTest` passed, but `SinkCatchUpTest.rowsThatAReplaySpillsAreNotRepeatedAfterTheScanOfTheRestoredSpill` failed, and that was not analysed. The rule once
+[prevented an exhausted heap](../input-limits.md#long-keys), and `LongKeysIT` was not run, so the change was left out.
+
 **Test.** `PublicationDelayTest.rowsThatAHealthyEdgeSpillsReachTheTopicInTime` is expected to fail.

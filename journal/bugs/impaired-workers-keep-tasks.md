@@ -16,4 +16,8 @@ s. The thresholds remain, because lower ones would revoke healthy workers during
 A report for each broker was considered, and not built. Every worker would have to probe every broker to prove that it is up. A slow broker also answers
 some workers long before others, and workers learn of a dead one at different times, so healthy workers would be revoked.
 
+Of the first 2,000 failover seeds, 9 missed a bound on delays. Seeds 48, 315, 1237 and 1637 of that range have a starved worker, and seeds 1201, 1294, 1417, 1719
+and 1978 have a flapping cut. A threshold of 250 ms instead of 500 ms for the threads' lag let 315 and 1637 pass, but not 48. A sink's worker with 20 ms for each action
+then still kept it for 27 s. The lower threshold could also move the tasks of busy, healthy workers, so it was not kept.
+
 **Test.** `ImpairedWorkerTest` and `PublicationDelayTest` have the expected failures.
