@@ -18,7 +18,7 @@
  * CHECK OWNER_FAILURES=2 DIRECT_PREDECESSOR_ONLY NO_OWNER_BARRIER NO_SNAPSHOT_WAIT
  * CHECK PARTIAL_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=4 NO_ROW_LEASE
  * CHECK SOURCE_FAILURES=2,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS ANY_EMIT_LIMIT LIMIT_BINDS_LATE LIMIT_BELOW_HEAD
- * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS,DELETIONS LIMIT_RISES_BEFORE_RELEASE RELEASED_LIMIT_IS_TRUSTED
+ * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS,DELETIONS LIMIT_RISES_BEFORE_RELEASE RELEASED_LIMIT_IS_TRUSTED RELEASE_WITHOUT_DELETION
  * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS,REPLAYS HEAD_IGNORES_REPLAY REPLAY_OUTLIVES_START REPLAY_PASSES_SOURCE_HEAD
  * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=2,REPLAYS REPLAY_BEFORE_FENCE REPLAY_BESIDE_LIVE_SOURCE
  * CHECK SOURCE_FAILURES=2,OWNER_FAILURES=1,EVENT_COUNT=1,REPLAYS REPLAY_OUTLIVES_EPOCH
@@ -73,7 +73,7 @@ byte storedLimit = NONE;
 byte storedLimitEpoch;
 byte previousLimit = NONE; /* The lowest of that epoch's earlier checkpoints. */
 
-/* The cluster state or flags have released the limits below this offset. Only DELETIONS needs that rule. */
+/* The cluster state has released the limits below this offset. Only DELETIONS needs that rule. */
 byte releasedEnd;
 #ifdef RELEASED_LIMIT_IS_TRUSTED
 #define isTrusted(epoch) (storedLimitEpoch == epoch - 1)
@@ -182,9 +182,16 @@ endLoop:
      }
 #endif
 #ifdef DELETIONS
-  :: d_step { /* A coordinator releases a limit, or the source's flag does, which may land late. */
+  :: d_step { /* A coordinator releases a limit. */
        releasedEnd < min(confirmedLimit, EVENT_COUNT);
        releasedEnd++
+     }
+  :: d_step { /* The source deletes its earlier checkpoints. No backup of those is modelled. */
+       !isUnconfirmed && storedLimitEpoch == epoch;
+#ifndef RELEASE_WITHOUT_DELETION
+       previousLimit = NONE;
+#endif
+       bindingLimits = bindingLimits & (1 << confirmedLimit)
      }
   :: d_step { /* The newest checkpoints of an ended epoch are deleted, or a backup replaces them. */
        !hasLease(SOURCE, epoch) && !isPutPending && storedLimitEpoch == epoch;

@@ -376,17 +376,16 @@ class BackupScheduleTest {
     var puts = job.holdStoreRequests(job.owner, "put", "");
     assertThat(job.getMetric(job.owner, TaskMetric.FILLING_SINKS)).isZero();
 
-    deleteNewestCheckpoint(job.owner);
-    deleteNewestCheckpoint(job.owner);
+    do {
+      deleteNewestCheckpoint(job.owner);
+    } while (findNewestCheckpoint(job.owner).compareTo(olderCheckpoint) > 0);
     assertThat(findNewestCheckpoint(job.owner)).isEqualTo(olderCheckpoint);
     job.restartTasks(job.owner);
     puts.dropItems();
 
     // The checkers assert each record of the result topic.
-    expectFailure(
-        "A fill can repeat rows after both retained checkpoints of an owner are deleted",
-        "with version 1 follows version 1",
-        () -> job.simulation.runFor(5 * SECOND));
+    job.simulation.runFor(5 * SECOND);
+    job.assertConverges();
   }
 
   @Test
@@ -435,6 +434,31 @@ class BackupScheduleTest {
 
     job.runUntilEpoch(job.owner, 2);
     job.readUntilKeyIsCurrent();
+  }
+
+  @Test
+  void versionsDoNotFallAfterAllObjectsSinceAnUnrecordedEmitLimitWereDeleted() {
+    Map<String, byte[]> earlierObjects = crashAfterUnrecordedRelease();
+
+    String prefix = job.simulation.getTopology().getStoragePrefix(SOURCE);
+    var bucket = job.simulation.getBucket();
+    // Without its slash, the prefix also matches any of the source's objects beside it.
+    bucket.listObjects(prefix.substring(0, prefix.length() - 1)).stream()
+        .map(summary -> summary.name())
+        .filter(name -> !earlierObjects.containsKey(name))
+        .forEach(bucket::deleteObject);
+
+    readAfterClusterRestart();
+  }
+
+  @Test
+  void versionsDoNotFallAfterABackupHasRestoredAnUnrecordedEmitLimit() {
+    replaceObjects(SOURCE, crashAfterUnrecordedRelease());
+
+    expectFailure(
+        "A source's backup can restore an emit limit whose release no coordinator has recorded",
+        "ForwardOnlyChecker",
+        this::readAfterClusterRestart);
   }
 
   @Test
@@ -605,6 +629,36 @@ class BackupScheduleTest {
 
     assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isOne();
     assertThat(listGapEnds(job.owner)).isNotEmpty();
+  }
+
+  /** Returns the source's objects from when it had stored its first emit limit. */
+  private Map<String, byte[]> crashAfterUnrecordedRelease() {
+    job = EmitLimitScheduleTest.createLaggingJob();
+    List<TaskId> receivers = List.of(job.owner, job.partials.get(0), job.partials.get(1));
+    receivers.forEach(receiver -> job.holdStoreRequests(receiver, "put", ""));
+    var reports =
+        job.simulation.getCluster().listCoordinatorMachines().stream()
+            .map(machine -> job.holdControlMessages(ControlMessage.TaskReports.class, machine))
+            .toList();
+    job.produceKeyEvents(700);
+    job.runUntilCheckpoint(SOURCE);
+    Map<String, byte[]> objects = job.copyObjects(SOURCE);
+    job.simulation.runFor(2 * SECOND);
+    long versionAtLimit = job.readKey(job.getLoop(job.owner)).row().version();
+    job.simulation.runFor(8 * SECOND);
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isGreaterThan(versionAtLimit);
+
+    job.faults.crashCluster();
+    job.simulation.runFor(SECOND);
+    reports.forEach(hold -> hold.dropItems());
+    return objects;
+  }
+
+  /** The checkers assert each read. */
+  private void readAfterClusterRestart() {
+    job.faults.healCluster();
+    job.runUntilEpoch(job.owner, 2);
+    job.readUntilKeyIsCurrent();
   }
 
   private KeyHistory startJobWithOldWindow() {

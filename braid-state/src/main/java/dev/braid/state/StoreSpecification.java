@@ -5,8 +5,7 @@ import dev.braid.state.table.RowMerger;
 /**
  * Identifies one epoch's store.
  *
- * @param prefix the task's object name prefix, ending with a slash; the store uses no other, except
- *     {@link #getFlagPrefix}
+ * @param prefix the task's object name prefix, ending with a slash; the store uses no other
  * @param stateName identifies the job and the task. Each checkpoint holds it, and the store
  *     restores none with another one.
  * @param merger the width and merge operation of {@link LazyTable} rows
@@ -25,10 +24,5 @@ public record StoreSpecification(
   /** Specifies a store whose resident rows have only words. */
   public StoreSpecification(String prefix, int epoch, RowMerger merger, int residentWidth) {
     this(prefix, prefix, epoch, merger, residentWidth, 0, 0);
-  }
-
-  /** Returns the prefix of the task's flags, which a backup of {@code prefix} does not replace. */
-  public String getFlagPrefix() {
-    return prefix.substring(0, prefix.length() - 1) + ".flags/";
   }
 }

@@ -7,8 +7,7 @@ import java.util.function.Consumer;
  * The saved state of one epoch of a task. No method blocks, and transient storage failures are
  * retried without limit. Until {@link #isRestored}, only {@link #step}, {@link #getRestoredBytes}
  * and {@link #close} may be called. The store writes and deletes no object before the first {@link
- * #writeCheckpoint} or {@link #writeFlag}, so a successor may open it before its predecessor is
- * fenced (R6).
+ * #writeCheckpoint}, so a successor may open it before its predecessor is fenced (R6).
  */
 public interface TaskStore {
   /**
@@ -37,13 +36,10 @@ public interface TaskStore {
   void checkNoNewerCheckpoint(Consumer<Boolean> onResult);
 
   /**
-   * Stores an object under {@link StoreSpecification#getFlagPrefix}, which stays until the job is
-   * deleted. Like a checkpoint, it must not be written before the predecessor is fenced.
+   * Deletes, without the grace period, this epoch's checkpoint objects that are garbage. {@code
+   * onDeleted} may run during the call.
    */
-  void writeFlag(String name, Runnable onStored);
-
-  /** The result is true if any epoch has stored the flag with this {@code name}. */
-  void readFlag(String name, Consumer<Boolean> onResult);
+  void deleteSupersededCheckpoints(Runnable onDeleted);
 
   LazyTable getLazyTable();
 

@@ -273,7 +273,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       return Checkpointer.Urgency.IMMEDIATE;
     }
     for (SinkOutput output : outputs) {
-      if (output.needsFillLimit()) {
+      if (output.needsFillCheckpoint()) {
         return Checkpointer.Urgency.IMMEDIATE;
       }
     }

@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Until the fill has reached a key, the key's changes are not queued.
  *
  * <p>A successor repeats the rows since the checkpoint, and the sink has to find them in its topic
- * (R10). So the fill stays below a limit that two confirmed checkpoints hold, and a successor
- * treats only the rows up to that limit as possibly written. See journal/added-views-and-sinks.md.
+ * (R10). It treats all remaining rows as possibly written, because it cannot tell whether later
+ * checkpoints were deleted. See journal/added-views-and-sinks.md.
  */
 final class SinkFill {
-  /** The limit is about this many rounds ahead of the position. */
-  private static final int LEAD_ROUND_COUNT = 16;
+  /** A checkpoint stores the position after about this many rounds, and at the end. */
+  private static final int CHECKPOINT_ROUND_COUNT = 8;
 
   private final LazyTable table;
   private final OwnedRows ownedRows;
@@ -35,16 +35,10 @@ final class SinkFill {
   /** Windows up to this end had expired before the owner knew of the sink. */
   private final long omittedEndMillis;
 
-  private final long restoredLimit;
+  private final boolean mayHaveStartedEarlier;
   private long position;
-  private long requestedLimit;
-  private long capturedLimit;
-  private long confirmedLimit;
-
-  /** The limit of the checkpoint before, which a successor trusts if the newest was deleted. */
-  private long retainedLimit;
-
-  private boolean isWaitingForLimit;
+  private long uncapturedRowCount;
+  private boolean needsCheckpoint;
   private @Nullable PageRead read;
   private long roundNanos;
   private int roundRowCount;
@@ -59,19 +53,13 @@ final class SinkFill {
     this.ownedRows = ownedRows;
     this.output = output;
     position = metadata.map(ByteReader::readLong).orElse(RowPage.START);
-    long storedLimit = metadata.map(ByteReader::readLong).orElse(RowPage.START);
+    metadata.ifPresent(reader -> reader.skipBytes(Long.BYTES));
     WindowExpiry expiry = ownedRows.getExpiry();
     omittedEndMillis =
         expiry == null
             ? Horizon.NO_TIME
             : metadata.map(ByteReader::readLong).orElse(expiry.getHorizonMillis());
-    // A later checkpoint that is corrupt, or that a rebuild or a backup has replaced, may have held
-    // any limit.
-    restoredLimit = store.isRestoredFromPredecessor() ? storedLimit : RowPage.END;
-    requestedLimit = restoredLimit;
-    capturedLimit = position;
-    confirmedLimit = position;
-    retainedLimit = position;
+    mayHaveStartedEarlier = metadata.isPresent() || !store.isRestoredFromPredecessor();
   }
 
   boolean isFinished() {
@@ -84,7 +72,7 @@ final class SinkFill {
 
   /** Returns whether an earlier epoch may have sent rows that this one has yet to queue. */
   boolean isRepeating() {
-    return position < restoredLimit;
+    return mayHaveStartedEarlier && !isFinished();
   }
 
   /** Returns a time that no window's end precedes which the fill has yet to queue. */
@@ -93,22 +81,18 @@ final class SinkFill {
   }
 
   boolean needsCheckpoint() {
-    return requestedLimit > retainedLimit;
+    return needsCheckpoint;
   }
 
   void captureMetadata(ByteWriter metadata) {
-    capturedLimit = requestedLimit;
+    uncapturedRowCount = 0;
+    needsCheckpoint = false;
     metadata.writeLong(position);
-    metadata.writeLong(capturedLimit);
+    // The format has a limit on the position of the fill.
+    metadata.writeLong(RowPage.END);
     if (ownedRows.getExpiry() != null) {
       metadata.writeLong(omittedEndMillis);
     }
-  }
-
-  void handleConfirmation() {
-    retainedLimit = confirmedLimit;
-    confirmedLimit = capturedLimit;
-    isWaitingForLimit = false;
   }
 
   /**
@@ -123,10 +107,7 @@ final class SinkFill {
       roundNanos = readyNanos;
       roundRowCount = 0;
     }
-    if (isFinished()
-        || isWaitingForLimit
-        || !loadingRows.isEmpty()
-        || roundRowCount >= maxRoundRows) {
+    if (isFinished() || !loadingRows.isEmpty() || roundRowCount >= maxRoundRows) {
       return false;
     }
     if (read == null) {
@@ -134,11 +115,6 @@ final class SinkFill {
     }
     RowPage page = read.pollPage();
     if (page == null) {
-      return false;
-    }
-    raiseLimit(page, maxRoundRows);
-    isWaitingForLimit = page.endHash() > retainedLimit;
-    if (isWaitingForLimit) {
       return false;
     }
     read = null;
@@ -154,17 +130,9 @@ final class SinkFill {
       output.handleChange(row, key, 0, key.length);
     }
     roundRowCount += loadingRows.size();
+    uncapturedRowCount += loadingRows.size();
+    needsCheckpoint =
+        isFinished() || uncapturedRowCount >= (long) CHECKPOINT_ROUND_COUNT * maxRoundRows;
     return true;
-  }
-
-  /** Hashes are uniform, so a page tells how many of them a number of rows spans. */
-  private void raiseLimit(RowPage page, int maxRoundRows) {
-    double hashesPerRow = ((double) page.endHash() - position) / Math.max(1, page.rows().size());
-    double lead = hashesPerRow * maxRoundRows * LEAD_ROUND_COUNT;
-    if (page.endHash() + lead / 2 >= requestedLimit) {
-      // The conversion saturates at RowPage.END.
-      requestedLimit =
-          Math.max(Math.max(requestedLimit, page.endHash()), (long) (page.endHash() + lead));
-    }
   }
 }

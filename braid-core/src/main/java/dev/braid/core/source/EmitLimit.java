@@ -19,6 +19,7 @@ final class EmitLimit {
   private final NavigableSet<Long> bindingLimits = new TreeSet<>();
 
   private long releasableLimit;
+  private long retainedLimit = NONE;
   private long confirmedLimit = NONE;
   private long capturedLimit = NONE;
   private boolean hasWaitedAtLimit;
@@ -43,8 +44,8 @@ final class EmitLimit {
   }
 
   /**
-   * A lower limit binds once its PUT is issued, and until the cluster state or one of the {@link
-   * ReleaseFlags} has released it. A successor cannot tell from the store that later checkpoints
+   * A lower limit binds once its PUT is issued, and until the cluster state or an {@link
+   * OverdueRelease} has released it. A successor cannot tell from the store that later checkpoints
    * were deleted or replaced.
    */
   long getLimit() {
@@ -56,7 +57,12 @@ final class EmitLimit {
     return releasableLimit;
   }
 
-  /** Takes a stored record that no successor trusts a limit up to {@code releasedLimit}. */
+  /** Returns a bound on the releasable limits that neither retained checkpoint holds. */
+  long getUnretainedLimit() {
+    return Math.min(releasableLimit, retainedLimit - 1);
+  }
+
+  /** Declares that no successor trusts a limit up to {@code releasedLimit}. */
   void releaseLimits(long releasedLimit, long position) {
     hasWaitedAtLimit |= position >= getLimit();
     bindingLimits.headSet(Math.min(releasedLimit, confirmedLimit - 1), true).clear();
@@ -93,6 +99,7 @@ final class EmitLimit {
    */
   void confirmLimit(long position) {
     hasWaitedAtLimit = position >= getLimit();
+    retainedLimit = confirmedLimit;
     confirmedLimit = capturedLimit;
     Long replacedLimit = bindingLimits.lower(confirmedLimit);
     if (replacedLimit != null) {

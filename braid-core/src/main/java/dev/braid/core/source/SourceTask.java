@@ -64,7 +64,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private final Receivers receivers;
   private final DeltaSender sender;
   private final EmitLimit emitLimit;
-  private final ReleaseFlags releaseFlags;
+  private final OverdueRelease overdueRelease;
   private final RuleSwitch ruleSwitch;
   private final Checkpointer checkpointer;
   private final OutputBuffer buffer;
@@ -138,7 +138,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     gaps.findOmittedStart(lastCheckedOffset).ifPresent(leaderEpochs::discardFrom);
 
     this.emitLimit = new EmitLimit(context.getSettings(), position, context.getNanos());
-    this.releaseFlags = new ReleaseFlags(store, emitLimit);
+    this.overdueRelease = new OverdueRelease(store, emitLimit);
     this.ruleSwitch = new RuleSwitch(context, onSwitchProposal);
     this.checkpointer = new Checkpointer(context, store, this);
     this.receivers = new Receivers(context, leaderEpochs);
@@ -183,7 +183,6 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       // The checkpoint is a backup, or the later ones were deleted.
       inheritedLimit = EmitLimit.NONE;
     }
-    releaseFlags.checkInheritedLimit(inheritedLimit, () -> inheritedLimit = EmitLimit.NONE);
     if (monitor.hasUncheckedLoss() && reader.getPosition() > captured.position()) {
       // This epoch was loaded before the loss was stored, and may have read replacements.
       throw getStoredLoss().createFailure();
@@ -242,12 +241,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     if (!buffer.discardCoveredSections(receivers.size(), receivers::getNeededOffset)) {
       buffer.evictOverBudget();
     }
-    // The monitor's first answer sets the head, which depends on the inherited limit.
-    if (sender.isStarted() && !releaseFlags.isCheckingInheritedLimit()) {
+    if (sender.isStarted()) {
       deadline =
           Math.min(
               deadline,
-              releaseFlags.maybeWriteFlag(getReleasedLimit(), reader.getPosition(), nowNanos));
+              overdueRelease.maybeReleaseLimit(getReleasedLimit(), reader.getPosition(), nowNanos));
       deadline =
           Math.min(
               deadline,
@@ -373,7 +371,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   @Override
   public Urgency getUrgency() {
     long position = reader.getPosition();
-    if (emitLimit.needsCheckpoint(position, computeHead(position), getStableOffset())) {
+    if (emitLimit.needsCheckpoint(position, computeHead(position), getStableOffset())
+        || overdueRelease.needsCheckpoint(position, context.getNanos())) {
       return Urgency.IMMEDIATE;
     }
     if (stopAlignment != null && isAheadOfRetained()) {

@@ -101,8 +101,7 @@ public final class LocalRecoveryChecker {
   }
 
   public void checkStoreRequest(StoreSpecification store, RemoteService.Request request) {
-    if (!request.target().startsWith(store.prefix())
-        && !request.target().startsWith(store.getFlagPrefix())) {
+    if (!request.target().startsWith(store.prefix())) {
       throw new Violation(
           LocalRecoveryChecker.class, "the task of " + store.prefix() + " sends " + request);
     }

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +93,32 @@ final class GarbageCollector {
       }
     }
     scheduleDeletes();
+  }
+
+  /** Repeats the deletions that are running, since {@code onDeleted} must follow those too. */
+  void deleteSupersededCheckpoints(Runnable onDeleted) {
+    List<ObjectName> names =
+        Stream.concat(unreferencedObjects.stream(), doomedObjects.stream())
+            .filter(name -> name.isCheckpoint() && name.epoch() == context.specification.epoch())
+            .sorted()
+            .toList();
+    deleteNextObject(names.iterator(), onDeleted);
+  }
+
+  private void deleteNextObject(Iterator<ObjectName> names, Runnable onDeleted) {
+    if (!names.hasNext()) {
+      onDeleted.run();
+      context.requestStep();
+      return;
+    }
+    ObjectName name = names.next();
+    context.deleteObject(
+        name,
+        () -> {
+          unreferencedObjects.remove(name);
+          doomedObjects.remove(name);
+          deleteNextObject(names, onDeleted);
+        });
   }
 
   private void scheduleDeletes() {

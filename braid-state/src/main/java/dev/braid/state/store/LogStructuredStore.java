@@ -76,14 +76,8 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
-  public void writeFlag(String name, Runnable onStored) {
-    context.putObject(context.specification.getFlagPrefix() + name, new byte[1], onStored);
-  }
-
-  @Override
-  public void readFlag(String name, Consumer<Boolean> onResult) {
-    context.getObject(
-        context.specification.getFlagPrefix() + name, flag -> onResult.accept(flag.isPresent()));
+  public void deleteSupersededCheckpoints(Runnable onDeleted) {
+    getRestored().deleteSupersededCheckpoints(onDeleted);
   }
 
   @Override

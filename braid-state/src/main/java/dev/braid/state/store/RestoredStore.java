@@ -164,6 +164,10 @@ final class RestoredStore {
     context.requestStep();
   }
 
+  void deleteSupersededCheckpoints(Runnable onDeleted) {
+    collector.deleteSupersededCheckpoints(onDeleted);
+  }
+
   void expireRows(Horizon horizon) {
     expirer.raiseHorizon(horizon);
     compactor.raiseHorizon(horizon);

@@ -137,10 +137,7 @@ final class StoreContext {
   }
 
   void getObject(ObjectName name, Consumer<Optional<StoredObject>> onResult) {
-    getObject(getFullName(name), onResult);
-  }
-
-  void getObject(String fullName, Consumer<Optional<StoredObject>> onResult) {
+    String fullName = getFullName(name);
     sendRequest("GET " + fullName, reply -> getObjects().get(fullName, reply), onResult, 0);
   }
 
@@ -153,12 +150,9 @@ final class StoreContext {
         0);
   }
 
-  void putObject(ObjectName name, byte[] content, Runnable onStored) {
-    putObject(getFullName(name), content, onStored);
-  }
-
   /** A retry writes the same content, so a failed attempt that lands late changes nothing. */
-  void putObject(String fullName, byte[] content, Runnable onStored) {
+  void putObject(ObjectName name, byte[] content, Runnable onStored) {
+    String fullName = getFullName(name);
     this.<String>sendRequest(
         "PUT " + fullName,
         reply -> getObjects().put(fullName, content, reply),
