@@ -3,6 +3,7 @@ import collections
 import contextlib
 import gzip
 import http.client
+import itertools
 import json
 import os
 import pathlib
@@ -227,7 +228,7 @@ class Kafka:
         return first_offset
 
     def read_rows(self, topic):
-        """Return each record key's committed rows, in the order of their offsets."""
+        """Return each record key's committed rows in offset order, with None for a tombstone."""
         output = subprocess.run(
             [
                 "kcat",
@@ -243,7 +244,7 @@ class Kafka:
                 "-X",
                 "isolation.level=read_committed",
                 "-f",
-                "%k\t%s\n",
+                "%k\t%S\t%s\n",
             ],
             capture_output=True,
             timeout=120,
@@ -251,18 +252,18 @@ class Kafka:
         ).stdout
         rows_by_key = collections.defaultdict(list)
         for line in output.decode(errors="replace").split("\n")[:-1]:
-            key, value = line.split("\t", 1)
-            rows_by_key[key].append(json.loads(value))
+            key, value_length, value = line.split("\t", 2)
+            rows_by_key[key].append(None if value_length == "-1" else json.loads(value))
         return rows_by_key
 
 
 def list_order_violations(rows_by_key):
     """Return (key, earlier version, later version) wherever a version does not rise."""
     return [
-        (key, earlier["version"], later["version"])
+        (key, earlier, later)
         for key, rows in rows_by_key.items()
-        for earlier, later in zip(rows, rows[1:])
-        if later["version"] <= earlier["version"]
+        for earlier, later in itertools.pairwise(row["version"] if row else 0 for row in rows)
+        if later <= earlier
     ]
 
 

@@ -166,6 +166,10 @@ public final class Simulation {
   private void handleResult(int sink, int partition, byte[] key, byte[] value) {
     KeyHistory history =
         producer.getKey(job.getPlan().sinks().get(sink).view(), new String(key, UTF_8));
+    if (value.length == 0) {
+      checkers.getExactlyOnce().checkTombstone(sink, history);
+      return;
+    }
     checkers.checkObservation(
         new Observation.Result(history, sink, partition, job.decodeJson(value)));
   }

@@ -44,10 +44,34 @@ class AcceptedLossTest {
     losePublishedEvent(/* failsSource= */ true);
 
     assertThat(readVersion()).isZero();
-    expectFailure(
-        "A result topic keeps the row of a key that an accepted loss has removed",
-        "but was: 1L",
-        () -> assertThat(getLastResultVersion()).isEqualTo(0L));
+    assertThat(getLastResultVersion()).isZero();
+
+    job.produceKeyEvents(1);
+    job.assertConverges();
+    assertThat(getLastResultVersion()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 1", "true, 1"})
+  void searchForRemovedKeysIsRepeatedAfterARestart(boolean restartsSink, int newEventCount) {
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+    job.getInputLog().deleteRecordsBefore(1);
+    var queries = job.holdPackets(MessageType.READ_QUERY, List.of(job.sink));
+    Damage.loseState(job.simulation, job.owner, /* deletesObjects= */ false);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.runUntilHeld(queries);
+    job.produceKeyEvents(newEventCount);
+    job.simulation.runFor(5 * SECOND);
+
+    job.restartTasks(restartsSink ? job.sink : job.owner);
+    job.simulation.runFor(SECOND);
+    queries.releaseItems();
+
+    job.simulation.runFor(5 * SECOND);
+    job.assertConverges();
+    assertThat(readVersion()).isEqualTo(newEventCount);
+    assertThat(getLastResultVersion()).isEqualTo(newEventCount);
   }
 
   @ParameterizedTest

@@ -633,7 +633,7 @@ class BackupScheduleTest {
 
   /** Returns the source's objects from when it had stored its first emit limit. */
   private Map<String, byte[]> crashAfterUnrecordedRelease() {
-    job = EmitLimitScheduleTest.createLaggingJob();
+    job = EmitLimitScheduleTest.createLaggingJob(/* deletionGraceNanos= */ 10 * SECOND);
     List<TaskId> receivers = List.of(job.owner, job.partials.get(0), job.partials.get(1));
     receivers.forEach(receiver -> job.holdStoreRequests(receiver, "put", ""));
     var reports =

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.job.TaskId;
 import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.state.store.StoreSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -148,8 +149,13 @@ class EmitLimitScheduleTest {
   }
 
   static ScriptedJob createLaggingJob() {
+    return createLaggingJob(/* deletionGraceNanos= */ 100 * MILLISECOND);
+  }
+
+  static ScriptedJob createLaggingJob(long deletionGraceNanos) {
     return new ScriptedJob(
         options -> {
+          options.store = new StoreSettings(64 << 20, 2048, 128, deletionGraceNanos);
           options.backlogThresholdOffsets = 100;
           options.maxFetchOffsetCount = 1;
           options.checkpointIntervalNanos = 600 * SECOND;

@@ -12,6 +12,7 @@ import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.ResultLoss;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.JobPlan;
@@ -129,7 +130,12 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       case ROW_STATUS -> handleSinkStatus(message);
       case PAGE_QUERY -> pages.handleQuery(message, context.getNanos());
       case READ_QUERY ->
-          ReadServer.answerQuery(context.getServices().outbox(), message, this::readKey);
+          ReadServer.answerQuery(
+              context.getServices().outbox(),
+              message,
+              message.header().sender().kind() == TaskKind.SINK
+                  ? this::readVersion
+                  : this::readKey);
       default ->
           throw new FormatException(
               "an aggregate task got a message of type " + message.header().type());
@@ -373,6 +379,10 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     for (SinkOutput output : outputs) {
       output.handleStatus(message, isPublishing());
     }
+  }
+
+  private ReadResult readVersion(byte[] key) {
+    return isPublishing() ? ownedRows.readVersion(key) : ReadResult.UNAVAILABLE;
   }
 
   /** Reads the key before the barrier too, so that its value is loaded by then. */

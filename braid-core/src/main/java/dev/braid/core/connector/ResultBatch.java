@@ -27,6 +27,7 @@ public final class ResultBatch {
   private int recordCount;
   private int sizeBytes;
 
+  /** An empty {@code value} denotes a tombstone. */
   public void addRecord(int partition, byte[] key, int keyOffset, int keyLength, ByteWriter value) {
     if (chunk.size() >= CHUNK_BYTES) {
       fullChunks.add(chunk);

@@ -11,6 +11,7 @@ import dev.braid.core.channel.PacketFormat;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.read.PageRequest;
@@ -271,7 +272,7 @@ public final class TaskHost {
     hasReadMessages |= type == MessageType.READ_QUERY;
     if (type == MessageType.DELTA_NOTICES) {
       handleNotices(message);
-    } else if (type == MessageType.READ_REPLY) {
+    } else if (type == MessageType.READ_REPLY && message.target().kind() != TaskKind.SINK) {
       reads.handleReply(message);
     } else if (type == MessageType.PAGE_REPLY) {
       pages.handleReply(message);

@@ -13,7 +13,7 @@ import java.util.List;
  *
  * @param indexes each key's index in the {@link ReadRequest}
  */
-record ReadQuery(long readId, IntList indexes, List<byte[]> keys) implements Payload {
+public record ReadQuery(long readId, IntList indexes, List<byte[]> keys) implements Payload {
   static ReadQuery readFrom(ByteReader reader) {
     ReadQuery query = new ReadQuery(reader.readLong(), new IntArrayList(), new ArrayList<>());
     while (reader.hasRemaining()) {

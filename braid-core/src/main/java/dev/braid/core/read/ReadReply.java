@@ -11,12 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** An owner's results for the keys of a {@link ReadQuery}. An empty row denotes an absent key. */
-record ReadReply(long readId, IntList indexes, List<ReadResult> results) implements Payload {
+public record ReadReply(long readId, IntList indexes, List<ReadResult> results) implements Payload {
   private static final int UNAVAILABLE_TAG = 0;
   private static final int AVAILABLE_TAG = 1;
   private static final int EXPIRED_TAG = 2;
 
-  static ReadReply readFrom(ByteReader reader) {
+  public static ReadReply readFrom(ByteReader reader) {
     ReadReply reply = new ReadReply(reader.readLong(), new IntArrayList(), new ArrayList<>());
     while (reader.hasRemaining()) {
       reply.indexes.add(reader.readVarInt());

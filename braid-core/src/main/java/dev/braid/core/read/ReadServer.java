@@ -34,7 +34,7 @@ public final class ReadServer {
     outbox.addMessage(
         message.origin(),
         header,
-        message.target(),
+        message.header().sender(),
         new ReadReply(query.readId(), query.indexes(), results));
   }
 }

@@ -95,16 +95,31 @@ final class ResultEncoder {
                             requiredBytes.getAsInt()));
                 return;
               }
-              int partition =
-                  partitions.length == 1
-                      ? partitions[0]
-                      : router.getResultPartition(sink, key, offset, length);
-              batch.addRecord(partition, key, offset, length, json);
+              batch.addRecord(findPartition(key, offset, length), key, offset, length, json);
               hasher.createEntry(key, offset, length, valueHash, version).writeTo(entries);
             }
           });
       frameEntries.add(entries.toByteArray());
     }
     return new Transaction(batch, frameEntries, lowersVersion);
+  }
+
+  /** Encodes the tombstones of one owner's {@code keys}. It may run on the event loop. */
+  Transaction encodeTombstones(List<byte[]> keys) {
+    ResultBatch batch = new ResultBatch();
+    ByteWriter entries = new ByteWriter();
+    ByteWriter emptyValue = new ByteWriter(0);
+    long valueHash = KeyHash.hashKey(emptyValue.getArray(), 0, 0);
+    for (byte[] key : keys) {
+      batch.addRecord(findPartition(key, 0, key.length), key, 0, key.length, emptyValue);
+      hasher.createEntry(key, 0, key.length, valueHash, 0).writeTo(entries);
+    }
+    return new Transaction(batch, List.of(entries.toByteArray()), false);
+  }
+
+  private int findPartition(byte[] key, int offset, int length) {
+    return partitions.length == 1
+        ? partitions[0]
+        : router.getResultPartition(sink, key, offset, length);
   }
 }

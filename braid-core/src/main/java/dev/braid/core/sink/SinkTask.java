@@ -21,6 +21,7 @@ import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.read.ReadReply;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
@@ -31,9 +32,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +80,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private final List<SinkFrame> readyFrames = new ArrayList<>();
   private final Queue<CommittedFrame> committedFrames = new ArrayDeque<>();
 
+  /** The searches for which first frames wait, by edge. */
+  private final Map<Integer, RemovedKeySearch> searches = new TreeMap<>();
+
   /** The frames of the transaction that is being encoded or committed. */
   private List<SinkFrame> openFrames = List.of();
 
@@ -94,6 +100,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   /** What the transaction counts as until it is encoded. */
   private long reservedBytes;
+
+  /** Rows and tombstones alternate, so that neither delays the other without limit. */
+  private boolean hasCommittedTombstonesLast;
 
   private boolean isStopping;
   private long leaderCheckNanos;
@@ -142,6 +151,11 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   @Override
   public void handleMessage(Message message) {
+    if (message.header().type() == MessageType.READ_REPLY) {
+      ReadReply reply = ReadReply.readFrom(message.payload());
+      searches.values().forEach(search -> search.handleReply(reply));
+      return;
+    }
     if (message.header().type() != MessageType.ROW_FRAME) {
       throw new FormatException("a sink task got a message of type " + message.header().type());
     }
@@ -179,22 +193,28 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     if (!state.isSubscribed()) {
       return state == SinkState.UNINITIALIZED ? maybeInitialize(nowNanos) : Clock.NEVER;
     }
+    long searchDeadline = advanceSearches(nowNanos);
     long deadline =
         filter.maybeStartScan(
             nowNanos,
-            edge -> openFrames.stream().anyMatch(open -> open.edge() == edge),
+            this::isInOpenTransaction,
             positionCheckCount > 0 || owners.hasUnansweredEdges());
     deadline = Math.min(deadline, Math.min(owners.step(nowNanos), maybeCheckLeaders(nowNanos)));
     if (state == SinkState.ENCODED) {
+      hasCommittedTombstonesLast = false;
       commitBatch(Objects.requireNonNull(encoded));
+    }
+    if (state == SinkState.IDLE && !hasCommittedTombstonesLast) {
+      maybeCommitTombstones();
     }
     if (state == SinkState.IDLE) {
       deadline =
           Math.min(deadline, Math.min(maybeConfirmFrames(nowNanos), maybeEncodeFrames(nowNanos)));
+      maybeCommitTombstones();
     }
     filter.closeUnusedScans(readyFrames);
     memory.setUsedBytes(computeUsedBytes());
-    return deadline;
+    return Math.min(deadline, searchDeadline);
   }
 
   @Override
@@ -285,11 +305,65 @@ public final class SinkTask implements Task, RowReceiver.Listener {
                 return;
               }
               if (retained.isNone()) {
-                filter.addFrame(edge, frame);
+                addFirstFrame(edge, frame);
               } else {
                 requestAllRows(edge, frame.confirmedPosition(), retained);
               }
             }));
+  }
+
+  private void addFirstFrame(int edge, RowFrame frame) {
+    if (!RemovedKeySearch.isNeeded(context, frame, checkedWriter.getPosition().offsets())) {
+      filter.addFrame(edge, frame);
+      return;
+    }
+    Consumer<Exception> onFailure =
+        failure -> {
+          if (owners.isCurrent(edge, frame)) {
+            handleScanFailure(failure);
+          }
+        };
+    searches.put(
+        edge, new RemovedKeySearch(context, writer, owners.getSender(edge), frame, onFailure));
+  }
+
+  /**
+   * Passes on the first frames whose search has finished, and returns the time of the next call.
+   */
+  private long advanceSearches(long nowNanos) {
+    long deadline = Clock.NEVER;
+    for (var entries = searches.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Integer, RemovedKeySearch> entry = entries.next();
+      int edge = entry.getKey();
+      RemovedKeySearch search = entry.getValue();
+      if (!owners.isCurrent(edge, search.getFirstFrame())) {
+        entries.remove();
+      } else if (!isInOpenTransaction(edge)) {
+        long[] endOffsets = checkedWriter.getPosition().offsets();
+        deadline = Math.min(deadline, search.advanceSearch(nowNanos, endOffsets));
+        if (search.isFinished()) {
+          entries.remove();
+          filter.addFrame(edge, search.getFirstFrame());
+        }
+      }
+    }
+    return deadline;
+  }
+
+  /** {@link #advanceSearches} must have removed the searches of ended subscriptions. */
+  private void maybeCommitTombstones() {
+    searches.forEach(
+        (edge, search) -> {
+          if (state == SinkState.IDLE && search.hasRemovedKeys()) {
+            hasCommittedTombstonesLast = true;
+            openFrames = List.of(new SinkFrame(edge, search.getFirstFrame(), List.of()));
+            commitBatch(encoder.encodeTombstones(search.takeRemovedKeys()));
+          }
+        });
+  }
+
+  private boolean isInOpenTransaction(int edge) {
+    return openFrames.stream().anyMatch(open -> open.edge() == edge);
   }
 
   private void requestAllRows(int edge, ResultPosition lostPosition, ResultPosition retained) {
@@ -562,7 +636,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   private void confirmFrame(SinkFrame written) {
-    if (owners.isCurrent(written.edge(), written.frame())) {
+    // During a search, the transaction held only tombstones and none of the frame's rows.
+    if (owners.isCurrent(written.edge(), written.frame())
+        && !searches.containsKey(written.edge())) {
       unconfirmedFrameBytes[written.edge()] = 0;
       written.rejectedRows().forEach(row -> rejectedKeyLimit.checkRow(row, context.getNanos()));
       owners.confirmFrame(written.edge(), written.frame(), written.rejectedRows());

@@ -223,6 +223,11 @@ final class TopicScan {
 
   /** Returns whether the range excludes the records that the topic had before this job. */
   private boolean followsJobStart(long[] fromOffsets, long[] toOffsets) {
+    return ResultPosition.isAtMost(computeJobStartOffsets(context, toOffsets), fromOffsets);
+  }
+
+  /** Returns where the job's records start, in the generation of {@code toOffsets}. */
+  static long[] computeJobStartOffsets(TaskContext context, long[] toOffsets) {
     ResultTopic topic = context.getTopology().results().get(context.getId().stage());
     int[] partitions = topic.listPartitions(context.getId().index());
     long[] startOffsets = new long[partitions.length];
@@ -232,7 +237,7 @@ final class TopicScan {
             JobOffsets.fromKafkaOffset(
                 JobOffsets.getGeneration(toOffsets[index]),
                 topic.startOffsets().get(partitions[index])));
-    return ResultPosition.isAtMost(startOffsets, fromOffsets);
+    return startOffsets;
   }
 
   private int getRequestRecordCount() {

@@ -66,6 +66,17 @@ public final class ExactlyOnceChecker {
     }
   }
 
+  /** Checks that a tombstone removes only events that Kafka has lost. */
+  public void checkTombstone(int sink, KeyHistory key) {
+    DecodedRow row = lastResultRows.remove(new TopicKey(sink, key));
+    BitSet removedEvents = row == null ? new BitSet() : selectRetainedEvents(key, row);
+    if (!removedEvents.isEmpty()) {
+      throw new Violation(
+          ExactlyOnceChecker.class,
+          "a tombstone of " + key + " removes " + key.describeEvents(removedEvents));
+    }
+  }
+
   /** Returns the version of the key's last row in the topic of {@code sink}, or 0 without one. */
   public long getLastResultVersion(int sink, KeyHistory key) {
     DecodedRow row = lastResultRows.get(new TopicKey(sink, key));

@@ -125,7 +125,8 @@ final class BatchEncoder {
     batch.writeSignedVarLong(batchRecordCount++);
     batch.writeSignedVarLong(keyLength);
     batch.writeBytes(bytes, keyOffset, keyLength);
-    batch.writeSignedVarLong(valueLength);
+    // A tombstone has the length -1, which takes one byte like 0.
+    batch.writeSignedVarLong(valueLength == 0 ? -1 : valueLength);
     batch.writeBytes(bytes, valueOffset, valueLength);
     batch.writeByte(0);
   }
