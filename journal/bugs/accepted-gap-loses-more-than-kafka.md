@@ -20,5 +20,21 @@ resumes at Kafka's first one.
 event twice, because a late PUT can raise a stored cursor, and a slot does not store which offsets it covers. The repair names
 both ranges in advance.
 
-A key that has lost all its events keeps its last row in the topic, since the owner no longer knows it and sinks write no
-tombstones. A version falls whenever published events are lost, because it is their number.
+A key that has lost all its events [gets a tombstone](topic-keeps-removed-key.md). A version falls whenever published events are lost,
+because it is their number.
+
+## Why no repair can be exact
+
+These are arguments. No narrower margin was built.
+
+**The gap.** Take a record that Kafka still has, in a block whose hot set derives from deleted records and is in no checkpoint. Its owner's
+checkpoint has passed it, and its partial task's has not. If its key was cold, the record is counted, and if it was hot, it is not. The deleted
+records can differ by one event of that key, so that the owner's row is the same in both cases. Every checkpoint and all of Kafka are then equal,
+and any repair omits the record in one case or counts it twice in the other.
+
+**The reset.** A slot holds the number of its events, and not their offsets. A slot with 100 events can have 90 deleted ones and 10 that Kafka
+still has, or 91 and 9. Only the partial task's lost checkpoint could tell which, so the tenth is omitted or counted twice.
+
+Exact repairs would need each hot set stored before its block is sent, which makes publishing wait for the store, and the cursors of all
+partitions in every slot. The arguments do not show that the present margins are the smallest. A source that had sent nothing in the range, or
+a partial task whose senders recorded their heads at its failure, could lose less.

@@ -18,3 +18,7 @@ retention, or if the source was rebuilt or upgraded after the backup. The repair
 
 Keeping every hot set would let a source's checkpoints grow with the retention. The receiver cannot store them instead: the next
 block's hot set depends on records on both sides of its cursor.
+
+Once the source's checkpoints and the earlier block are both gone, [no repair can be exact](accepted-gap-loses-more-than-kafka.md#why-no-repair-can-be-exact):
+nothing tells whether a partial task has already counted a record after the backup's cursor. For a source that was not rebuilt, the limit of
+512 is a choice. Any bound on a checkpoint's size has such a case, since an input can change its hot set in every block.

@@ -21,5 +21,4 @@ the successor.
 **Cost:** The source still waits for up to 3 s, and then for one PUT at each limit. A restart with an inherited limit takes one more GET. Flags have
 one byte, and stay until the job is deleted.
 
-**What remains:** A flag is the only record of a release if the source fails before a coordinator can write again. Deleting that flag together with
-the later checkpoints, before the successor starts, would let versions fall.
+**Later change:** The flags [broke P4, and were replaced](recovery-reads-outside-storage-prefix.md) by the deletion of the checkpoints that hold the limit.

@@ -17,3 +17,7 @@ with a corrupt or missing segment is written again from the disk cache under new
 
 **What remains:** A task that loses its disk cache before a pass has reached the corrupt segment still stops, and needs a backup
 or a rebuild. Checkpoints without shared runs would need a second copy of every run and of every compaction.
+
+No fix is possible at that point: the run's stored and cached copies are its only ones, so stopping is the only answer that is not wrong. A
+second copy in the same store would only move the case to the corruption of both, and no interval of verification is short enough for a
+corruption just before the loss. A repair from Kafka or from a backup stays exact.

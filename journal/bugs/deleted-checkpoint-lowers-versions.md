@@ -21,7 +21,7 @@ effect on throughput was not measured.
 a stored limit only once the cluster state has [released](../checkpoint-records.md) it, and no successor trusts a released limit. That write
 replaces the source's second checkpoint. `versionsDoNotFallAfterBothRetainedCheckpointsOfASourceWereDeleted` tests it.
 
-**What remains:** The limit of a fill still relies on two checkpoints. An added sink repeats rows if both are deleted while an older one of the same epoch
-remains. `fillRepeatsNoRowAfterBothRetainedCheckpointsWereDeleted` shows that, and is expected to fail. Two fixes were considered, and neither was built. A successor
-could distrust every stored limit, but its sink would then keep a version of every remaining key after each ordinary restart during a fill. Or the cluster
-state could release the limits of fills as it does those of sources.
+**Third fix:** An added sink repeated rows if both retained checkpoints of its owner were deleted during a fill. A fill now has no limit. A successor
+treats all remaining rows as possibly written, and the sink compares them with the records since the restored checkpoint. Its memory for those
+is [bounded by other means](../sink-memory.md) now. `fillRepeatsNoRowAfterBothRetainedCheckpointsWereDeleted` tests it. The cost is one lookup in the
+sink for each remaining row of a resumed fill. The fill no longer waits for checkpoints.

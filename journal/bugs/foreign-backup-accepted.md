@@ -23,3 +23,6 @@ now checks that up to 64 keys of its oldest run route to that task. That restore
 **What remains:** Nothing in such a checkpoint identifies a source, a view or a job, and partial tasks that share their owners have the same keys.
 The bytes of the wrong backup can equal those of a right one, so only refusing every backup of an earlier release would be safe. That would turn
 exact restores into accepted losses.
+
+So no fix is possible. Two jobs with the same SQL can have inputs that agree in their offsets and keys, and differ in their values. Either job's
+backup is then a valid state of the other, and once Kafka has deleted that input, nothing that Braid can read tells them apart.

@@ -23,3 +23,7 @@ about a second of the restart of a partial task whose rows it has not saved.
 Those offsets are inside the accepted gap. A complete fix needs a replay of those events for each owner from the exact offsets that its slots
 cover. Slots are no consistent cut while rows are in flight, and a subscription cannot end at a given offset, so that was not built.
 `ownerThatRestartsWithAnUnreadablePartialTaskKeepsTheEarlierSplitEvents` is expected to fail.
+
+With the stored state, [no replay can be exact](accepted-gap-loses-more-than-kafka.md#why-no-repair-can-be-exact). The owner's checkpoint does not say
+which of the remaining records its slots include, the deleted records cannot be counted, and the partial task's checkpoint is unreadable.
+That argument covers only the events that may have been in flight at the owner's checkpoint. Saving the later ones was not attempted.

@@ -29,3 +29,7 @@ the same for the epoch of the record before it.
 
 **What remains:** An earlier release's gap does not name the lost epoch if its cause is `diverged`, or if the loss began with a leader's first record.
 Nothing that was stored tells those records from their replacements. `LeaderEpochHistoryTest` has the expected failure.
+
+So no exact fix is possible. The records that the second election exposes can be those that the job counted before the gap, or those of
+another replica that it never read. The earlier release stored the same gap in both cases, and later checkpoints keep neither the lost
+epochs nor the offsets of a row's events. Reading the records doubles them in one case, and skipping them loses them in the other.
