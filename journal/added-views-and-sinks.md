@@ -30,8 +30,8 @@ marks follow the blobs, and old runs stay readable. The memory table cannot wide
 After a crash, the pass repeats rows, and the sink has to find them in its topic (R10). Treating the whole pass as one
 snapshot would put a version of every key into the sink's memory. Instead the owner stores a limit about 260,000 rows ahead,
 and does not pass it until that checkpoint is confirmed, like a source's emit limit. After a fallback to an older checkpoint or a
-rebuild the limit is unknown, and the sink's memory is not bounded in this way. That limit was
-[removed later](bugs/deleted-checkpoint-lowers-versions.md).
+rebuild the limit is unknown, and the sink's memory is not bounded in this way. Successors
+[no longer trust that limit](bugs/deleted-checkpoint-lowers-versions.md).
 
 ## What checks found
 

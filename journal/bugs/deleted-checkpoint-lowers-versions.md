@@ -21,7 +21,7 @@ effect on throughput was not measured.
 a stored limit only once the cluster state has [released](../checkpoint-records.md) it, and no successor trusts a released limit. That write
 replaces the source's second checkpoint. `versionsDoNotFallAfterBothRetainedCheckpointsOfASourceWereDeleted` tests it.
 
-**Third fix:** An added sink repeated rows if both retained checkpoints of its owner were deleted during a fill. A fill now has no limit. A successor
+**Third fix:** An added sink repeated rows if both retained checkpoints of its owner were deleted during a fill. The limit now only bounds the sink's scan. A successor
 treats all remaining rows as possibly written, and the sink compares them with the records since the restored checkpoint. Its memory for those
 is [bounded by other means](../sink-memory.md) now. `fillRepeatsNoRowAfterBothRetainedCheckpointsWereDeleted` tests it. The cost is one lookup in the
-sink for each remaining row of a resumed fill. The fill no longer waits for checkpoints.
+sink for each remaining row of a resumed fill.

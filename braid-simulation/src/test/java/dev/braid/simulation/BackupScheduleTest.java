@@ -376,9 +376,8 @@ class BackupScheduleTest {
     var puts = job.holdStoreRequests(job.owner, "put", "");
     assertThat(job.getMetric(job.owner, TaskMetric.FILLING_SINKS)).isZero();
 
-    do {
-      deleteNewestCheckpoint(job.owner);
-    } while (findNewestCheckpoint(job.owner).compareTo(olderCheckpoint) > 0);
+    deleteNewestCheckpoint(job.owner);
+    deleteNewestCheckpoint(job.owner);
     assertThat(findNewestCheckpoint(job.owner)).isEqualTo(olderCheckpoint);
     job.restartTasks(job.owner);
     puts.dropItems();

@@ -279,7 +279,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       return Checkpointer.Urgency.IMMEDIATE;
     }
     for (SinkOutput output : outputs) {
-      if (output.needsFillCheckpoint()) {
+      if (output.needsFillLimit()) {
         return Checkpointer.Urgency.IMMEDIATE;
       }
     }

@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
  * Until the fill has reached a key, the key's changes are not queued.
  *
  * <p>A successor repeats the rows since the checkpoint, and the sink has to find them in its topic
- * (R10). It treats all remaining rows as possibly written, because it cannot tell whether later
- * checkpoints were deleted. See journal/added-views-and-sinks.md.
+ * (R10). The fill stays below a limit that two confirmed checkpoints hold, which bounds that scan.
+ * A successor still treats all remaining rows as possibly written, because it cannot tell whether
+ * later checkpoints were deleted. See journal/added-views-and-sinks.md.
  */
 final class SinkFill {
-  /** A checkpoint stores the position after about this many rounds, and at the end. */
-  private static final int CHECKPOINT_ROUND_COUNT = 8;
+  /** The limit is about this many rounds ahead of the position. */
+  private static final int LEAD_ROUND_COUNT = 16;
 
   private final LazyTable table;
   private final OwnedRows ownedRows;
@@ -37,8 +38,14 @@ final class SinkFill {
 
   private final boolean mayHaveStartedEarlier;
   private long position;
-  private long uncapturedRowCount;
-  private boolean needsCheckpoint;
+  private long requestedLimit;
+  private long capturedLimit;
+  private long confirmedLimit;
+
+  /** The limit of the checkpoint before, to which a successor may fall back. */
+  private long retainedLimit;
+
+  private boolean isWaitingForLimit;
   private @Nullable PageRead read;
   private long roundNanos;
   private int roundRowCount;
@@ -53,13 +60,19 @@ final class SinkFill {
     this.ownedRows = ownedRows;
     this.output = output;
     position = metadata.map(ByteReader::readLong).orElse(RowPage.START);
-    metadata.ifPresent(reader -> reader.skipBytes(Long.BYTES));
+    long storedLimit = metadata.map(ByteReader::readLong).orElse(RowPage.START);
     WindowExpiry expiry = ownedRows.getExpiry();
     omittedEndMillis =
         expiry == null
             ? Horizon.NO_TIME
             : metadata.map(ByteReader::readLong).orElse(expiry.getHorizonMillis());
+    // A later checkpoint that is corrupt, or that a rebuild or a backup has replaced, may have held
+    // any limit.
+    requestedLimit = store.isRestoredFromPredecessor() ? storedLimit : RowPage.END;
     mayHaveStartedEarlier = metadata.isPresent() || !store.isRestoredFromPredecessor();
+    capturedLimit = position;
+    confirmedLimit = position;
+    retainedLimit = position;
   }
 
   boolean isFinished() {
@@ -81,18 +94,22 @@ final class SinkFill {
   }
 
   boolean needsCheckpoint() {
-    return needsCheckpoint;
+    return requestedLimit > retainedLimit;
   }
 
   void captureMetadata(ByteWriter metadata) {
-    uncapturedRowCount = 0;
-    needsCheckpoint = false;
+    capturedLimit = requestedLimit;
     metadata.writeLong(position);
-    // The format has a limit on the position of the fill.
-    metadata.writeLong(RowPage.END);
+    metadata.writeLong(capturedLimit);
     if (ownedRows.getExpiry() != null) {
       metadata.writeLong(omittedEndMillis);
     }
+  }
+
+  void handleConfirmation() {
+    retainedLimit = confirmedLimit;
+    confirmedLimit = capturedLimit;
+    isWaitingForLimit = false;
   }
 
   /**
@@ -107,7 +124,10 @@ final class SinkFill {
       roundNanos = readyNanos;
       roundRowCount = 0;
     }
-    if (isFinished() || !loadingRows.isEmpty() || roundRowCount >= maxRoundRows) {
+    if (isFinished()
+        || isWaitingForLimit
+        || !loadingRows.isEmpty()
+        || roundRowCount >= maxRoundRows) {
       return false;
     }
     if (read == null) {
@@ -115,6 +135,11 @@ final class SinkFill {
     }
     RowPage page = read.pollPage();
     if (page == null) {
+      return false;
+    }
+    raiseLimit(page, maxRoundRows);
+    isWaitingForLimit = page.endHash() > retainedLimit;
+    if (isWaitingForLimit) {
       return false;
     }
     read = null;
@@ -130,9 +155,17 @@ final class SinkFill {
       output.handleChange(row, key, 0, key.length);
     }
     roundRowCount += loadingRows.size();
-    uncapturedRowCount += loadingRows.size();
-    needsCheckpoint =
-        isFinished() || uncapturedRowCount >= (long) CHECKPOINT_ROUND_COUNT * maxRoundRows;
     return true;
+  }
+
+  /** Hashes are uniform, so a page tells how many of them a number of rows spans. */
+  private void raiseLimit(RowPage page, int maxRoundRows) {
+    double hashesPerRow = ((double) page.endHash() - position) / Math.max(1, page.rows().size());
+    double lead = hashesPerRow * maxRoundRows * LEAD_ROUND_COUNT;
+    if (page.endHash() + lead / 2 >= requestedLimit) {
+      // The conversion saturates at RowPage.END.
+      requestedLimit =
+          Math.max(Math.max(requestedLimit, page.endHash()), (long) (page.endHash() + lead));
+    }
   }
 }

@@ -295,7 +295,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     return sender.areSnapshotsConfirmed();
   }
 
-  boolean needsFillCheckpoint() {
+  boolean needsFillLimit() {
     return fill != null && fill.needsCheckpoint();
   }
 
@@ -365,6 +365,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
   void handleConfirmation() {
     Arrays.stream(settledRanges).forEach(SettledRanges::confirmCapture);
     spilledRows.handleStoredMarks();
+    if (fill != null) {
+      fill.handleConfirmation();
+    }
   }
 
   @Override
