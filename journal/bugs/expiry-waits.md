@@ -13,6 +13,10 @@ windows its predecessor has declared expired.
 that arrive in order. The other two need a change to R13, which was not attempted. If an owner expired windows during its download, a corrupt
 segment would leave only checkpoints from before the horizon. The task would have to return expired windows or stop, where it now falls back.
 
+**Why the first two waits must stay.** Take two inputs that are equal up to now. In one the partition stays empty or old, and in the other its producer next writes
+the old window's events in order, which the manual promises to count. No rule can tell them apart, so a rule that ever expires the window in the first loses
+events in the second. While the whole input is silent, the state does not grow either.
+
 **Test.** `InputProgressScheduleTest.windowsExpireAlthoughAPartitionIsEmptyOrOld` is expected to fail.
 
 **Cost.** Windows stay for longer than their retention. No row is wrong.

@@ -12,5 +12,8 @@
 
 **Cost.** The lag is now about the sum of both delays.
 
-**What remains.** Until the topic has the changes up to the first `complete_through` of an owner, the lag counts from that time. The initial backlog of a new job
-or an added view can be older, and owners do not know when its events were written.
+## The initial backlog
+
+The lag of a new job or an added view counted from its first `complete_through`: it was 12.6 s while the topic lacked an event that was 32 s old. Owners do not know
+when those events were written, so `lag_ms` is now null until the topic has them. The metric `braid_sink_lag_millis` keeps a lower bound meanwhile, because an absent
+value would silence the alert for a sink that is blocked from its start. `BacklogAgeTest` and `reproductions/upgrade/added-view-hides-sink-lag` test that.

@@ -11,4 +11,8 @@ are created together, so its sources decode as they always did (R1).
 
 **Test.** `FieldConverterTest.statedUnitReplacesTheDetection` and `StoredViewTest.storedViewKeepsItsDistinctEstimatorAndItsReadingOfCompactDates`.
 
-**Cost.** Stored views keep the earlier reading. The stated unit still applies to 8 digits, and to 14 digits of microseconds or nanoseconds, which are valid times in 1970.
+**Stored views.** They kept misreading new records: after an upgrade from release 0.3.0, none of 20 such dates counted. Their sources now take `InputRules.V3` at a
+stored offset, through the existing [rule switch](../input-rule-switch.md). No job with a `timestamp_unit` has used that switch, since the option is younger than V1.
+`JobDefinitionTest` and `reproductions/upgrade/stored-view-misreads-compact-date` test that, including a replay across the switch.
+
+**Cost.** Records before the switch keep the earlier reading, and such a job's sources wait once for the switch to be stored. The stated unit still applies to 8 digits, and to 14 digits of microseconds or nanoseconds, which are valid times in 1970.

@@ -14,5 +14,10 @@ checkpoint and eviction make that room. After 30 s without room the load starts 
 **Test.** `MemoryBudgetTest.largeResidentTableIsRestoredOnlyOnceThePreviousOneHasLeftMemory`, and `reproductions/upgrade/rolling-upgrade-exhausts-first-worker`.
 
 **Cost.** Such tasks start one after another, as does any task whose checkpoint object exceeds a segment by 4 MiB. One task's resident table must still fit
-the heap, as it had to in the release that wrote it. Tables below that size are not limited, for which
-`MemoryBudgetTest.manySmallResidentTablesAreRestoredWithinTheBudget` is the expected failure.
+the heap, as it had to in the release that wrote it.
+
+## Small tables
+
+Tables below that size still loaded without a limit. Each now reserves its estimated heap in the `state` area, and takes the permit if that would exceed 150% of
+the limit. At 100%, cached rows alone would make ordinary upgrades wait. A table of up to 16 KiB is exempt, since it is smaller than its task's fixed memory.
+A task that has waited reads its checkpoint object again. `MemoryBudgetTest.manySmallResidentTablesAreRestoredWithinTheBudget` tests that.

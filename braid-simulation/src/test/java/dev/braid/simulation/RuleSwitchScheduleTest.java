@@ -289,7 +289,7 @@ class RuleSwitchScheduleTest {
   private void assertConvergesWithSwitchAt(int expectedOffset) {
     job.assertConverges();
     assertThat(getRules().switchOffset()).isEqualTo(expectedOffset);
-    for (InputRules rules : InputRules.values()) {
+    for (InputRules rules : new InputRules[] {InputRules.V1, InputRules.V2}) {
       assertThat(job.countPath("number with a decimal place under " + rules)).isPositive();
     }
   }

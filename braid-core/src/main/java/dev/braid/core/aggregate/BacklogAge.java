@@ -29,12 +29,9 @@ final class BacklogAge {
   /** Sets the owner's {@code complete_through} for the next observations. It is 0 if unknown. */
   void setCompleteThrough(long completeThroughMillis) {
     ownerCompleteThroughMillis = completeThroughMillis;
-    if (topicCompleteThroughMillis == 0) {
-      topicCompleteThroughMillis = completeThroughMillis;
-    }
   }
 
-  /** Returns the newest {@code complete_through} whose changes are confirmed, or else the first. */
+  /** Returns the newest {@code complete_through} whose changes are confirmed, or else 0. */
   long getTopicCompleteThroughMillis() {
     return topicCompleteThroughMillis;
   }

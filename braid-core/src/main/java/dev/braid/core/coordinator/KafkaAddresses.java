@@ -35,7 +35,8 @@ public final class KafkaAddresses {
                     new ViewGroup(
                         group.firstView(),
                         group.source().withBootstrapServers(inputServers),
-                        group.startOffsets()))
+                        group.startOffsets(),
+                        group.checksEarlierViews()))
             .toList();
     return job.withStages(
         new JobPlan(

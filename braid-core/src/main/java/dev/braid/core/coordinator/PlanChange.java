@@ -75,7 +75,9 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
     List<ViewGroup> addedGroups =
         addedViews.isEmpty()
             ? List.of()
-            : List.of(new ViewGroup(plan.views().size(), source, update.startOffsets()));
+            : List.of(
+                new ViewGroup(
+                    plan.views().size(), source, update.startOffsets(), source.strictTypes()));
     List<ResultTopic> addedResults =
         addedSinks.stream()
             .map(sink -> Objects.requireNonNull(update.resultsBySink().get(sink.name())))

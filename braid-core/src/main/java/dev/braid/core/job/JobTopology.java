@@ -109,7 +109,7 @@ public record JobTopology(
 
   public ViewGroup getGroup(int group) {
     return group == 0
-        ? new ViewGroup(0, plan.source(), input.startOffsets())
+        ? new ViewGroup(0, plan.source(), input.startOffsets(), false)
         : addedGroups.get(group - 1);
   }
 
@@ -146,7 +146,11 @@ public record JobTopology(
       }
     }
     return withStages(
-            new JobPlan(selected.source(), listViews(group), sinks),
+            new JobPlan(
+                selected.source(),
+                listViews(group),
+                sinks,
+                plan.views().subList(0, selected.checksEarlierViews() ? selected.firstView() : 0)),
             selected.startOffsets(),
             topics,
             List.of())
@@ -166,7 +170,8 @@ public record JobTopology(
                     new ViewGroup(
                         group.firstView(),
                         group.source(),
-                        padOffsets(group.startOffsets(), startOffsets.size())))
+                        padOffsets(group.startOffsets(), startOffsets.size()),
+                        group.checksEarlierViews()))
             .toList();
     return withStages(plan, startOffsets, results, groups);
   }

@@ -1,5 +1,6 @@
 package dev.braid.core.job;
 
+import dev.braid.core.plan.InputRules;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,24 @@ public record RuleSwitches(Map<Integer, Long> offsets) {
     return new RuleSwitches(offsets);
   }
 
+  /** Only {@link PartitionRules#of} also knows whether the source's switch is that to V3. */
   public PartitionRules getRules(TaskId source) {
-    return new PartitionRules(offsets.getOrDefault(source.pack(), 0L));
+    return new PartitionRules(
+        offsets.getOrDefault(source.pack(), 0L), InputRules.V1, InputRules.V2);
+  }
+
+  /** Returns {@code job} with pending switches for the groups that need V3 and have none yet. */
+  public static JobTopology addCompactDateSwitches(JobTopology job) {
+    Map<Integer, Long> offsets = new TreeMap<>(job.ruleSwitches().offsets);
+    for (int group = 0; group < job.countGroups(); group++) {
+      if (job.selectGroup(group).plan().misreadsCompactDates()
+          && !offsets.containsKey(TaskId.ofSource(group, 0).pack())) {
+        for (int partition = 0; partition < job.input().startOffsets().size(); partition++) {
+          offsets.put(TaskId.ofSource(group, partition).pack(), PartitionRules.PENDING_OFFSET);
+        }
+      }
+    }
+    return job.withRuleSwitches(new RuleSwitches(offsets));
   }
 
   public RuleSwitches withSwitches(List<SwitchProposal> proposals) {

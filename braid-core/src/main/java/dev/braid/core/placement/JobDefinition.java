@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.RuleSwitches;
 import java.util.List;
 
 /**
@@ -69,7 +70,7 @@ public record JobDefinition(
       int resumeCount) {
     try {
       return new JobDefinition(
-          READER.readValue(topologyJson),
+          RuleSwitches.addCompactDateSwitches(READER.readValue(topologyJson)),
           topologyJson,
           phase,
           claims,

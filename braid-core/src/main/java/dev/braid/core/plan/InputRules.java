@@ -9,5 +9,10 @@ public enum InputRules {
   /** The rules of jobs that were stored with versions 1 and 2 of the cluster state. */
   V1,
   /** The rules of new jobs. */
-  V2
+  V2,
+  /**
+   * {@link #V2}, except that a compact date takes precedence over a stated timestamp unit also in
+   * the views of earlier language versions.
+   */
+  V3
 }

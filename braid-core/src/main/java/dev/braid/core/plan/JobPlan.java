@@ -1,10 +1,39 @@
 package dev.braid.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.core.function.FunctionLibrary;
 import java.util.List;
+import java.util.Objects;
 
-/** What a job computes, independent of its parallelism and placement. */
-public record JobPlan(SourcePlan source, List<ViewPlan> views, List<SinkPlan> sinks) {
+/**
+ * What a job computes, independent of its parallelism and placement.
+ *
+ * @param checkedViews get no deltas, but a record that fails in one of them is rejected for all
+ *     {@code views}
+ */
+public record JobPlan(
+    SourcePlan source,
+    List<ViewPlan> views,
+    List<SinkPlan> sinks,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ViewPlan> checkedViews) {
+  public JobPlan {
+    checkedViews = Objects.requireNonNullElse(checkedViews, List.of());
+  }
+
+  public JobPlan(SourcePlan source, List<ViewPlan> views, List<SinkPlan> sinks) {
+    this(source, views, sinks, List.of());
+  }
+
+  /** Returns whether {@link InputRules#V2} can read a compact date as an epoch number. */
+  public boolean misreadsCompactDates() {
+    TimestampUnit unit = source.timestampUnit();
+    return !prefersCompactDates()
+        && !source.strictTypes()
+        && unit != null
+        && unit.getMillisExponent() >= 0
+        && source.columns().stream().anyMatch(column -> column.type() == ColumnType.TIMESTAMP);
+  }
+
   /** Returns whether a string such as "20270106122000" is a date in spite of a stated unit. */
   public boolean prefersCompactDates() {
     return views.stream()

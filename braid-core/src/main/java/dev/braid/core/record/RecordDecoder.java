@@ -40,7 +40,8 @@ final class RecordDecoder {
     hasRequiredColumn = !source.columns().stream().allMatch(SourceColumn::nullable);
     neededFields = selectNeededFields();
     scanner = new JsonScanner(topLevelFields);
-    converter = new FieldConverter(source, rules, plan.prefersCompactDates());
+    converter =
+        new FieldConverter(source, rules, rules == InputRules.V3 || plan.prefersCompactDates());
     envelope = rules == InputRules.V1 ? null : new ConnectEnvelope(scanner, topLevelFields);
   }
 

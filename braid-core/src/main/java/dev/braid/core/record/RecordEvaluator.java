@@ -7,6 +7,7 @@ import dev.braid.core.plan.ViewPlan;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,10 @@ public final class RecordEvaluator {
   private final RecordDecoder decoder;
   private final ExpressionProgram program;
   private final ViewEvaluator[] views;
+
+  /** The {@link #views}, followed by the plan's checked views. */
+  private final ViewEvaluator[] evaluatedViews;
+
   private final DeltaEvaluator[] deltaEvaluators;
   private final FailureCheck[] failureChecks;
 
@@ -32,18 +37,20 @@ public final class RecordEvaluator {
     allViews = -1L >>> (Long.SIZE - views.length);
     // Views that differ only in their keys and filters share a delta.
     Map<List<Aggregate>, DeltaEvaluator> deltasByAggregates = new LinkedHashMap<>();
-    for (int index = 0; index < views.length; index++) {
-      ViewPlan view = plan.views().get(index);
+    List<ViewPlan> plans =
+        Stream.concat(plan.views().stream(), plan.checkedViews().stream()).toList();
+    evaluatedViews = new ViewEvaluator[plans.size()];
+    for (int index = 0; index < plans.size(); index++) {
+      ViewPlan view = plans.get(index);
       DeltaEvaluator delta =
           deltasByAggregates.computeIfAbsent(
               view.aggregates(), unused -> new DeltaEvaluator(view, program));
-      views[index] = new ViewEvaluator(index, view, program, delta);
+      evaluatedViews[index] = new ViewEvaluator(index, view, program, delta);
     }
+    System.arraycopy(evaluatedViews, 0, views, 0, views.length);
     deltaEvaluators = deltasByAggregates.values().toArray(DeltaEvaluator[]::new);
     failureChecks =
-        plan.views().stream()
-            .map(view -> new FailureCheck(view, program))
-            .toArray(FailureCheck[]::new);
+        plans.stream().map(view -> new FailureCheck(view, program)).toArray(FailureCheck[]::new);
   }
 
   /**
@@ -63,7 +70,7 @@ public final class RecordEvaluator {
     if (program.evaluateExpressions() || decoder.hasInvalidValue()) {
       return evaluateAfterFailure(deltas);
     }
-    for (ViewEvaluator view : views) {
+    for (ViewEvaluator view : evaluatedViews) {
       if (view.prepareKey() != null) {
         return evaluateAfterFailure(deltas);
       }
@@ -109,15 +116,15 @@ public final class RecordEvaluator {
   private @Nullable String evaluateAfterFailure(DeltaConsumer deltas) {
     String reason = null;
     rejectingViews = 0;
-    for (int index = 0; index < views.length; index++) {
+    for (int index = 0; index < evaluatedViews.length; index++) {
       String failure = failureChecks[index].findFailure();
       if (failure != null) {
         rejectingViews |= 1L << index;
         reason = reason != null ? reason : failure;
       }
     }
-    for (int index = 0; index < views.length; index++) {
-      String failure = isRejecting(index) ? null : views[index].prepareKey();
+    for (int index = 0; index < evaluatedViews.length; index++) {
+      String failure = isRejecting(index) ? null : evaluatedViews[index].prepareKey();
       if (failure != null) {
         rejectingViews |= 1L << index;
         reason = reason != null ? reason : failure;

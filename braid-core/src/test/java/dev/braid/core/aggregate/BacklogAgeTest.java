@@ -48,6 +48,18 @@ class BacklogAgeTest {
     assertThat(age.findAgeNanos(20 * STEP_NANOS)).hasValue(20 * STEP_NANOS);
   }
 
+  @Test
+  void topicHasNoCompleteThroughUntilTheInitialBacklogIsConfirmed() {
+    age.recordEmpty(0);
+    observeEdge(10, 7, 7);
+    age.setCompleteThrough(5000);
+    observeEdge(20, 9, 7);
+    assertThat(age.getTopicCompleteThroughMillis()).isZero();
+
+    observeEdge(30, 11, 10);
+    assertThat(age.getTopicCompleteThroughMillis()).isEqualTo(5000);
+  }
+
   private void observeEdge(long step, long confirmedOffset, long scanOffset) {
     if (age.isSampleDue(step * STEP_NANOS)) {
       age.addSample(step * STEP_NANOS, new long[] {confirmedOffset}, new long[] {scanOffset});

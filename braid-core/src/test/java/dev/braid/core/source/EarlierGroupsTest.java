@@ -44,7 +44,7 @@ class EarlierGroupsTest {
                 job.plan(),
                 List.of(0L, 0L),
                 job.results(),
-                List.of(new ViewGroup(1, job.plan().source(), List.of(0L, 0L))));
+                List.of(new ViewGroup(1, job.plan().source(), List.of(0L, 0L), false)));
     EarlierGroups groups = new EarlierGroups();
     groups.setJob(updatedJob, TaskId.ofSource(1, 0));
 
@@ -62,7 +62,7 @@ class EarlierGroupsTest {
             job.plan(),
             List.of(1L, 0L),
             job.results(),
-            List.of(new ViewGroup(1, job.plan().source(), List.of(0L, 0L))));
+            List.of(new ViewGroup(1, job.plan().source(), List.of(0L, 0L), false)));
     List<String> values =
         List.of(
             "invalid",

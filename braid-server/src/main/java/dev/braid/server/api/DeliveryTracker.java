@@ -169,7 +169,7 @@ public final class DeliveryTracker {
           label);
     }
     for (SinkLag sink : delivery.sinks()) {
-      Long lagMillis = sink.lagMs();
+      Long lagMillis = sink.minimumLagMs();
       if (lagMillis != null) {
         samples.addGauge(
             "sink_lag_millis",

@@ -1,14 +1,17 @@
 package dev.braid.server.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.braid.core.coordinator.TaskStatus;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.job.TaskStatistics.SinkBacklog;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param lagMs the age of the oldest change of the view that the topic lacks, or the age of the
  *     view's {@code complete_through} before that change if that is higher. It is null while either
  *     is unknown.
+ * @param minimumLagMs equals {@code lagMs}, but also has a value while the topic lacks an initial
+ *     backlog, whose age is unknown. Alerts need it for a sink that is blocked from its start.
  */
-record SinkLag(String sink, String topic, String view, @Nullable Long lagMs) {
+record SinkLag(
+    String sink,
+    String topic,
+    String view,
+    @Nullable Long lagMs,
+    @JsonIgnore @Nullable Long minimumLagMs) {
   static List<SinkLag> describeSinks(JobSnapshot job, JobStatistics statistics, long wallMillis) {
     JobPlan plan = job.getTopology().plan();
     return IntStream.range(0, plan.sinks().size())
@@ -30,13 +40,23 @@ record SinkLag(String sink, String topic, String view, @Nullable Long lagMs) {
                   sink.name(),
                   sink.topic(),
                   plan.views().get(sink.view()).name(),
-                  measureLag(job, index, statistics, wallMillis));
+                  measureLag(
+                      job,
+                      index,
+                      statistics,
+                      wallMillis,
+                      backlog -> backlog.completeThroughMillis() > 0),
+                  measureLag(job, index, statistics, wallMillis, backlog -> true));
             })
         .toList();
   }
 
   private static @Nullable Long measureLag(
-      JobSnapshot job, int sink, JobStatistics statistics, long wallMillis) {
+      JobSnapshot job,
+      int sink,
+      JobStatistics statistics,
+      long wallMillis,
+      Predicate<SinkBacklog> isUsable) {
     int view = job.getTopology().plan().sinks().get(sink).view();
     Long highestLag = null;
     for (TaskStatus task : job.tasks()) {
@@ -47,7 +67,8 @@ record SinkLag(String sink, String topic, String view, @Nullable Long lagMs) {
       if (owner.isEmpty() && statistics.isSample() && task.state() == TaskState.RUNNING) {
         continue;
       }
-      Optional<Long> lag = owner.flatMap(reported -> measureOwnerLag(reported, sink, wallMillis));
+      Optional<Long> lag =
+          owner.flatMap(reported -> measureOwnerLag(reported, sink, wallMillis, isUsable));
       if (lag.isEmpty()) {
         return null;
       }
@@ -56,13 +77,14 @@ record SinkLag(String sink, String topic, String view, @Nullable Long lagMs) {
     return highestLag;
   }
 
-  private static Optional<Long> measureOwnerLag(TaskStatistics owner, int sink, long wallMillis) {
+  private static Optional<Long> measureOwnerLag(
+      TaskStatistics owner, int sink, long wallMillis, Predicate<SinkBacklog> isUsable) {
     Long completeMillis = owner.values().get(TaskMetric.COMPLETE_THROUGH_MILLIS);
     if (completeMillis == null) {
       return Optional.empty();
     }
     return owner.sinkBacklogs().stream()
-        .filter(backlog -> backlog.sink() == sink)
+        .filter(backlog -> backlog.sink() == sink && isUsable.test(backlog))
         .map(backlog -> backlog.computeLagMillis(wallMillis))
         .map(ageMillis -> Math.max(ageMillis, wallMillis - completeMillis))
         .findAny();

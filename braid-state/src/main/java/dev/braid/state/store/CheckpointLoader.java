@@ -139,9 +139,10 @@ final class CheckpointLoader {
             .findFirst()
             .orElse(null);
     if (suspect == null) {
-      context.restorePermit.admitLoad(
+      context.restorePermit.admitResidentTable(
           checkpoint.manifest().residentSections().stream().mapToLong(Section::length).sum(),
-          () -> loadResidentSections(checkpoint, new ArrayList<>(), attempt));
+          () -> loadResidentSections(checkpoint, new ArrayList<>(), attempt),
+          () -> readCandidate(attempt));
       return;
     }
     SegmentVerifier.verifySegment(

@@ -260,16 +260,20 @@ class MemoryBudgetTest {
     List<String> prefixes = IntStream.range(0, 20).mapToObj(index -> index + "/").toList();
     prefixes.forEach(prefix -> storeResidentTable(prefix, 2000));
 
-    prefixes.forEach(worker::openTask);
+    List<TestTask> tasks = prefixes.stream().map(worker::openTask).toList();
     loop.runFor(10 * TestLoop.SECOND);
 
-    expectFailure(
-        "An upgrade can load more resident tables than fit the heap",
-        "resident tables",
-        () ->
-            assertThat(worker.resources.getUsedMemoryBytes())
-                .as("resident tables")
-                .isLessThan(2 * BUDGET_BYTES));
+    assertThat(worker.resources.getUsedMemoryBytes())
+        .as("resident tables")
+        .isLessThan(2 * BUDGET_BYTES);
+
+    for (int round = 0; round < tasks.size(); round++) {
+      tasks.stream()
+          .filter(task -> task.store.isRestored())
+          .forEach(task -> task.store.getResidentTable().removeRows(row -> true));
+      loop.runFor(TestLoop.SECOND);
+    }
+    assertThat(tasks).allMatch(task -> task.store.isRestored());
   }
 
   @Test
