@@ -6,6 +6,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 ## Decoding
 
 - In a view of an earlier release, `APPROX_COUNT_DISTINCT` can [fall while its version rises](bugs/distinct-count-falls.md).
+- A view that an earlier release added under `strict_types` [counts records that fail in older views](bugs/added-strict-view-counts-rejected-records.md).
+- `braid_sink_lag_millis` is [too low during an initial backlog](bugs/sink-lag-omits-input-delay.md#the-initial-backlog), while `lag_ms` is null.
 - Without `timestamp_unit`, [milliseconds of early 1970](bugs/cast-takes-seconds-as-milliseconds.md) are read as seconds.
 - The job's `rejected_count` omits records that only an added view rejected before an upgrade to checkpoint version 3, since the earlier
   checkpoints do not say which of their records other views rejected too. During that upgrade, a record that only one version of the rules
@@ -109,7 +111,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - No account covers [free rows in pages](store-overhead.md). A table's first page, of up to 128 KiB, is freed only when it is empty.
 - [Hot-key samples](bugs/hopping-samples-exhaust-heap.md) take up to 102 KB for each hopping view and partition, outside the budget.
 - [Wide rows](bugs/repeated-lookup-requests-exhaust-heap.md#what-remains) can exceed the `state` area by up to 40%.
-- An [upgrade](bugs/upgrade-exhausts-first-worker.md) loads small resident tables without a limit, and a large one after 30 s even without room.
+- An [upgrade](bugs/upgrade-exhausts-first-worker.md) loads a resident table after 30 s even without room.
 - Segment metadata cannot be evicted, and nothing refuses the state that makes it fill a heap. By calculation, that takes over 600 GB on a worker of 512 MiB.
 
 ## State store
@@ -173,7 +175,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - Events are [late just after a loss of all nodes](bugs/late-events-after-loss-of-all-nodes.md).
 - A worker that gets tasks within seconds of its start, or on a machine without idle CPU time, has not [warmed up](new-jvm.md). Reads through it
   can then break P3. Black-box seed 338471, with `--s3` and all features on 40797f9c, had 55 such events of up to 3.5 s, at a load of 5.7 per core.
-  Seed 553901 on 38259153 showed the same. Reads no longer [time out in that worker's inbox](bugs/read-times-out-in-own-inbox.md), but pages of exports can. The black box's nodes use no class cache, and no warm-up covers HTTP reads or a sink's scan.
+  Seed 553901 on 38259153 showed the same. Reads no longer [time out in that worker's inbox](bugs/read-times-out-in-own-inbox.md). The black box's nodes use no class cache, and no warm-up covers HTTP reads or a sink's scan.
 - On 8 shared cores, active keys [miss their goal](../docs/performance.md#a-killed-worker) with 3 GB of state, and narrowly in the topic with less.
   A quarter of the rack loss takes 2.8 s against 2 s. The full rack loss has not been repeated.
 - One of six runs of `braid-benchmark recovery --task-mb 75` with the new warm-ups was exact, but took 31 s for active keys and 26 s off the path.
