@@ -87,6 +87,25 @@ class AddedViewCancelTest {
     assertThat(offsets.getHeldCount()).isPositive();
   }
 
+  @Test
+  void viewsStopAtOneOffsetIfARestartedSourceReachesItsHeadLate() {
+    addView();
+    runWithLoad();
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    requestCancellation();
+    runWithLoad();
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.faults.restartTask(ADDED_SOURCE, 0);
+    runWithLoad();
+    fetches.releaseItems();
+
+    job.restartTasks(ScriptedJob.SOURCE);
+    puts.releaseItems();
+    job.simulation.runUntil("the job stops", () -> !outcomes.isEmpty());
+
+    assertThat(outcomes).containsExactly(true);
+  }
+
   private void addView() {
     job.simulation.runUntil("the view is added", job.addSink());
     job.simulation.runFor(SECOND);

@@ -26,12 +26,15 @@ final class AddedSinkPlanner {
 
   void planHandovers(StateDraft draft, List<JobState> jobs, TaskDependencies dependencies) {
     ClusterState state = draft.getState();
-    // A task that moves, or whose worker is draining, gets its next epoch elsewhere.
+    // A task that moves, or whose worker is draining, gets its next epoch elsewhere. In a
+    // shutdown all workers are draining, so it restarts in place.
     List<TaskPlacement> requests =
         reports.listHandoverRequests(state).stream()
             .filter(owner -> !owner.isMoving())
             .filter(
-                owner -> !Objects.requireNonNull(state.findSession(owner.session())).isDraining())
+                owner ->
+                    !Objects.requireNonNull(state.findSession(owner.session())).isDraining()
+                        || !state.canPlaceTasks())
             .toList();
     for (JobState job : jobs) {
       List<TaskPlacement> owners =

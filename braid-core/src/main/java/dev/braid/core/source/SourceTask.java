@@ -278,7 +278,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     if (stopAlignment == null) {
       stopAlignment = new StopAlignment(context, gaps);
     }
-    if (monitor.hasReachedAnyRecentEnd(reader.getPosition(), context.getNanos())) {
+    if (monitor.hasReachedAnyRecentEnd(reader.getPosition(), stopAlignment.getStartNanos())) {
       stopAlignment.recordReachedEnd();
     }
     FinalCheckpoint progress =

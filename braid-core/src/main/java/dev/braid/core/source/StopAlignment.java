@@ -23,6 +23,7 @@ final class StopAlignment {
 
   private final TaskContext context;
   private final PartitionGaps gaps;
+  private final long startNanos;
 
   /** By group, when that source's last position arrived, or else when the stop began. */
   private final long[] receivedNanos;
@@ -35,7 +36,8 @@ final class StopAlignment {
   StopAlignment(TaskContext context, PartitionGaps gaps) {
     this.context = context;
     this.gaps = gaps;
-    this.progressNanos = context.getNanos();
+    this.startNanos = context.getNanos();
+    this.progressNanos = startNanos;
     this.receivedNanos = new long[context.getPlacement().getTopology().countGroups()];
     Arrays.fill(receivedNanos, progressNanos);
   }
@@ -49,7 +51,14 @@ final class StopAlignment {
     }
   }
 
-  /** Declares that the source has no lag. Reading a backlog could delay the stop by hours. */
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  /**
+   * Declares that the source has read the input from before the stop. Reading a backlog could delay
+   * the stop by hours.
+   */
   void recordReachedEnd() {
     hasReachedEnd = true;
   }
