@@ -17,3 +17,6 @@ are asked for the leader epoch too. If all nodes are combined, that majority ove
 **Cost.** Most brokers that lose dedicated controllers together are believed again, as before the earlier fix. The README's known issues say so.
 
 **What remains.** With only two brokers, the loss of one that is also the active controller still causes the delay.
+
+**Failed attempt.** On real processes that delay was 25.1 s. Sending the first `DescribeQuorum` only 5 s after the silence began left it at 25.6 s,
+probably because the broker keeps the lost controller's address until a request fails.
