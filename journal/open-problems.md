@@ -35,6 +35,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
 - A leader change of Kafka's transaction log can hide a simultaneous reservation, or an earlier release's ([details](bugs/leaderless-log-hides-reservation.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it ([details](bugs/second-cluster-displaces-earlier-release.md)).
+- A [cancellation during a recovery](bugs/cancel-during-recovery-separates-views.md#what-remains) can stop a job's views at different offsets.
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
 - If neither of two crash reports arrives before the second revocation, the task [ends a third worker](bugs/overtaken-crash-report.md) before it fails.
 
@@ -115,8 +116,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## State store
 
-- The soak run was not repeated since tasks [delete garbage during a restore](bugs/restarts-fill-store.md). Before that, under the soak's kills the store grew to 16 GB, where the rows' keys have 5.4 GB,
-  and [filled its file system](soak-runs.md#the-second-hour). A full store takes no checkpoint, so nothing is deleted until it gets more space.
+- The soak run fails, because a [store outage under overload exhausts a heap](bugs/store-outage-exhausts-heap.md).
 - After a restore, a scan for spilled rows waits for nearly the whole download ([catching up](sink-catch-up.md)).
 - In one simulated run with 4 KiB of state memory and 600 segments, a few keys stayed unavailable for 20 s during the download after a
   restart. The cause is not confirmed. Their lookups may have had to read many uncompacted runs in turn.

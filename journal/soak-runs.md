@@ -12,6 +12,7 @@ driver. MinIO's data was in memory, and all else shared 24 GB of disk.
 | 9a7edd2 with the first checks of truncated input | `--seed 21`, for an hour | **Failed**, as described below. |
 | 5ca68de with the [merged scan and settled ranges](sink-catch-up.md) | `--seed 21`, for an hour | **Passed**, as described below. |
 | 9d2575d, with markers, replay tasks and the new failure detection | `--seed 21`, for an hour | **Passed**, but its store became full. |
+| eb99b82, on 8 cores of a shared machine | `--seed 21`, for an hour | **Failed.** 82M events, and all 22,935,886 rows were exact, but a worker [ran out of heap](bugs/store-outage-exhausts-heap.md) twice. |
 
 ## The hour that failed
 

@@ -13,3 +13,7 @@ that were recent at that moment. A restarted source stops at the end offset of i
 **Test.** `AddedViewCancelTest.viewsStopAtOneOffsetIfARestartedSourceReachesItsHeadLate`, and `operator/cancel-during-recovery-separates-views`.
 
 **Cost.** None.
+
+## What remains
+
+The script still fails with that fix, at its fourth cancellation instead of its second, so there is another cause.
