@@ -82,7 +82,6 @@ public final class WorkerNode {
   private final EventLoop heartbeatLoop;
   private final WorkerAgent agent;
   private final LoadReporter loadReporter;
-  private final OffsetCommitter offsetCommitter;
   private final ExitWatcher exitWatcher;
   private final TaskAttribution attribution = new TaskAttribution(HEAP_BYTES / 4);
 
@@ -149,10 +148,8 @@ public final class WorkerNode {
                 runtime.info.id(),
                 taskLoops,
                 load -> heartbeatLoop.execute(() -> agent.reportLoad(load))));
-    offsetCommitter =
-        resources.addResource(
-            new OffsetCommitter(
-                runtime.info.id(), runtime.topics, taskLoops, agent::getClusterState));
+    resources.addResource(
+        new OffsetCommitter(runtime.info.id(), runtime.topics, taskLoops, agent::getClusterState));
     resources.addResource(new CacheCleaner(runtime.info.id(), diskCache, agent::getClusterState));
     resources.addResource(
         new InputWarningLog(runtime.info.id(), taskLoops, agent::getClusterState));
@@ -307,7 +304,6 @@ public final class WorkerNode {
   private final class ReportForwarder implements HostListener {
     @Override
     public void handleTaskReport(TaskReport report) {
-      offsetCommitter.handleTaskReport(report);
       heartbeatLoop.execute(() -> agent.handleTaskReport(report));
       background.execute(() -> TaskLog.logReport(report, agent.getClusterState()));
     }
