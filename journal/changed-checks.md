@@ -109,7 +109,7 @@ A second reader (a model) found both.
 - Under overlapping faults, `FaultScope` exempted a task if it ever moved to a machine that ever had a fault. That is corrected: the fault, or the 1.5 s after it in which
   the worker may still be revoked, must overlap the task's handover or its time there. The same holds for an added task (`FaultScopeTest`).
   Of 800 seeds with overlap only 2000000667 fails, as it does with the earlier check.
-- `LocalRecoveryChecker` permits [a second prefix](bugs/recovery-reads-outside-storage-prefix.md) for each task.
+- `LocalRecoveryChecker` permitted [a second prefix](bugs/recovery-reads-outside-storage-prefix.md) for each task. That exemption has since been removed.
 
 ## Six checks that changed after 948b6a5
 

@@ -73,9 +73,9 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's second checkpoint after the
   upgrade, the deletion of all its objects and all those of its partial tasks can therefore go unnoticed.
 - An owner that always has over 4,096 live window times, or had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
-- An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md), and a key that loses all its events keeps its row in result topics.
+- An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md).
 - A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
-- A fill can repeat a row if [both retained checkpoints of its owner are deleted](bugs/deleted-checkpoint-lowers-versions.md) while an older one remains.
+- A source's backup can [restore an emit limit](bugs/recovery-reads-outside-storage-prefix.md) whose release no coordinator has recorded.
 - An owner that crashes together with an unreadable partial task [loses earlier split events](bugs/owner-crash-after-reset-loses-events.md).
 - Events can count twice after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap.
 - A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it and its keys do not reveal that.
@@ -118,7 +118,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 ## State store
 
 - The soak run fails, because a [store outage under overload exhausts a heap](bugs/store-outage-exhausts-heap.md).
-- A source's recovery [reads one object outside its prefix](bugs/recovery-reads-outside-storage-prefix.md).
 - After a restore, a scan for spilled rows waits for nearly the whole download ([catching up](sink-catch-up.md)).
 - In one simulated run with 4 KiB of state memory and 600 segments, a few keys stayed unavailable for 20 s during the download after a
   restart. The cause is not confirmed. Their lookups may have had to read many uncompacted runs in turn.
