@@ -451,6 +451,18 @@ class BackupScheduleTest {
   }
 
   @Test
+  void versionsDoNotFallAfterAFallbackToAnUnrecordedEmitLimit() {
+    Map<String, byte[]> earlierObjects = crashAfterUnrecordedRelease();
+
+    var bucket = job.simulation.getBucket();
+    listObjectNames(SOURCE, ".checkpoint").forEach(bucket::corruptObject);
+    earlierObjects.forEach(bucket::putObject);
+
+    readAfterClusterRestart();
+    assertThat(job.countPath("fallback to an older checkpoint")).isPositive();
+  }
+
+  @Test
   void versionsDoNotFallAfterABackupHasRestoredAnUnrecordedEmitLimit() {
     replaceObjects(SOURCE, crashAfterUnrecordedRelease());
 
