@@ -117,7 +117,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## State store
 
-- The soak run fails, because a [store outage under overload exhausts a heap](bugs/store-outage-exhausts-heap.md).
+- Under overload in an outage, a store's spills can outpace its compactions. Each open scan page reads a block or two of every run, so it
+  grows with their number ([measurements](bugs/store-outage-exhausts-heap.md)).
 - After a restore, a scan for spilled rows waits for nearly the whole download ([catching up](sink-catch-up.md)).
 - In one simulated run with 4 KiB of state memory and 600 segments, a few keys stayed unavailable for 20 s during the download after a
   restart. The cause is not confirmed. Their lookups may have had to read many uncompacted runs in turn.

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +26,7 @@ final class PageLoader {
   private final SegmentReader segments;
   private final long fromHash;
   private final int maxRowCount;
-
-  /** A run's value is empty while its slice is being read. */
-  private final Map<Run, Optional<Slice>> slicesByRun = new HashMap<>();
+  private final Map<Run, SliceRead> readsByRun = new HashMap<>();
 
   PageLoader(
       StoreContext context, RunSet runSet, SegmentReader segments, long fromHash, int maxRowCount) {
@@ -53,50 +50,71 @@ final class PageLoader {
   }
 
   private @Nullable List<Slice> pollRuns(List<Run> runs, boolean readsAhead) {
-    slicesByRun.keySet().retainAll(runs);
+    readsByRun.keySet().retainAll(runs);
     double loadedShare = (double) maxRowCount * LOADED_BYTES_PER_ROW / Run.sumBytes(runs);
     List<Slice> slices = new ArrayList<>();
     for (Run run : runs) {
       Segment segment = run.findSegment(fromHash);
+      SliceRead read = readsByRun.get(run);
       // Reading ahead of a restore's download would bypass its budget.
-      if (!slicesByRun.containsKey(run)
-          && (readsAhead || !segment.isDownloadPending || segment.getData() != null)) {
-        slicesByRun.put(run, Optional.empty());
+      if (read == null && (readsAhead || !segment.isDownloadPending || segment.getData() != null)) {
+        read = new SliceRead(segments, segment, fromHash, findEndHash(run, segment));
+        readsByRun.put(run, read);
         if (readsAhead) {
           segments.prefetchIndex(segment, LookupPriority.READER);
         }
-        loadSlice(run, segment, (int) (loadedShare * run.sizeBytes));
+        read.loadSlice((int) (loadedShare * run.sizeBytes));
+        context.requestStep();
       }
-      slicesByRun.getOrDefault(run, Optional.empty()).ifPresent(slice -> slices.add(0, slice));
+      if (read != null && read.slice != null) {
+        slices.add(0, read.slice);
+      }
     }
     return slices.size() == runs.size() ? slices : null;
   }
 
-  private void loadSlice(Run run, Segment segment, int targetBytes) {
-    segments.readIndexUnlessRetired(segment, index -> loadBlocks(run, segment, index, targetBytes));
-    context.requestStep();
-  }
+  /**
+   * The read of one run's slice. It references no other slice, since it can outlive a dropped
+   * loader for a whole outage.
+   */
+  private static final class SliceRead {
+    private final SegmentReader segments;
+    private final Segment segment;
+    private final long fromHash;
+    private final long segmentEndHash;
+    private @Nullable Slice slice;
 
-  private void loadBlocks(Run run, Segment segment, SegmentIndex index, int targetBytes) {
-    int firstBlock = Math.max(0, index.findFloorBlock(fromHash));
-    int endBlock = firstBlock + 1;
-    int targetOffset = index.getBlockOffset(endBlock) + targetBytes;
-    while (endBlock < index.getBlockCount() && index.getBlockOffset(endBlock) < targetOffset) {
-      endBlock++;
+    SliceRead(SegmentReader segments, Segment segment, long fromHash, long segmentEndHash) {
+      this.segments = segments;
+      this.segment = segment;
+      this.fromHash = fromHash;
+      this.segmentEndHash = segmentEndHash;
     }
-    long endHash =
-        endBlock < index.getBlockCount() ? index.getFirstHash(endBlock) : findEndHash(run, segment);
-    SegmentRange<byte[]> range = SegmentRange.ofBlocks(index, firstBlock, endBlock);
-    byte[] data = segment.getData();
-    if (data != null) {
-      slicesByRun.replace(
-          run, Optional.of(new Slice(data, range.offset(), range.length(), endHash)));
-    } else {
-      segments.readRange(
-          segment,
-          range,
-          bytes ->
-              slicesByRun.replace(run, Optional.of(new Slice(bytes, 0, range.length(), endHash))));
+
+    void loadSlice(int targetBytes) {
+      segments.readIndexUnlessRetired(segment, index -> loadBlocks(index, targetBytes));
+    }
+
+    private void loadBlocks(SegmentIndex index, int targetBytes) {
+      int firstBlock = Math.max(0, index.findFloorBlock(fromHash));
+      int endBlock = firstBlock + 1;
+      int targetOffset = index.getBlockOffset(endBlock) + targetBytes;
+      while (endBlock < index.getBlockCount() && index.getBlockOffset(endBlock) < targetOffset) {
+        endBlock++;
+      }
+      long endHash =
+          endBlock < index.getBlockCount() ? index.getFirstHash(endBlock) : segmentEndHash;
+      SegmentRange<byte[]> range = SegmentRange.ofBlocks(index, firstBlock, endBlock);
+      byte[] data = segment.getData();
+      if (data != null) {
+        slice = new Slice(data, range.offset(), range.length(), endHash);
+      } else {
+        segments.readRange(
+            segment,
+            range,
+            () -> false,
+            bytes -> slice = new Slice(bytes, 0, range.length(), endHash));
+      }
     }
   }
 

@@ -20,11 +20,11 @@ final class ScanPage {
   final long endHash;
   private final StoreContext context;
   private final SegmentReader reader;
-  private final List<Run> runs;
   private final boolean includesOldestRun;
   private final EntrySelector selector;
   private final long createdNanos;
-  private final List<Segment> unreadSegments = new ArrayList<>();
+  private List<Run> runs;
+  private List<Segment> unreadSegments = new ArrayList<>();
   private List<List<EntryCursor>> blocksByRun = new ArrayList<>();
   private @Nullable EntryCursor entries;
   private long bufferBytes;
@@ -67,16 +67,11 @@ final class ScanPage {
     }
     for (Run run : runs) {
       List<Segment> segments = listSegments(run);
-      EntryCursor[] blocks = new EntryCursor[segments.size()];
-      blocksByRun.add(Arrays.asList(blocks));
+      int runIndex = blocksByRun.size();
+      blocksByRun.add(Arrays.asList(new EntryCursor[segments.size()]));
       for (Segment segment : segments) {
-        int index = segments.indexOf(segment);
-        readBlocks(
-            segment,
-            cursor -> {
-              blocks[index] = cursor;
-              finishRead(segment);
-            });
+        int segmentIndex = segments.indexOf(segment);
+        readBlocks(segment, cursor -> finishRead(segment, runIndex, segmentIndex, cursor));
       }
     }
     context.requestStep();
@@ -103,7 +98,11 @@ final class ScanPage {
     return index == null || index.findBlock(hash) != SegmentIndex.NO_BLOCK;
   }
 
+  /** Releases the blocks and runs, since a pending read references the page for a whole outage. */
   void close() {
+    runs = List.of();
+    unreadSegments = List.of();
+    blocksByRun = List.of();
     addBufferBytes(-bufferBytes);
     context.scanPageCount -= isClosed ? 0 : 1;
     isClosed = true;
@@ -122,6 +121,9 @@ final class ScanPage {
     reader.readIndexUnlessRetired(
         segment,
         index -> {
+          if (isClosed) {
+            return;
+          }
           SegmentRange<byte[]> range =
               SegmentRange.ofBlocks(
                   index,
@@ -133,14 +135,21 @@ final class ScanPage {
           } else {
             addBufferBytes(range.length());
             reader.readRange(
-                segment, range, bytes -> onRead.accept(new EntryCursor(bytes, 0, range.length())));
+                segment,
+                range,
+                () -> isClosed,
+                bytes -> onRead.accept(new EntryCursor(bytes, 0, range.length())));
           }
         });
   }
 
-  private void finishRead(Segment segment) {
+  private void finishRead(Segment segment, int runIndex, int segmentIndex, EntryCursor cursor) {
+    if (isClosed) {
+      return;
+    }
+    blocksByRun.get(runIndex).set(segmentIndex, cursor);
     unreadSegments.remove(segment);
-    if (!unreadSegments.isEmpty() || isClosed) {
+    if (!unreadSegments.isEmpty()) {
       return;
     }
     List<List<EntryCursor>> blocks = blocksByRun;

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Reads the indexes and the data of segments from memory, the disk cache or the object store. */
@@ -141,14 +142,18 @@ final class SegmentReader {
     }
   }
 
-  /** Reads from the disk cache or else the object store. A retired segment may give no result. */
-  <T> void readRange(Segment segment, SegmentRange<T> range, Consumer<T> onRead) {
+  /**
+   * Reads from the disk cache or else the object store. There may be no result once {@code segment}
+   * is retired or {@code isCancelled} is true.
+   */
+  <T> void readRange(
+      Segment segment, SegmentRange<T> range, BooleanSupplier isCancelled, Consumer<T> onRead) {
     cache.readRange(
         segment,
         range,
         LookupPriority.BACKGROUND,
         onRead,
-        () -> fetchRange(segment, range, onRead, () -> {}));
+        () -> fetchRange(segment, range, isCancelled, onRead, () -> {}, 1));
     context.requestStep();
   }
 
@@ -183,12 +188,13 @@ final class SegmentReader {
   }
 
   /**
-   * Reads from the object store. {@code onRead} does not run if the segment is retired and its
-   * object is gone, but {@code onFinished} does.
+   * Reads from the object store. {@code onRead} does not run if the segment is retired, but {@code
+   * onFinished} does. A retired segment gets no further GET, since its retries would last for a
+   * whole outage.
    */
   <T> void fetchRange(
       Segment segment, SegmentRange<T> range, Consumer<T> onRead, Runnable onFinished) {
-    fetchRange(segment, range, onRead, onFinished, 1);
+    fetchRange(segment, range, () -> false, onRead, onFinished, 1);
   }
 
   void retireSegment(Segment segment) {
@@ -200,9 +206,11 @@ final class SegmentReader {
   private <T> void fetchRange(
       Segment segment,
       SegmentRange<T> range,
+      BooleanSupplier isCancelled,
       Consumer<T> onRead,
       Runnable onFinished,
       int attempt) {
+    BooleanSupplier isObsolete = () -> segment.isRetired || isCancelled.getAsBoolean();
     SegmentDescriptor descriptor = segment.descriptor;
     boolean isRestoring = segment.isDownloadPending;
     long startNanos = context.getNanos();
@@ -210,8 +218,9 @@ final class SegmentReader {
         descriptor.getObject(),
         descriptor.getOffset() + range.offset(),
         range.length(),
+        isObsolete,
         content -> {
-          if (segment.isRetired) {
+          if (isObsolete.getAsBoolean()) {
             onFinished.run();
             return;
           }
@@ -225,7 +234,7 @@ final class SegmentReader {
           Consumer<FormatException> onCorrupt =
               corruption -> {
                 checkAttempt(segment, attempt, corruption);
-                fetchRange(segment, range, onRead, onFinished, attempt + 1);
+                fetchRange(segment, range, isCancelled, onRead, onFinished, attempt + 1);
               };
           if (range.length() > MAX_SMALL_GET_BYTES) {
             context.decodeInBackground(() -> range.decoder().apply(bytes), onDecoded, onCorrupt);

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -142,10 +143,26 @@ final class StoreContext {
   }
 
   void getRange(ObjectName name, int offset, int length, Consumer<Optional<byte[]>> onResult) {
+    getRange(name, offset, length, () -> false, onResult);
+  }
+
+  /** Once {@code isCancelled} is true, no further attempt is sent, and the result may be empty. */
+  void getRange(
+      ObjectName name,
+      int offset,
+      int length,
+      BooleanSupplier isCancelled,
+      Consumer<Optional<byte[]>> onResult) {
     String fullName = getFullName(name);
     sendRequest(
         "GET " + fullName,
-        reply -> getObjects().getRange(fullName, offset, length, reply),
+        reply -> {
+          if (isCancelled.getAsBoolean()) {
+            reply.handleSuccess(Optional.empty());
+          } else {
+            getObjects().getRange(fullName, offset, length, reply);
+          }
+        },
         onResult,
         0);
   }

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** A disk cache in memory that fails, loses entries, corrupts them or returns another one. */
 final class TestDiskCache implements DiskCache {
   final NavigableMap<String, byte[]> entries = new TreeMap<>();
   double faultProbability;
   int readCount;
+  Consumer<byte[]> readListener = bytes -> {};
   private final TestLoop loop;
 
   TestDiskCache(TestLoop loop) {
@@ -44,6 +46,7 @@ final class TestDiskCache implements DiskCache {
     if (bytes.length > 0 && loop.drawChance(faultProbability)) {
       bytes[loop.random.nextInt(bytes.length)] ^= 1;
     }
+    readListener.accept(bytes);
     return bytes;
   }
 
