@@ -106,6 +106,26 @@ class AddedViewCancelTest {
     assertThat(outcomes).containsExactly(true);
   }
 
+  @Test
+  void viewsStopAtOneOffsetIfARestartedSourceHasNoRecentEndOffsetAtTheCancellation() {
+    addView();
+    runWithLoad();
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.restartTasks(ADDED_SOURCE);
+    job.runUntilHeld(fetches);
+    fetches.stopMatching();
+    runWithLoad();
+    assertThat(job.getMetric(ADDED_SOURCE, TaskMetric.POSITION))
+        .isLessThan(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION));
+
+    requestCancellation();
+    job.simulation.runFor(SECOND);
+    fetches.releaseItems();
+    job.simulation.runUntil("the job stops", () -> !outcomes.isEmpty());
+
+    assertThat(outcomes).containsExactly(true);
+  }
+
   private void addView() {
     job.simulation.runUntil("the view is added", job.addSink());
     job.simulation.runFor(SECOND);

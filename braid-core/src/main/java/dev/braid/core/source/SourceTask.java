@@ -474,7 +474,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       return limit;
     }
     long stopOffset = StopOffset.computeOffset(context, initialHead, reader.getPosition());
-    return Math.min(limit, Math.max(stopOffset, stopAlignment.getTargetOffset()));
+    return Math.min(
+        limit, Math.max(stopOffset, stopAlignment.getTargetOffset(reader.getPosition())));
   }
 
   /**

@@ -63,20 +63,20 @@ final class StopAlignment {
     hasReachedEnd = true;
   }
 
-  long getTargetOffset() {
-    return hasReachedEnd ? highestPosition : 0;
+  long getTargetOffset(long position) {
+    return canAlign(position) ? highestPosition : 0;
   }
 
   /** Adds to {@code progress} whether the coordinator should wait while this source is behind. */
   FinalCheckpoint refineProgress(FinalCheckpoint progress, long position) {
     long nowNanos = context.getNanos();
-    if (progress != FinalCheckpoint.COMPLETE || position >= getTargetOffset()) {
+    if (progress != FinalCheckpoint.COMPLETE || position >= getTargetOffset(position)) {
       progressNanos = nowNanos;
     }
     receivedNanos[context.getId().stage()] = nowNanos;
     long oldestNanos = Arrays.stream(receivedNanos).reduce(progressNanos, Math::min);
     return progress == FinalCheckpoint.COMPLETE
-            && hasReachedEnd
+            && canAlign(position)
             && nowNanos - oldestNanos < STALL_TIMEOUT_NANOS
         ? FinalCheckpoint.COMPLETE_WITHOUT_LAG
         : progress;
@@ -94,6 +94,16 @@ final class StopAlignment {
       }
     }
     return nextSendNanos;
+  }
+
+  /**
+   * A restarted source stops at its head or in its replay, so it may never reach a recent end
+   * offset. It reads on unless the highest position is a backlog away.
+   */
+  private boolean canAlign(long position) {
+    return hasReachedEnd
+        || (!context.isFirstEpoch()
+            && highestPosition - position <= context.getSettings().backlogThresholdOffsets());
   }
 
   private void sendPosition(TaskId source, long position) {
