@@ -34,7 +34,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
 - A leader change of Kafka's transaction log can hide a simultaneous reservation, or an earlier release's ([details](bugs/leaderless-log-hides-reservation.md)).
-- A cancellation does not commit its final offsets to the consumer group ([details](bugs/cancel-leaves-old-group-offsets.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it ([details](bugs/second-cluster-displaces-earlier-release.md)).
 - A [cancellation during a recovery](bugs/cancel-during-recovery-separates-views.md#what-remains) can stop a job's views at different offsets.
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.

@@ -6,6 +6,9 @@
 
 **Cause.** `OffsetCommitter` polls the running sources every 10 s, and a source stops directly after its final checkpoint.
 
-**Fix.** None was attempted. The offset is too low, so a deletion of the records below it stays safe.
+**Fix.** A worker keeps the offset that a source reports with its complete final checkpoint (`FinalOffsets`). It commits that offset at once, and
+again for 30 s, because a commit can fail or precede that of an added view.
 
-**Test.** `reproductions/upgrade/cancel-leaves-old-group-offsets` is expected to fail.
+**Test.** `FinalCheckpointIT.cancellationCommitsItsFinalOffsetsToTheConsumerGroup`, and `reproductions/upgrade/cancel-leaves-old-group-offsets`.
+
+**Cost.** Each cancellation takes a few more commits. A forced one still leaves the offsets of its last periodic commit.

@@ -2,11 +2,13 @@ package dev.braid.server.node;
 
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
+import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.server.api.LocalTasks;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,8 @@ final class OffsetCommitter implements AutoCloseable {
   private final LocalTasks tasks;
   private final Supplier<ClusterState> clusterState;
   private final PeriodicThread thread;
+  private final FinalOffsets finalOffsets = new FinalOffsets();
+  private final AtomicBoolean isCommitRequested = new AtomicBoolean();
 
   /** The jobs whose last commit has failed. Only the first failure in a row is logged. */
   private Set<Integer> failingJobIds = Set.of();
@@ -50,12 +55,28 @@ final class OffsetCommitter implements AutoCloseable {
     thread.repeatAction(Duration.ofSeconds(INTERVAL_SECONDS), this::commitOffsets);
   }
 
+  /** Commits a source's final offset without waiting for the interval. It does not block. */
+  void handleTaskReport(TaskReport report) {
+    if (!FinalOffsets.hasFinalOffset(report)) {
+      return;
+    }
+    JobState job = clusterState.get().findJob(report.jobId());
+    if (job != null) {
+      finalOffsets.addReport(report, job.getDefinition().resumeCount(), System.nanoTime());
+      if (!isCommitRequested.getAndSet(true)) {
+        thread.submitAction(this::commitOffsets);
+      }
+    }
+  }
+
   @Override
   public void close() {
     thread.close();
   }
 
   private void commitOffsets() {
+    isCommitRequested.set(false);
+    long startNanos = System.nanoTime();
     Map<Integer, Map<TaskId, Long>> offsetsByJobId = new HashMap<>();
     for (TaskStatistics task :
         tasks
@@ -72,15 +93,19 @@ final class OffsetCommitter implements AutoCloseable {
     Set<Integer> failedJobIds = new HashSet<>();
     for (JobState stored : clusterState.get().getJobs()) {
       JobTopology job = stored.getTopology();
-      Map<TaskId, Long> offsets = offsetsByJobId.get(job.id());
-      if (offsets != null
-          && stored.isRunning()
+      Map<TaskId, Long> offsets =
+          stored.isRunning()
+              ? offsetsByJobId.getOrDefault(job.id(), Map.of())
+              : finalOffsets.getOffsets(job.id(), stored.getDefinition().resumeCount());
+      if (!offsets.isEmpty()
+          && stored.getDefinition().phase() != JobDefinition.Phase.DELETING
           && !mayBeCopy(stored)
           && !commitJobOffsets(job, offsets)) {
         failedJobIds.add(job.id());
       }
     }
     failingJobIds = failedJobIds;
+    finalOffsets.removeExpiredOffsets(startNanos);
   }
 
   /** The consumer group of a job in a copied store is the original's. */

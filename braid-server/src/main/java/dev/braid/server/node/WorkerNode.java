@@ -82,6 +82,7 @@ public final class WorkerNode {
   private final EventLoop heartbeatLoop;
   private final WorkerAgent agent;
   private final LoadReporter loadReporter;
+  private final OffsetCommitter offsetCommitter;
   private final ExitWatcher exitWatcher;
   private final TaskAttribution attribution = new TaskAttribution(HEAP_BYTES / 4);
 
@@ -148,8 +149,10 @@ public final class WorkerNode {
                 runtime.info.id(),
                 taskLoops,
                 load -> heartbeatLoop.execute(() -> agent.reportLoad(load))));
-    resources.addResource(
-        new OffsetCommitter(runtime.info.id(), runtime.topics, taskLoops, agent::getClusterState));
+    offsetCommitter =
+        resources.addResource(
+            new OffsetCommitter(
+                runtime.info.id(), runtime.topics, taskLoops, agent::getClusterState));
     resources.addResource(new CacheCleaner(runtime.info.id(), diskCache, agent::getClusterState));
     resources.addResource(
         new InputWarningLog(runtime.info.id(), taskLoops, agent::getClusterState));
@@ -304,6 +307,7 @@ public final class WorkerNode {
   private final class ReportForwarder implements HostListener {
     @Override
     public void handleTaskReport(TaskReport report) {
+      offsetCommitter.handleTaskReport(report);
       heartbeatLoop.execute(() -> agent.handleTaskReport(report));
       background.execute(() -> TaskLog.logReport(report, agent.getClusterState()));
     }

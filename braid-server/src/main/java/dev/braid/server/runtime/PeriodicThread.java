@@ -2,6 +2,7 @@ package dev.braid.server.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -22,6 +23,15 @@ public final class PeriodicThread implements AutoCloseable {
     var unused =
         scheduler.scheduleWithFixedDelay(
             () -> runAction(action), interval.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Runs {@code action} once, as soon as the thread is idle, unless it has been closed. */
+  public void submitAction(Runnable action) {
+    try {
+      scheduler.execute(() -> runAction(action));
+    } catch (RejectedExecutionException closed) {
+      LOG.debug("An action was submitted after the thread was closed", closed);
+    }
   }
 
   @Override

@@ -3,12 +3,15 @@ package dev.braid.systemtests.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.Deadline;
 import dev.braid.cli.cluster.LocalCluster;
 import dev.braid.cli.cluster.NodeEntry;
 import dev.braid.cli.cluster.NodeRole;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +36,28 @@ class FinalCheckpointIT {
 
     job.assertExactTotals();
     assertThat(reply.path("has_final_checkpoint").asBoolean()).isTrue();
+  }
+
+  @Test
+  void cancellationCommitsItsFinalOffsetsToTheConsumerGroup() throws Exception {
+    PaymentJob job = PaymentJob.startJob(CLUSTER, "committed");
+    String group =
+        CLUSTER.openNodes().openClient().getJob("committed").get("consumer_group").asText();
+    Topics topics = new Topics(CLUSTER.readManifest().kafka());
+    job.sendPayments();
+    job.assertExactTotals();
+
+    CLUSTER.getScript().runCommand("cancel", "committed").expectSuccess();
+
+    Map<Integer, Long> expectedOffsets = Map.of(0, 1000L, 1, 1000L);
+    Deadline deadline = new Deadline(Polling.TIMEOUT);
+    while (!topics.readGroupOffsets(group).equals(expectedOffsets)) {
+      assertThat(deadline.waitForRetry(Duration.ofMillis(200)))
+          .as(
+              "the group's offsets are %s, expected %s",
+              topics.readGroupOffsets(group), expectedOffsets)
+          .isTrue();
+    }
   }
 
   @Test
