@@ -35,7 +35,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
 - A leader change of Kafka's transaction log can hide a simultaneous reservation, or an earlier release's ([details](bugs/leaderless-log-hides-reservation.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it ([details](bugs/second-cluster-displaces-earlier-release.md)).
-- A [cancellation during a recovery](bugs/cancel-during-recovery-separates-views.md#what-remains) can stop a job's views at different offsets.
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
 - If neither of two crash reports arrives before the second revocation, the task [ends a third worker](bugs/overtaken-crash-report.md) before it fails.
 

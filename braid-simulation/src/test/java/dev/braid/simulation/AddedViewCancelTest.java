@@ -114,12 +114,13 @@ class AddedViewCancelTest {
     job.restartTasks(ADDED_SOURCE);
     job.runUntilHeld(fetches);
     fetches.stopMatching();
-    runWithLoad();
+    // This outlasts a recent end offset, but not the timeout of the held fetch.
+    runWithLoad(240);
     assertThat(job.getMetric(ADDED_SOURCE, TaskMetric.POSITION))
         .isLessThan(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION));
 
     requestCancellation();
-    job.simulation.runFor(SECOND);
+    job.simulation.runFor(500 * MILLISECOND);
     fetches.releaseItems();
     job.simulation.runUntil("the job stops", () -> !outcomes.isEmpty());
 
@@ -144,8 +145,12 @@ class AddedViewCancelTest {
   }
 
   private void runWithLoad() {
+    runWithLoad(600);
+  }
+
+  private void runWithLoad(int eventCount) {
     EventProducer producer = job.simulation.getProducer();
-    for (int index = 0; index < 600; index++) {
+    for (int index = 0; index < eventCount; index++) {
       producer.produceEvent(
           0,
           List.of(producer.getEventKey(0, "k" + index), producer.getEventKey(1, "k" + index)),
