@@ -20,3 +20,6 @@ are asked for the leader epoch too. If all nodes are combined, that majority ove
 
 **Failed attempt.** On real processes that delay was 25.1 s. Sending the first `DescribeQuorum` only 5 s after the silence began left it at 25.6 s,
 probably because the broker keeps the lost controller's address until a request fails.
+
+**Test of what remains.** The script with `--two-brokers` is expected to fail. `complete_through` was stale for 36.3 s after Kafka's failover, and for 1.0 s with `--control`.
+No further fix was attempted. Believing one of two brokers without the controller would accept a deposed leader's end offset again.
