@@ -65,6 +65,15 @@ class WallClockTest {
     job.assertConverges();
   }
 
+  @Test
+  void coordinatorClocksThatAreSetBackDoNotDelayCompleteThrough() {
+    job.produceKeyEvents(1);
+    shiftCoordinatorClocks(-HOUR_MILLIS, 3);
+
+    assertThat(readCompleteThroughAgeMillis()).isBetween(0L, 2000L);
+    job.assertConverges();
+  }
+
   /** The step ends the lease for a moment, so the owner's confirmations are discarded. */
   @Test
   void forwardStepOfTheOwnersClockDelaysAHotKeyOnlyBriefly() {

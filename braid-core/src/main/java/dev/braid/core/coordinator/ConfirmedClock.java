@@ -1,11 +1,14 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.lease.LeaseStatus;
+import dev.braid.core.lease.WallClockSteps;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The latest time that a worker has confirmed, plus the monotonic time since. It never replaces a
- * coordinator's wall clock. A worker uses it only for a coordinator that it has never heard.
+ * The latest time that a worker has confirmed, plus the monotonic time since. It keeps {@code
+ * complete_through} from falling with the wall clocks of the coordinators, and never permits an
+ * expiry.
  */
 final class ConfirmedClock {
   private static final long NO_OFFSET = Long.MIN_VALUE;
@@ -20,6 +23,7 @@ final class ConfirmedClock {
   private static final long LAG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Clock clock;
+  private final WallClockSteps steps;
 
   /** The confirmed time minus the monotonic clock. */
   private long offsetMillis = NO_OFFSET;
@@ -28,6 +32,7 @@ final class ConfirmedClock {
 
   ConfirmedClock(Clock clock) {
     this.clock = clock;
+    steps = new WallClockSteps(clock);
   }
 
   /** Takes the time of a heartbeat, which is 0 until its session has had a lease. */
@@ -40,17 +45,22 @@ final class ConfirmedClock {
     long reportedOffsetMillis = confirmedWallMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos);
     boolean isLagging = reportedOffsetMillis + MAX_LAG_MILLIS < offsetMillis;
     lagStartNanos = isLagging ? Math.min(lagStartNanos, nowNanos) : Clock.NEVER;
-    if (reportedOffsetMillis - MIN_LEAD_MILLIS > offsetMillis
-        || (isLagging && nowNanos - lagStartNanos >= LAG_TIMEOUT_NANOS)) {
+    boolean isLeading =
+        steps.measureAdvanceMillis() == 0 && reportedOffsetMillis - MIN_LEAD_MILLIS > offsetMillis;
+    if (isLeading || (isLagging && nowNanos - lagStartNanos >= LAG_TIMEOUT_NANOS)) {
       offsetMillis = reportedOffsetMillis;
       lagStartNanos = Clock.NEVER;
     }
   }
 
-  /** Returns 0 until a heartbeat has carried a confirmed time. */
-  long getWallMillis() {
-    return offsetMillis == NO_OFFSET
-        ? 0
-        : TimeUnit.NANOSECONDS.toMillis(clock.getNanos()) + offsetMillis;
+  /**
+   * Returns the confirmed time, or 0 if it is unknown or the worker with {@code lease} needs none.
+   */
+  long getGrantMillis(LeaseStatus lease) {
+    if (offsetMillis == NO_OFFSET) {
+      return 0;
+    }
+    long millis = TimeUnit.NANOSECONDS.toMillis(clock.getNanos()) + offsetMillis;
+    return lease.hasUnheardSlot() || millis - MIN_LEAD_MILLIS > clock.getWallMillis() ? millis : 0;
   }
 }

@@ -511,7 +511,7 @@ public final class Coordinator {
             heartbeat,
             membership.getSlot(),
             clock.getWallMillis(),
-            heartbeat.lease().hasUnheardSlot() ? confirmedClock.getWallMillis() : 0,
+            confirmedClock.getGrantMillis(heartbeat.lease()),
             membership.getGenerations(),
             state.getVersion(),
             reports.getReceivedSequence(sessionId),

@@ -13,8 +13,9 @@ import java.util.function.ToLongFunction;
  * Checks a worker's wall clock against those of the coordinators, which their grants carry. Between
  * two grants it extrapolates them with the worker's monotonic clock.
  *
- * <p>A slot without a reading counts with the latest time that was confirmed earlier. Such slots
- * are a minority, so that time decides between differing clocks, and never overrides a majority.
+ * <p>For {@code complete_through}, a slot counts with at least its confirmed time, and a slot
+ * without a reading with the highest confirmed time. For expiry, only recent readings of wall
+ * clocks count.
  *
  * <p>One thread records readings. Any thread may ask for the time.
  */
@@ -23,6 +24,9 @@ final class CoordinatorClocks {
 
   /** Covers the truncation of both clocks to milliseconds. */
   private static final long ROUNDING_MILLIS = 2;
+
+  /** A coordinator that has been silent for this long may have had its clock corrected. */
+  private static final long READING_LIFETIME_NANOS = 5000 * NANOS_PER_MILLI;
 
   /** Bounds on a coordinator's wall clock minus the worker's monotonic clock. */
   private record OffsetRange(long minMillis, long maxMillis) {
@@ -39,11 +43,15 @@ final class CoordinatorClocks {
   private final int majorityCount;
   private final Map<Integer, OffsetRange> confirmedRangesBySlot = new TreeMap<>();
   private final Map<Integer, OffsetRange> rangesBySlot = new TreeMap<>();
+  private final Map<Integer, Long> readingNanosBySlot = new TreeMap<>();
+  private final WallClockSteps steps;
   private volatile List<OffsetRange> ranges = List.of();
+  private volatile List<OffsetRange> recentWallRanges = List.of();
 
   CoordinatorClocks(Clock clock, int coordinatorCount) {
     this.clock = clock;
     this.coordinatorCount = coordinatorCount;
+    steps = new WallClockSteps(clock);
     majorityCount = coordinatorCount / 2 + 1;
   }
 
@@ -53,9 +61,27 @@ final class CoordinatorClocks {
     if (confirmedWallMillis != 0) {
       confirmedRangesBySlot.merge(
           slot, computeRange(confirmedWallMillis, sendNanos), OffsetRange::narrowTo);
+    } else if (countUnheardSlots() == 0) {
+      confirmedRangesBySlot.remove(slot);
     }
-
-    List<OffsetRange> slotRanges = new ArrayList<>(rangesBySlot.values());
+    readingNanosBySlot.merge(slot, sendNanos, Math::max);
+    readingNanosBySlot
+        .values()
+        .removeIf(nanos -> clock.getNanos() - nanos > READING_LIFETIME_NANOS);
+    List<OffsetRange> wallRanges = new ArrayList<>();
+    List<OffsetRange> slotRanges = new ArrayList<>();
+    rangesBySlot.forEach(
+        (heardSlot, wallRange) -> {
+          OffsetRange confirmedRange = confirmedRangesBySlot.getOrDefault(heardSlot, wallRange);
+          slotRanges.add(
+              new OffsetRange(
+                  Math.max(wallRange.minMillis, confirmedRange.minMillis),
+                  Math.max(wallRange.maxMillis, confirmedRange.maxMillis)));
+          if (readingNanosBySlot.containsKey(heardSlot)) {
+            wallRanges.add(wallRange);
+          }
+        });
+    recentWallRanges = List.copyOf(wallRanges);
     if (rangesBySlot.size() >= majorityCount) {
       confirmedRangesBySlot.values().stream()
           .max(Comparator.comparingLong(OffsetRange::minMillis))
@@ -76,9 +102,19 @@ final class CoordinatorClocks {
 
   /** Implements {@link Lease#getConfirmedWallMillis}. */
   long getConfirmedWallMillis() {
+    return limitWallMillis(ranges);
+  }
+
+  /** Implements {@link Lease#getExpiryLimitMillis}. */
+  long getExpiryLimitMillis() {
+    return limitWallMillis(recentWallRanges);
+  }
+
+  private long limitWallMillis(List<OffsetRange> slotRanges) {
     long wallMillis = clock.getWallMillis();
     long monotonicMillis = Math.floorDiv(clock.getNanos(), NANOS_PER_MILLI);
     return selectMajorityMillis(
+        slotRanges,
         range ->
             wallMillis <= monotonicMillis + range.maxMillis
                 ? wallMillis
@@ -90,14 +126,16 @@ final class CoordinatorClocks {
    * allowance for a round trip, which a clock that is ahead would gain with every heartbeat.
    */
   long computeLowerBoundMillis() {
-    long wallMillis = clock.getWallMillis();
+    long wallMillis = clock.getWallMillis() - steps.measureAdvanceMillis();
     long monotonicMillis = Math.floorDiv(clock.getNanos(), NANOS_PER_MILLI);
-    return selectMajorityMillis(range -> Math.min(wallMillis, monotonicMillis + range.minMillis));
+    return selectMajorityMillis(
+        ranges, range -> Math.min(wallMillis, monotonicMillis + range.minMillis));
   }
 
   /** Returns the highest time that a majority of all slots, with or without a reading, reaches. */
-  private long selectMajorityMillis(ToLongFunction<OffsetRange> getMillis) {
-    long[] times = ranges.stream().mapToLong(getMillis).sorted().toArray();
+  private long selectMajorityMillis(
+      List<OffsetRange> slotRanges, ToLongFunction<OffsetRange> getMillis) {
+    long[] times = slotRanges.stream().mapToLong(getMillis).sorted().toArray();
     return times.length < majorityCount ? 0 : Math.max(0, times[times.length - majorityCount]);
   }
 }

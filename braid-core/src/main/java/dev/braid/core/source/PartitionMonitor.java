@@ -175,7 +175,7 @@ final class PartitionMonitor {
         return Clock.NEVER;
       }
       long wallMillis = context.getLease().getConfirmedWallMillis();
-      long[] eventMillis = clocks.advanceTimes(wallMillis);
+      long[] eventMillis = clocks.advanceTimes(context.getLease().getExpiryLimitMillis());
       TruncationCheck check = chooseCheck();
       isCheckPending = hasPendingGapCheck();
       input.requestOffsetsAndEpochEnd(

@@ -9,8 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The time with which sources stamp their progress, while wall clocks are wrong. */
 class CoordinatorClockTest {
-  private static final String LAG_ISSUE =
-      "`complete_through` falls while most coordinators' clocks are behind";
+
   private static final long HOUR_MILLIS = 3_600_000;
 
   /** The clocks of a test's processes drift by 2%, and each starts at the same time of day. */
@@ -26,18 +25,13 @@ class CoordinatorClockTest {
 
     shiftCoordinatorClocks(-HOUR_MILLIS);
 
-    expectFailure(
-        LAG_ISSUE,
-        "to be greater than",
-        () -> {
-          for (int round = 0; round < 400; round++) {
-            long previousMillis = getConfirmedMillis();
-            cluster.runFor(250);
-            assertThat(getConfirmedMillis()).isGreaterThan(previousMillis);
-          }
-          restartWorker();
-          assertTimeIsCorrect();
-        });
+    for (int round = 0; round < 400; round++) {
+      long previousMillis = getConfirmedMillis();
+      cluster.runFor(250);
+      assertThat(getConfirmedMillis()).isGreaterThan(previousMillis);
+    }
+    restartWorker();
+    assertTimeIsCorrect();
   }
 
   @Test
@@ -47,7 +41,7 @@ class CoordinatorClockTest {
     cluster.restartCoordinator(0).wallOffsetMillis -= HOUR_MILLIS;
     cluster.runFor(20_000);
 
-    expectFailure(LAG_ISSUE, "to be between", this::assertTimeIsCorrect);
+    assertTimeIsCorrect();
   }
 
   @ParameterizedTest
@@ -71,8 +65,43 @@ class CoordinatorClockTest {
 
     restartWorker(HOUR_MILLIS);
 
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void workerAndOneCoordinatorThatStartedAheadPermitNoEarlyExpiry() {
+    startWorkerAndMajorityAhead();
+    cluster.killProcess(cluster.coordinators.get(2));
+    cluster.coordinators.get(1).wallOffsetMillis -= HOUR_MILLIS;
+
+    restartWorker(HOUR_MILLIS);
+
+    assertExpiryLimitIsCorrect();
+  }
+
+  @Test
+  void lastReadingOfADeadCoordinatorPermitsNoEarlyExpiry() {
+    startWorkerAndMajorityAhead();
+
+    cluster.killProcess(cluster.coordinators.get(1));
+    cluster.runFor(6000);
+
+    assertExpiryLimitIsCorrect();
+  }
+
+  @Test
+  void correctedCoordinatorsLowerTheTimeOfAWorkerThatStartedAhead() {
+    startWorkerAndMajorityAhead();
+
+    cluster
+        .coordinators
+        .subList(0, 2)
+        .forEach(coordinator -> coordinator.wallOffsetMillis -= HOUR_MILLIS);
+    cluster.runFor(6000);
+
+    assertExpiryLimitIsCorrect();
     expectFailure(
-        "A worker and one coordinator can keep `complete_through` ahead",
+        "`complete_through` stays ahead until the worker's clock is corrected too",
         "to be between",
         this::assertTimeIsCorrect);
   }
@@ -131,6 +160,19 @@ class CoordinatorClockTest {
   private void startCluster(int coordinatorCount) {
     cluster = TestCluster.startWithJob(coordinatorCount, 1);
     startWallMillis = cluster.workers.get(0).wallOffsetMillis;
+  }
+
+  private void startWorkerAndMajorityAhead() {
+    startCluster(3);
+    for (int slot = 0; slot < 2; slot++) {
+      cluster.restartCoordinator(slot).wallOffsetMillis = getTrueMillis() + HOUR_MILLIS;
+    }
+    restartWorker(HOUR_MILLIS);
+  }
+
+  private void assertExpiryLimitIsCorrect() {
+    assertThat(cluster.workers.get(0).epochs.get(0).lease.getExpiryLimitMillis() - getTrueMillis())
+        .isBetween(-MAX_ERROR_MILLIS, MAX_ERROR_MILLIS);
   }
 
   private void shiftCoordinatorClocks(long millis) {

@@ -60,7 +60,7 @@ class MajorityLeaseTest {
     recordCoordinatorTimes(singleLease, 3_600_000);
 
     expectFailure(
-        "`complete_through` falls while most coordinators' clocks are behind",
+        "`complete_through` lags if all nodes start while most coordinators' clocks are behind",
         "to be greater than or equal to",
         () -> assertThat(singleLease.getConfirmedWallMillis()).isGreaterThanOrEqualTo(wallMillis));
   }
