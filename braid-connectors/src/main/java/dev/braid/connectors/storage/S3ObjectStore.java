@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.identity.spi.IdentityProvider;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -27,6 +28,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -51,6 +53,9 @@ final class S3ObjectStore implements BlockingObjectStore {
   private final SdkHttpClient httpClient;
   private final S3RangeReader rangeReader;
   private final IdentityProvider<? extends AwsCredentialsIdentity> credentials;
+
+  /** Some releases of MinIO ignore {@code If-Match} if the object is absent. */
+  private volatile boolean isMinio;
 
   /** {@code builder} supplies the endpoint, the region and the credentials. */
   S3ObjectStore(S3Location location, S3ClientBuilder builder, S3Clients.Timeouts timeouts) {
@@ -114,6 +119,9 @@ final class S3ObjectStore implements BlockingObjectStore {
   public Optional<String> compareAndSwap(String name, @Nullable String expectedTag, byte[] content)
       throws IOException {
     String key = location.resolveName(name);
+    if (expectedTag != null && isMinio && readObject(key, "bytes=0-0").isEmpty()) {
+      return Optional.empty();
+    }
     PutObjectRequest.Builder request = PutObjectRequest.builder().key(key);
     try {
       return Optional.of(
@@ -211,9 +219,13 @@ final class S3ObjectStore implements BlockingObjectStore {
       return Optional.of(
           client.getObject(
               request -> request.bucket(location.bucket()).key(key).range(range),
-              S3ObjectStore::readBody));
+              (response, body) -> {
+                recordServer(response.sdkHttpResponse());
+                return readBody(response, body);
+              }));
     } catch (SdkException failure) {
       if (hasErrorCode(failure, NO_SUCH_KEY)) {
+        recordServer(((S3Exception) failure).awsErrorDetails().sdkHttpResponse());
         return Optional.empty();
       }
       if (range != null && hasStatus(failure, RANGE_NOT_SATISFIABLE)) {
@@ -222,6 +234,11 @@ final class S3ObjectStore implements BlockingObjectStore {
       }
       throw describeFailure("GET", key, failure);
     }
+  }
+
+  /** A coordinator reads the cluster state before it writes it, so reads suffice for this. */
+  private void recordServer(SdkHttpResponse response) {
+    isMinio = response.firstMatchingHeader("Server").orElse("").startsWith("MinIO");
   }
 
   /** Reads into an array of the final size. The SDK's own transformer copies the body twice. */

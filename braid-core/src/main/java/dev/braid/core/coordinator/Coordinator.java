@@ -652,7 +652,8 @@ public final class Coordinator {
         isReady()
             ? planner.completeDraft(draft, getClusterState(), membership.getSlot())
             : !draft.isEmpty();
-    if (shouldWrite) {
+    // If the store has lost a peer's newer version, this write would issue its epochs again.
+    if (shouldWrite && !peers.knowsVersionAbove(getClusterState().getVersion())) {
       replica.writeChange(draft.createChange());
     }
   }

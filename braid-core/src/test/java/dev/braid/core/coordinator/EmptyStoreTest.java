@@ -51,6 +51,22 @@ class EmptyStoreTest {
   }
 
   @Test
+  void restartedCoordinatorDoesNotRepeatAWriteThatTheStoreHasLost() {
+    TestCluster cluster = TestCluster.startWithJob(3, 3);
+    var earlierObject = cluster.store.objects.get(StoredState.OBJECT_NAME);
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runFor(5000);
+
+    cluster.store.objects.put(StoredState.OBJECT_NAME, earlierObject);
+    cluster.restartCoordinator(0);
+    cluster.runFor(2000);
+    cluster.startWorker(3);
+    cluster.runFor(20_000);
+
+    assertThat(cluster.store.objects.get(StoredState.OBJECT_NAME)).isSameAs(earlierObject);
+  }
+
+  @Test
   void deletedStateDoesNotReturnOnAServerThatIgnoresTheCondition() {
     TestCluster cluster = TestCluster.startWithJob(3, 2);
     int writeCount = cluster.store.stateWriteCount;

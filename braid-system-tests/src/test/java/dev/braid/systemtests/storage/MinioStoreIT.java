@@ -44,6 +44,16 @@ class MinioStoreIT extends ObjectStoreContract {
   }
 
   @Test
+  void objectThatWasDeletedAfterItsReadDoesNotReturn() throws IOException {
+    store.put("a", encodeText("1"));
+    String tag = store.get("a").orElseThrow().tag();
+    store.delete("a");
+
+    assertThat(store.compareAndSwap("a", tag, encodeText("2"))).isEmpty();
+    assertThat(store.get("a")).isEmpty();
+  }
+
+  @Test
   void storeWithALongerPrefixIsSeparate() throws IOException {
     try (BlockingObjectStore other = openStore(uri + "2")) {
       other.put("a/b", encodeText("1"));
