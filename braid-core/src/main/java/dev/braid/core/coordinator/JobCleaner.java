@@ -32,6 +32,8 @@ final class JobCleaner {
   private final Deque<String> remainingNames = new ArrayDeque<>();
   private final Deque<String> remainingPrefixes = new ArrayDeque<>();
   private final SweepSchedule sweeps;
+  private final JobTombstones tombstones;
+  private ClusterState currentState = ClusterState.EMPTY;
   private int requestCount;
   private long nextListingNanos;
 
@@ -43,9 +45,11 @@ final class JobCleaner {
     this.clock = clock;
     this.onProgress = onProgress;
     sweeps = new SweepSchedule(clock);
+    tombstones = new JobTombstones(store, clock, name -> sweeps.addDeletedJob(name, currentState));
   }
 
   void handleStateChange(ClusterState previous, ClusterState current) {
+    currentState = current;
     sweeps.handleStateChange(previous, current);
   }
 
@@ -62,8 +66,11 @@ final class JobCleaner {
         .ifPresent(this::listJobObjects);
   }
 
-  /** Every coordinator does this, because one that has restarted has forgotten the deleted jobs. */
+  /** Every coordinator does this, because a tombstone's write can fail. */
   void maybeDeleteLateObjects() {
+    if (currentState.getHeader().lastJobId() > currentState.getJobs().size()) {
+      tombstones.maybeListTombstones();
+    }
     if (requestCount == 0) {
       sweeps
           .pollDueJob()
@@ -89,7 +96,10 @@ final class JobCleaner {
     long startNanos = clock.getNanos();
     listObjects(
         formatPrefix(topology.uniqueName()),
-        () -> cleanedJobId = job.getId(),
+        () -> {
+          cleanedJobId = job.getId();
+          tombstones.storeTombstone(topology);
+        },
         failure -> {
           if (clock.getNanos() - startNanos < SLOW_LISTING_NANOS) {
             handleFailure(failure);

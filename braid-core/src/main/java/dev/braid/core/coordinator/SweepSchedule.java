@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 final class SweepSchedule {
   private static final long MIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_DELAY_NANOS = TimeUnit.HOURS.toNanos(1);
-  private static final int MAX_JOB_COUNT = 256;
+  static final int MAX_JOB_COUNT = 256;
 
   private record Sweep(long dueNanos, long delayNanos) {}
 
@@ -44,6 +44,14 @@ final class SweepSchedule {
     }
     if (current.getHeader().lastSessionId() > previous.getHeader().lastSessionId()) {
       sweeps.replaceAll((name, sweep) -> createSweep(MIN_DELAY_NANOS));
+    }
+  }
+
+  /** Adds a job that was deleted before this process started, unless {@code state} has it. */
+  void addDeletedJob(String uniqueName, ClusterState state) {
+    if (state.getJobs().stream()
+        .noneMatch(job -> job.getTopology().uniqueName().equals(uniqueName))) {
+      sweeps.putIfAbsent(uniqueName, createSweep(MIN_DELAY_NANOS));
     }
   }
 

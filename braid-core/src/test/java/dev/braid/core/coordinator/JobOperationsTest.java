@@ -12,7 +12,6 @@ import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
-import dev.braid.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -242,10 +241,7 @@ class JobOperationsTest {
   void lateObjectIsDeletedAfterRestartsOfAllCoordinators() {
     String lateName = storeLateObjectAfterRestarts(cluster.coordinators.size());
 
-    ExpectedFailure.expectFailure(
-        "A deleted job keeps the objects that a paused worker stores after all coordinators have restarted",
-        "not to contain key",
-        () -> assertThat(cluster.store.objects).doesNotContainKey(lateName));
+    assertThat(cluster.store.objects).doesNotContainKey(lateName);
   }
 
   private String storeLateObjectAfterRestarts(int coordinatorCount) {
@@ -299,7 +295,11 @@ class JobOperationsTest {
     cluster.cancelJob(true);
 
     assertThat(worker.agent.isReady()).isFalse();
-    assertThat(cluster.store.objects).containsOnlyKeys(StoredState.OBJECT_NAME, "jobs/other/0");
+    assertThat(cluster.store.objects)
+        .containsOnlyKeys(
+            StoredState.OBJECT_NAME,
+            "jobs/other/0",
+            "cluster/deleted-jobs/0000000001-" + topology.uniqueName());
     assertThat(cluster.getCoordinator().listJobs()).isEmpty();
     assertRefused(() -> cluster.cancelJob(false), Reason.NOT_FOUND, "does not exist");
     JobTopology second = cluster.submitJob(createOtherPlan());
