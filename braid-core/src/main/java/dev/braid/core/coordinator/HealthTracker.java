@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage;
+import dev.braid.core.health.ExternalService;
 import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.health.WorkerHealth.Admission;
 import dev.braid.core.health.WorkerHealth.SilentPeer;
@@ -133,12 +134,35 @@ final class HealthTracker {
    * whole cluster is starting. A planned move needs no such filter, because it preloads first.
    */
   List<WorkerSession> selectRecoveryTargets(List<WorkerSession> candidates, ClusterState state) {
-    List<WorkerSession> started = omitSessions(candidates, Admission.STARTING);
+    List<WorkerSession> started =
+        candidates.stream()
+            .filter(
+                worker ->
+                    !hasAdmission(worker.id(), Admission.STARTING)
+                        || missesOnlyFailedServices(worker.id()))
+            .toList();
     return started.isEmpty()
             || started.size() == candidates.size()
             || state.countTasksBySession().isEmpty()
         ? candidates
         : started;
+  }
+
+  /** Returns whether the session reaches its peers, and misses only what all workers miss. */
+  private boolean missesOnlyFailedServices(int sessionId) {
+    SessionHealth session = recentSessions.get(sessionId);
+    if (session == null || session.getHealth().silentServices().isEmpty()) {
+      return false;
+    }
+    WorkerHealth health = session.getHealth();
+    return health.silentPeers().stream()
+            .noneMatch(peer -> recentSessions.containsKey(peer.session()))
+        && health.silentServices().stream().allMatch(silent -> isMissedByAll(silent.service()));
+  }
+
+  private boolean isMissedByAll(ExternalService service) {
+    return recentSessions.values().stream()
+        .allMatch(session -> session.getHealth().isCutOffFrom(service));
   }
 
   private List<WorkerSession> omitSessions(List<WorkerSession> workers, Admission admission) {

@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -67,14 +68,25 @@ final class MovePlanner {
 
   /**
    * What one round of planning works on. {@code activeMoves} are those that no held or failed task
-   * blocks.
+   * blocks. The jobs in {@code slowJobIds} have a slow preload, as in an outage of their Kafka.
    */
   private record Round(
       StateDraft draft,
       ClusterState state,
       List<WorkerSession> candidates,
       TaskDependencies dependencies,
-      List<TaskPlacement> activeMoves) {
+      List<TaskPlacement> activeMoves,
+      Set<Integer> slowJobIds) {
+    Round omitSlowJobs() {
+      return new Round(
+          draft,
+          state,
+          candidates,
+          dependencies,
+          activeMoves.stream().filter(task -> !slowJobIds.contains(task.jobId())).toList(),
+          slowJobIds);
+    }
+
     boolean canRebalance(TaskPlacement task) {
       return !task.isMoving() && dependencies.canRestart(task);
     }
@@ -168,7 +180,12 @@ final class MovePlanner {
           moves.listMovingTasks(state).stream()
               .filter(task -> !dependencies.isBlocked(task))
               .toList();
-      planMoves(new Round(draft, state, candidates, dependencies, activeMoves), jobs);
+      Set<Integer> slowJobIds =
+          activeMoves.stream()
+              .filter(moves::hasSlowPreload)
+              .map(TaskPlacement::jobId)
+              .collect(Collectors.toSet());
+      planMoves(new Round(draft, state, candidates, dependencies, activeMoves, slowJobIds), jobs);
     }
     if (draft.isEmpty()) {
       long taskCount = jobs.stream().mapToLong(job -> job.getTopology().countTasks()).sum();
@@ -194,22 +211,26 @@ final class MovePlanner {
     if (draft.isEmpty()) {
       planDrains(round, jobs);
     }
-    if (draft.isEmpty()
-        && settings.hasRebalancing()
-        && round.countFreeSlots(MAX_REBALANCE_MOVES) > 0) {
-      round.startMoves(
-          overloads.selectMoves(
-              round.state(),
-              round.candidates(),
-              round::canRebalance,
-              round.countFreeSlots(MAX_REBALANCE_MOVES)),
-          Successor.Phase.PRELOAD);
-      if (draft.isEmpty() && membershipTimer.isSettled()) {
-        planRebalancing(round);
-      }
+    planLoadMoves(round, round::canRebalance);
+    if (!round.slowJobIds().isEmpty() && round.slowJobIds().size() < jobs.size()) {
+      planLoadMoves(
+          round.omitSlowJobs(),
+          task -> !round.slowJobIds().contains(task.jobId()) && round.canRebalance(task));
     }
     if (draft.isEmpty() && round.activeMoves().isEmpty()) {
       planStandbys(draft, round.state(), round.candidates(), jobs);
+    }
+  }
+
+  private void planLoadMoves(Round round, Predicate<TaskPlacement> canMove) {
+    int slotCount = round.countFreeSlots(MAX_REBALANCE_MOVES);
+    if (round.draft().isEmpty() && settings.hasRebalancing() && slotCount > 0) {
+      round.startMoves(
+          overloads.selectMoves(round.state(), round.candidates(), canMove, slotCount),
+          Successor.Phase.PRELOAD);
+      if (round.draft().isEmpty() && membershipTimer.isSettled()) {
+        planRebalancing(round, canMove);
+      }
     }
   }
 
@@ -269,7 +290,7 @@ final class MovePlanner {
   }
 
   /** Only a new session receives tasks, and only until it once has its share, so nothing flaps. */
-  private void planRebalancing(Round round) {
+  private void planRebalancing(Round round, Predicate<TaskPlacement> canMove) {
     Set<Integer> receivingSessionIds =
         round.activeMoves().stream()
             .map(TaskPlacement::getSuccessorSession)
@@ -283,14 +304,20 @@ final class MovePlanner {
     if (targets.isEmpty()) {
       return;
     }
-    Rebalancer rebalancer =
-        new Rebalancer(round.state(), round.candidates(), loads, round::canRebalance);
+    Rebalancer rebalancer = new Rebalancer(round.state(), round.candidates(), loads, canMove);
     // Each target costs a pass over all tasks, even if it can take none. So they take turns.
     Collections.rotate(targets, rebalanceRoundCount++ % targets.size() * MAX_REBALANCE_TARGETS);
     for (WorkerSession target :
         targets.subList(0, Math.min(targets.size(), MAX_REBALANCE_TARGETS))) {
       if (rebalancer.hasShare(target)) {
-        round.draft().settleSession(target);
+        // A slow job's move counts toward the share, but may still be cancelled.
+        if (moves.listMovingTasks(round.state()).stream()
+            .noneMatch(
+                task ->
+                    task.getSuccessorSession() == target.id()
+                        && round.slowJobIds().contains(task.jobId()))) {
+          round.draft().settleSession(target);
+        }
       } else {
         round.startMoves(
             rebalancer.selectTasks(

@@ -23,6 +23,9 @@ final class MoveTracker {
   /** A move that has not begun its handover after this time is cancelled, and planned again. */
   private static final long PRELOAD_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  /** A longer preload no longer delays the rebalancing of other jobs. */
+  private static final long SLOW_PRELOAD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long IMPAIRED_HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -61,6 +64,12 @@ final class MoveTracker {
         .filter(task -> Objects.requireNonNull(state.findJob(task.jobId())).isRunning())
         .sorted(Comparator.comparing(task -> task.task().kind()))
         .toList();
+  }
+
+  /** {@code task} is one of {@link #listMovingTasks}. */
+  boolean hasSlowPreload(TaskPlacement task) {
+    Move move = Objects.requireNonNull(moves.get(task.getKey()));
+    return !task.isHandingOver() && clock.getNanos() - move.phaseStartNanos() >= SLOW_PRELOAD_NANOS;
   }
 
   /** Adds the next phase of each move that is ready for it to {@code draft}. */

@@ -9,6 +9,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.placement.WorkerSession;
 import dev.braid.core.routing.KeyRouter;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -63,12 +64,22 @@ final class TaskDependencies {
 
   /**
    * A failed task has nothing to lose, so it can always move. A blocked task of an exiting worker
-   * moves too, since it would otherwise end with the process, without a checkpoint.
+   * moves too, since it would otherwise end with the process, without a checkpoint. One of a
+   * draining worker stays only if a source serves no replays, since all its keys would then become
+   * unavailable.
    */
   boolean canHandOver(TaskPlacement task) {
     return hasFailed(task)
         || canRestart(task)
-        || (isExiting.test(task.session()) && isBlocked(task));
+        || (isExiting.test(task.session()) && isBlocked(task))
+        || (isDraining(task)
+            && isBlocked(task)
+            && findWorstDependency(task) != Availability.NO_REPLAYS);
+  }
+
+  private boolean isDraining(TaskPlacement task) {
+    WorkerSession session = state.findSession(task.session());
+    return session != null && session.isDraining();
   }
 
   boolean hasFailed(TaskPlacement task) {

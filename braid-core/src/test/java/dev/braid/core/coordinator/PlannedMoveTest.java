@@ -66,6 +66,48 @@ class PlannedMoveTest {
   }
 
   @Test
+  void stalledPreloadsOfOneJobDoNotStopTheRebalancingOfAnother() {
+    TestCluster cluster = new TestCluster(1, 3, 2, 2);
+    cluster.awaitWorkers();
+    int stalledJobId = cluster.submitJob(TestCluster.createSubmission("stalled", 16, 8)).id();
+    cluster.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 4, 8));
+    cluster.runFor(5000);
+
+    cluster.startWorker(2).stalledJobId = stalledJobId;
+    cluster.runFor(150_000);
+
+    assertThat(cluster.listTasks())
+        .filteredOn(task -> task.worker().id().equals("worker-2"))
+        .hasSizeGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void newWorkerGetsRecoveriesWhileAllWorkersMissAKafkaCluster() {
+    TestCluster cluster = TestCluster.startWithJob(3, 2);
+    TestWorker newWorker = cluster.startWorker(2);
+    cluster.workers.forEach(
+        worker -> worker.prober.unreachableServices.add(ExternalService.Kind.KAFKA));
+    cluster.runFor(20_000);
+
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runFor(5000);
+
+    assertThat(newWorker.epochs).isNotEmpty();
+  }
+
+  @Test
+  void drainFinishesWhileTheTasksOfAnotherWorkerAreHeld() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    TestWorker other = cluster.workers.get(0);
+    List.copyOf(other.epochs).forEach(epoch -> other.endEpoch(epoch, TaskState.HELD, "cause"));
+
+    cluster.drainWorker("worker-1");
+    cluster.runFor(30_000);
+
+    assertThat(cluster.workers.get(1).epochs).isEmpty();
+  }
+
+  @Test
   void unknownAndLastWorkersCannotBeDrained() {
     TestCluster cluster = TestCluster.startWithJob(3, 2);
     cluster.drainWorker("worker-0");
@@ -171,7 +213,7 @@ class PlannedMoveTest {
   }
 
   @Test
-  void failedPartialTaskBlocksOnlyTheMovesOfItsOwners() {
+  void drainFinishesWhilePartialTasksOnAnotherWorkerHaveFailed() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
     TestWorker worker = cluster.workers.get(0);
     for (TestWorker.Epoch epoch : List.copyOf(worker.epochs)) {
@@ -186,10 +228,7 @@ class PlannedMoveTest {
     cluster.drainWorker("worker-1");
     cluster.runFor(10_000);
 
-    assertThat(cluster.workers.get(1).epochs)
-        .map(epoch -> epoch.assignment.task())
-        .hasSize(2)
-        .allMatch(task -> task.kind() == TaskKind.AGGREGATE && task.stage() == 0);
+    assertThat(cluster.workers.get(1).epochs).isEmpty();
   }
 
   @Test
