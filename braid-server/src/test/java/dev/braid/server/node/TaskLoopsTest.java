@@ -210,6 +210,11 @@ class TaskLoopsTest {
     public long getConfirmedWallMillis() {
       return 1;
     }
+
+    @Override
+    public long getExpiryLimitMillis() {
+      return getConfirmedWallMillis();
+    }
   }
 
   private record Placement(JobTopology topology) implements JobPlacement {
