@@ -17,3 +17,6 @@ until that read times out.
 | A multipart upload with a conditional completion | It should remove the stall. But each write takes three requests, and every store would have to check that condition atomically, which was not verified. |
 
 **Test:** The script, which is expected to fail.
+
+In a later experiment on MinIO 2025-01-20, exactly one of four concurrent conditional completions succeeded in each of 30 rounds. So the multipart upload probably works on that release.
+It is still not built, because other releases and MinIO clusters were not available, and a race there would issue an epoch twice.

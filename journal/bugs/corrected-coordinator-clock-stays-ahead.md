@@ -15,8 +15,17 @@ all windows, which counted 450 of 3,770 events (`reproductions/known/corrected-c
 
 **Failed attempt.** Sending the confirmed time in every grant exceeded the idle traffic that `LargeClusterTest` allows. A heartbeat now says whether it is needed.
 
+## A separate time for expiry
+
+A worker and one coordinator could still expire windows early, if the third had been down since the worker joined. A dead coordinator's last reading also counted without limit.
+
+Event times are now limited by `Lease.getExpiryLimitMillis`, which uses only wall clocks that were read in the last 5 s, and no confirmed time. `complete_through` uses the confirmed time.
+A forward step of a running node's clock does not enter the confirmed time for an hour (`WallClockSteps`), so correcting the coordinators undoes such a step.
+
+`workerAndOneCoordinatorThatStartedAheadPermitNoEarlyExpiry`, `lastReadingOfADeadCoordinatorPermitsNoEarlyExpiry` and `correctedCoordinatorLowersTheTimeWhileAnotherIsDown` test that.
+
 ## What remains
 
-A worker and two coordinators have been ahead together. One of the two is corrected, and the third has been down since the worker's session began. The time stays ahead.
-The nodes observe exactly what they do if [a coordinator restarts with a clock that is behind](coordinator-restarts-with-clock-behind.md), so one time cannot suit both.
-A separate, lower time for expiry would prevent the loss, and was not attempted. `CoordinatorClockTest` has the expected failure.
+If a worker and most coordinators started ahead together, `complete_through` stays ahead until that worker is corrected. The script shows 600 s, and loses no event.
+The nodes observe exactly what they do if all clocks were right and the coordinators' are then set back, so no rule can lower the time in one case and keep it in the other.
+Braid keeps it, as da05373 did. The first fix above lowered it. `CoordinatorClockTest` has the expected failure.

@@ -26,3 +26,5 @@ ends its worker on a background thread too.
 
 The kernel's OOM killer sends SIGKILL, which leaves the same traces as an operator's. Counting those losses would fail healthy tasks. An exit from native code, or
 `Runtime.halt` through reflection, leaves no evidence either. The script with `--sigkill` is the expected failure.
+
+Such a task now [waits 15 s](overtaken-crash-report.md#two-late-reports) before its third worker and each later one, in which a service manager can restart the others.

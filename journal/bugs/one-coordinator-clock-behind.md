@@ -21,8 +21,13 @@ a worker's. A worker therefore takes the lower of two readings again.
 
 **Later change.** That fix [lost data](corrected-coordinator-clock-stays-ahead.md). The confirmed time now counts only for unheard coordinators, and the change to `LeakCheck` is undone.
 
+**Final fix.** Expiry has [its own time](corrected-coordinator-clock-stays-ahead.md#a-separate-time-for-expiry), so each coordinator again counts with at least its confirmed time for
+`complete_through`. `coordinatorClocksThatAreSetBackLowerNoTime` and `onlyCoordinatorThatRestartsWithAClockThatIsBehindLowersNoTime` are plain assertions again.
+
 ## What remains
 
 If all nodes start while the coordinators' clocks are an hour behind, they observe exactly what they would an hour earlier with the workers' clocks an hour ahead.
 No rule over these clocks can follow the workers in the first case and the coordinators in the second. Braid takes the earlier time, which claims no missing event.
-`MajorityLeaseTest` has the expected failure. The simulation can also lose the confirmed time, and lets clocks drift, so `Convergence` still allows for the coordinators' median.
+`MajorityLeaseTest` has the expected failure. A checkpoint's time would bound the fall, but not prevent it, because rows are published between checkpoints. Storing each time before its publication would make publishing wait for the store.
+
+`Convergence` no longer excuses a step of the coordinators' clocks. It still allows for drift, for frozen monotonic clocks, and for steps of the workers' clocks, which all lower the confirmed time.

@@ -21,3 +21,12 @@ was paused during the takeover can also hold a lease for the 2 s in which it not
 No protocol both survives a store outage and replaces a silent majority [without an
 assumption](../coordinator-replacement.md#what-cannot-be-had). A takeover could register in Kafka first, but then no cluster could
 restart on new machines after Kafka's address had changed, and jobs without a sink would need new permissions.
+
+## Why Kafka cannot close the rest
+
+This is an argument, and no code was tried. Take two runs. In the first, the store is down and nothing is replaced, so the old worker must keep serving reads. In the second, the old side is cut off
+from the store and from its replacements, so it must stop. It can tell them apart only by something that the new side has written to Kafka and that it reads before each lease.
+
+A job without a sink needs no permission to write to Kafka. With that permission, the old side may still reach only brokers that are cut off with it, and that never get the write. It would have to treat
+every unconfirmed read as a takeover, and so stop all reads when one broker fails during a store outage. The new side would have to wait for every job's Kafka before it fences any worker.
+Each variant therefore gives up a promise that holds today, in exchange for an assumption that `docs/promises.md` states.
