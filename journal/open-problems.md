@@ -36,7 +36,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A leader change of Kafka's transaction log can hide a simultaneous reservation, or an earlier release's ([details](bugs/leaderless-log-hides-reservation.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it ([details](bugs/second-cluster-displaces-earlier-release.md)).
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
-- If neither of two crash reports arrives before the second revocation, the task [ends a third worker](bugs/overtaken-crash-report.md) before it fails.
+- If neither of two crash reports arrives before the second revocation, a task of a job without functions [ends a third worker](bugs/overtaken-crash-report.md) before it fails.
 
 ## Sinks
 
@@ -163,11 +163,11 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - The black-box scenario `workers-added-and-drained` fails P3 on saturated cores, during its initial load ([load placement](load-placement.md)). It passed twice on an idle machine with 8 cores.
 - The prediction of a task's load is linear. Batching makes a task cheaper on a busy worker, so a target can end up above its predicted utilization.
 - No task moves between the event loops of one worker, and an overloaded worker with packed sources is relieved only by the other source workers.
-- Objects that a paused worker stores after their job was deleted stay in the store, if all coordinators have restarted in between.
+- One job's Kafka outage keeps a revoked worker [in quarantine](bugs/kafka-outage-blocks-other-jobs-drain.md#rebalancing-and-recoveries) for up to 5 minutes.
 - A task that has stopped for a planned move stays stopped if the store fails before its next epoch has loaded ([why](bugs/store-outage-stops-moving-task.md)).
 - While a sink works off a spilled backlog or a fill, a busy key can get rows more often than `commit_interval_ms`.
 - A cluster's shutdown gives up, and reports that, if a task stays `restoring` for 15 s while no other task advances.
-- `braid drain`, unlike SIGTERM, waits for a held or failed source or partial task before it moves the tasks that depend on that one.
+- `braid drain`, unlike SIGTERM, [waits for a failed source](bugs/drain-waits-for-failed-task.md) that may serve no replays.
 - Placement by speed is tested only with reported values, and not on machines with different cores.
 
 ## New workers and restores
@@ -208,5 +208,5 @@ These cases remain after fixes. Each has a test that is expected to fail.
 
 Each of these was relaxed after a failing run, and has not been restored.
 
-- `Convergence` allows `complete_through` to [lag with the clocks of most coordinators](bugs/one-coordinator-clock-behind.md).
+- While most coordinators' clocks are behind, `Convergence` allows `complete_through` to [lag by drift, freezes and the steps of workers' clocks](bugs/one-coordinator-clock-behind.md#what-remains).
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.

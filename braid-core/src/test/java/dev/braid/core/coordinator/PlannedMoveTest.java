@@ -249,7 +249,7 @@ class PlannedMoveTest {
     List<TaskId> remainingTasks = listTaskIds(cluster.workers.get(1));
     assertThat(remainingTasks).noneMatch(task -> task.kind() == TaskKind.SOURCE);
     ExpectedFailure.expectFailure(
-        "`braid drain` waits for a held or failed task",
+        "`braid drain` waits for a failed source",
         "remaining tasks",
         () -> assertThat(remainingTasks).as("remaining tasks").isEmpty());
   }
