@@ -36,7 +36,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A leader change of Kafka's transaction log can hide a simultaneous reservation, or an earlier release's ([details](bugs/leaderless-log-hides-reservation.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it ([details](bugs/second-cluster-displaces-earlier-release.md)).
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
-- If neither of two crash reports arrives before the second revocation, a task of a job without functions [ends a third worker](bugs/overtaken-crash-report.md) before it fails.
+- If neither of two crash reports arrives before the second revocation, the task [ends a third worker](bugs/overtaken-crash-report.md) before it fails.
 
 ## Sinks
 

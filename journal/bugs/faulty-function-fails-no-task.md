@@ -27,4 +27,4 @@ ends its worker on a background thread too.
 The kernel's OOM killer sends SIGKILL, which leaves the same traces as an operator's. Counting those losses would fail healthy tasks. An exit from native code, or
 `Runtime.halt` through reflection, leaves no evidence either. The script with `--sigkill` is the expected failure.
 
-Such a task now [waits 15 s](overtaken-crash-report.md#two-late-reports) before its third worker and each later one, in which a service manager can restart the others.
+A [wait after two quick losses](overtaken-crash-report.md#a-failed-attempt-for-two-late-reports) was tried. The script still ended all three workers.

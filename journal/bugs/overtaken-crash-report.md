@@ -9,14 +9,13 @@ had one crash, so it got a third worker. A report for an earlier epoch would als
 
 **Fix.** A task that crashes within 15 s of losing a worker waits for that worker's report, and that report counts.
 
-**What remains.** A report that is over 15 s late, or two late reports in a job without functions, can still cost a third worker.
+**What remains.** If neither report arrives before the second revocation, both look like lost machines.
 
 **Test.** `CrashingTaskTest.taskDoesNotReachAThirdWorkerIfTheSecondReportOvertakesTheFirst`.
 
 **Cost.** A task that ends a worker just after an ordinary loss recovers up to 15 s later.
 
-## Two late reports
+## A failed attempt for two late reports
 
-A task of a job with functions that loses two workers within 15 s now waits up to 15 s for their reports (`RepeatedLossTracker`). It fails only if they arrive.
-`taskWithAFunctionDoesNotReachAThirdWorkerBeforeTwoLateReports` tests it. The cost is that wait after two ordinary losses within 15 s. Jobs without functions do not wait,
-because two quick losses are far more likely to be faults of machines there.
+A task of a job with functions waited up to 15 s for reports after it had lost two workers within 15 s. That kept it off a third worker. But failover seed 1000000056 has a crash
+and then a pause, after which a healthy partial task waited too, and its keys exceeded their delay bound. Until a report arrives, the coordinators observe the same in both cases, so the change was undone.
