@@ -41,6 +41,27 @@ class PlannedMoveScheduleTest {
     job.assertConverges();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SOURCE", "PARTIAL"})
+  void drainMovesAnOwnerWhileItsInputTaskIsHeld(TaskKind kind) {
+    ScriptedJob job = new ScriptedJob();
+    TaskId heldTask = kind == TaskKind.SOURCE ? ScriptedJob.SOURCE : job.partials.get(0);
+    String machine = job.getMachine(job.owner);
+    assertThat(job.getMachine(heldTask)).isNotEqualTo(machine);
+    job.runWithLoad(2 * SECOND);
+    job.faults.restartTask(heldTask, 20 * SECOND);
+    job.runWithLoad(SECOND);
+
+    drainWorker(job, machine);
+    job.runWithLoad(5 * SECOND);
+
+    assertThat(job.getState(heldTask)).isEqualTo(TaskState.HELD);
+    assertThat(job.getMachine(job.owner)).isNotEqualTo(machine);
+    assertThat(job.getState(job.owner).isPublishing()).isTrue();
+    job.runWithLoad(15 * SECOND, 250 * MILLISECOND);
+    job.assertConverges();
+  }
+
   @Test
   void delayedOldPlacementDoesNotRestartAMovedTaskOnItsFirstWorker() {
     ScriptedJob job = new ScriptedJob();

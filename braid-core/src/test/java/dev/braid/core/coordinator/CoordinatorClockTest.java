@@ -9,7 +9,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The time with which sources stamp their progress, while wall clocks are wrong. */
 class CoordinatorClockTest {
-
   private static final long HOUR_MILLIS = 3_600_000;
 
   /** The clocks of a test's processes drift by 2%, and each starts at the same time of day. */
@@ -104,6 +103,23 @@ class CoordinatorClockTest {
         "`complete_through` stays ahead until the worker's clock is corrected too",
         "to be between",
         this::assertTimeIsCorrect);
+  }
+
+  @Test
+  void oneClockThatIsBehindDelaysExpiryWhileAnotherCoordinatorIsDown() {
+    startCluster(3);
+    cluster.coordinators.get(1).wallOffsetMillis -= HOUR_MILLIS;
+    cluster.runFor(6000);
+    assertExpiryLimitIsCorrect();
+
+    cluster.killProcess(cluster.coordinators.get(2));
+    cluster.runFor(6000);
+
+    assertTimeIsCorrect();
+    expectFailure(
+        "Windows expire late while coordinators' clocks are behind",
+        "to be between",
+        this::assertExpiryLimitIsCorrect);
   }
 
   @Test
