@@ -123,3 +123,14 @@ A second reader (a model) compared them by reading the changes.
 | `SeedRunTest` | Stricter by 50 seeds with overlap, and [weaker by one failover seed](#a-seed-that-is-expected-to-fail), whose bug is open. |
 | `MajorityLeaseTest` | One expected failure became an assertion. One case is weaker, because it now begins with a confirmed time. Without that, both cases have the same readings and opposite requirements, so it cannot be restored. The README lists the lost case as a known issue. |
 | `reverse-lookup-stalls-sasl` | As strict. Only the broker gets the hosts file, so Braid's nodes still depend on the silent name server. |
+
+## Checks that changed with the fixes of clocks, drains and deleted jobs
+
+A second reader (a model), who did not write these changes, compared them.
+
+| Check | Verdict |
+| --- | --- |
+| `PlannedMoveTest` | The requirement changed. `failedPartialTaskBlocksOnlyTheMovesOfItsOwners` expected two owners to stay on a draining worker, which was [the bug](bugs/drain-waits-for-failed-task.md). Its replacement expects none. |
+| `JobOperationsTest` | As strict. One expected failure became an assertion, and the exact list of a store's objects includes the job's tombstone. |
+| `CoordinatorClockTest` | Stricter. Three expected failures became assertions, and two are new. |
+| `Convergence` | Stricter. Its bound on `complete_through` is the higher of the earlier one and a new one. |

@@ -28,4 +28,10 @@ A forward step of a running node's clock does not enter the confirmed time for a
 
 If a worker and most coordinators started ahead together, `complete_through` stays ahead until that worker is corrected. The script shows 600 s, and loses no event.
 The nodes observe exactly what they do if all clocks were right and the coordinators' are then set back, so no rule can lower the time in one case and keep it in the other.
-Braid keeps it, as da05373 did. The first fix above lowered it. `CoordinatorClockTest` has the expected failure.
+Braid keeps it, as da05373 did. The first fix above lowered it, but made `complete_through` lag with right clocks on all workers, which da05373 did not.
+`CoordinatorClockTest` has the expected failure.
+
+A second reader (a model) considered another worker as a witness. That moves the ambiguity without removing it: one worker that is ahead of right coordinators and a right worker
+looks like one right worker that is ahead of all the others.
+
+Expiry now lags while one of three coordinators is down and another is behind, because the silent one's last reading no longer counts. That loses no data, and has an expected failure too.

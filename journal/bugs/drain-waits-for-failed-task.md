@@ -9,6 +9,7 @@
 **Fix.** A draining worker's tasks move beside a held source, a source that has lost its state, and a held or failed partial task. Replay tasks and markers let the next epoch publish without those.
 
 **Test.** `PlannedMoveTest.drainFinishesWhileTheTasksOfAnotherWorkerAreHeld` and `drainFinishesWhilePartialTasksOnAnotherWorkerHaveFailed`.
+`PlannedMoveScheduleTest.drainMovesAnOwnerWhileItsInputTaskIsHeld` checks the rows in the simulation.
 
 **Cost.** The moved owner's split keys are unavailable until its partial task returns. Before, they were readable but stale.
 
