@@ -29,6 +29,8 @@ and until the job has worked off its backlog. HTTP reads are not delayed.
 | A cancellation during the acquisition never ended, because the stopped sources did not reach the offsets. | Two independent testers (models) | Stopping sources read up to the offsets (`StopOffset`), and the stop waits for their new reports. If the offsets are a backlog away, it [ends with undelivered rows](blocked-sink-delays-cancellation.md). | `ClaimScheduleTest`, `upgrade/cancel-hangs-after-coordinator-reboot` and `-replacement` |
 | After most coordinators were replaced, one held source stopped the whole topic. | An independent tester (a model) | No sink task starts while the claim is contested. If all of them still run, the previous holder was this cluster, so no offsets are required. | `upgrade/held-source-stops-topics-after-replacement` |
 
+The barrier also missed the rows that the previous holder [wrote after the acquisition](previous-holder-writes-after-acquisition.md).
+
 ## What remains
 
 If a sink task has restarted too, a source that is down still delays all rows. The cluster may then be a copy, and any row without that

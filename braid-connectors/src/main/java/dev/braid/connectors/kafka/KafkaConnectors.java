@@ -147,12 +147,16 @@ public final class KafkaConnectors implements AutoCloseable {
     executors.close();
   }
 
+  CompletableFuture<?> fenceProducers(JobTopology job, TaskId sinkTask) {
+    return openWriter(job, sinkTask, Runnable::run, () -> TopicClaim.INITIAL).fenceProducers();
+  }
+
   private static CompletableFuture<?> fetchLastBatch(TopicClient input, PartitionOffsets offsets) {
     long offset = Math.max(offsets.startOffset(), offsets.stableOffset() - 1);
     return new PartitionFetcher(input, 0, offset, MissingOffsets.SKIP).fetchRecords();
   }
 
-  private ResultWriter openWriter(
+  private KafkaResultWriter openWriter(
       JobTopology job, TaskId sinkTask, Executor loop, Supplier<TopicClaim> claim) {
     SinkPlan sink = job.plan().sinks().get(sinkTask.stage());
     ResultTopic topic = job.results().get(sinkTask.stage());

@@ -330,6 +330,12 @@ public final class TopicAdministrator {
     }
   }
 
+  /** Returns once no producer that a task of the sink has initialized earlier can commit. */
+  public void fenceSinkProducers(JobTopology job, int sinkIndex)
+      throws TopicException, InterruptedException {
+    SinkFence.fenceProducers(clientSettings, job, sinkIndex);
+  }
+
   /** Returns the end offset of each partition of the sink's topic, or none if it was deleted. */
   public List<Long> listEndOffsets(SinkPlan sink) throws TopicException {
     try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {

@@ -1,6 +1,9 @@
 package dev.braid.connectors.kafka;
 
+import static dev.braid.connectors.kafka.KafkaFixture.commitValues;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.connectors.kafka.claim.ClaimIds;
 import dev.braid.connectors.kafka.claim.ClaimProtocol;
@@ -10,6 +13,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.TopicClaim;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.Test;
 
 class ClaimHolderIT extends SingleBrokerTestBase {
@@ -26,6 +30,39 @@ class ClaimHolderIT extends SingleBrokerTestBase {
 
       assertThat(new ClaimProtocol(kafka).findLastHeldGeneration(ids, 0)).isOne();
     }
+  }
+
+  @Test
+  void previousHolderWritesNoRowAfterTheLockAndTheFence() throws Exception {
+    String topic = KafkaFixture.generateTopicName();
+    JobTopology job = fixture.createResultJob(topic, 2, 2);
+    List<ResultWriter> writers = List.of(fixture.openWriter(job, 0), fixture.openWriter(job, 1));
+    for (int index = 0; index < writers.size(); index++) {
+      KafkaFixture.waitForResult(writers.get(index)::initialize);
+      commitValues(writers.get(index), index, List.of("before"));
+    }
+    try (TransactionalIds kafka =
+        fixture.administrator.openTransactionalIds(job.plan().sinks().get(0))) {
+      kafka.registerIds(List.of(ClaimIds.ofSink(job, 0).formatLockId(1)));
+    }
+
+    fixture.administrator.fenceSinkProducers(job, 0);
+
+    for (int partition : List.of(0, 1)) {
+      assertThatThrownBy(() -> commitValues(writers.get(partition), partition, List.of("after")))
+          .isInstanceOf(KafkaException.class);
+      assertThat(fixture.consumeValues(topic, partition)).containsExactly("before");
+    }
+  }
+
+  @Test
+  void fenceDoesNotWaitForADeletedTopic() throws Exception {
+    String topic = KafkaFixture.generateTopicName();
+    JobTopology job = fixture.createResultJob(topic, 1, 1);
+    fixture.admin.deleteTopics(List.of(topic)).all().get();
+
+    assertThatCode(() -> fixture.administrator.fenceSinkProducers(job, 0))
+        .doesNotThrowAnyException();
   }
 
   /** A holder registers five ids for each sink, so this is one renewal for eight sinks. */

@@ -123,6 +123,17 @@ class TransactionLogLossIT extends SingleBrokerTestBase {
   }
 
   @Test
+  void coordinatorFencesAWriterThatHasReplacedAStuckId() throws Exception {
+    JobTopology job = JOBS.get(RemainingState.PREPARE_COMMIT);
+    ResultWriter writer = initializeWriter(fixture.openWriter(job, 0));
+
+    fixture.administrator.fenceSinkProducers(job, 0);
+
+    assertThatThrownBy(() -> commitValues(writer, 0, List.of("fenced")))
+        .isInstanceOf(KafkaException.class);
+  }
+
+  @Test
   void writerCommitsNoTransactionOfAnUnknownProducer() throws Exception {
     ResultWriter writer = FIRST_WRITERS.get(RemainingState.ABSENT);
     waitUntil(

@@ -157,9 +157,12 @@ public final class TopicClaimKeeper implements AutoCloseable {
     return access.submitQuery(Coordinator::reachesMajority).exceptionally(notReady -> false).join();
   }
 
-  /** The previous holder of an acquired claim may have published all of the present input. */
+  /**
+   * The previous holder of an acquired claim may have published all of the present input. Its sinks
+   * are fenced before the offsets are read, and the claim's lock denies them new producers.
+   */
   private TopicClaim addRequiredOffsets(StoredClaim stored, TopicClaim claim)
-      throws TopicException {
+      throws TopicException, InterruptedException {
     JobState job = clusterState.get().findJob(stored.jobId());
     if (job == null) {
       return claim;
@@ -168,6 +171,7 @@ public final class TopicClaimKeeper implements AutoCloseable {
     if (!stored.isFromEarlierRelease() && areSinkTasksRunning(topology, stored.sinkIndex())) {
       return claim.withRequiredOffsets(stored.claim().requiredOffsets());
     }
+    topics.fenceSinkProducers(topology, stored.sinkIndex());
     int view = topology.plan().sinks().get(stored.sinkIndex()).view();
     JobTopology group = topology.selectGroup(topology.findGroup(view));
     List<Long> kafkaOffsets = topics.listStableInputOffsets(topology);

@@ -112,6 +112,14 @@ public final class KafkaResultWriter implements ResultWriter {
                 () -> checkTopic().thenCompose(ignored -> coordinator.findCoordinator())));
   }
 
+  /** Fences the task's producers in every cluster, without a claim. It writes nothing. */
+  public CompletableFuture<?> fenceProducers() {
+    return client
+        .thread()
+        .submitOperation(
+            () -> checkTopic().thenCompose(ignored -> initializer.initializeProducer()));
+  }
+
   @Override
   public void initialize(Callback<long[]> callback) {
     startWrite(
