@@ -54,8 +54,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - [Claims](copied-stores.md#claims) cannot tell a copy from the original if its coordinators have the stored identity tokens, as clones of a running
   virtual machine do. Nor can they exclude an earlier release that is down or stalled while its copy writes the first rows, or that is idle while
   its copy writes deleted rows again. Only the sinks' mutual fencing detects those.
-- By its model, a [claim's barrier](bugs/take-over-by-lagging-copy.md) does not cover rows that the previous holder writes after the acquisition and before its producer is fenced.
-  That takes a holder whose sinks reach Kafka while its coordinators answer no challenge. It has not been reproduced.
 - After a restart, or without `Alter` on the Kafka cluster, a sink cannot end its own transaction after Kafka has expired or lost the transactional id. That
   takes `kafka-transactions.sh abort` ([hanging transactions](bugs/hanging-transaction-of-expired-id.md)).
 
@@ -67,7 +65,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
   flaps with outages of under 1.6 s, which delays keys by over 5 s or gets a healthy worker revoked. Most others have a worker that is slow, but not slow enough to be relieved.
 - Rare seeds with the smallest frames or segments [exceed the limits on time or memory](bugs/smallest-limits-exceed-simulation-checks.md).
-- Seed 2000000667 fails P3 with a window that is unavailable for 2 s. A drain moves an owner while an event loop of another worker is paused. The cause was not analysed.
+- A planned move [stops an owner while a source is paused](bugs/moved-task-waits-for-paused-source.md), and its successor waits for that source. Seed 2000000667 fails P3 for that reason.
 - Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's second checkpoint after the
   upgrade, the deletion of all its objects and all those of its partial tasks can therefore go unnoticed.
 - An owner that always has over 4,096 live window times, or had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).

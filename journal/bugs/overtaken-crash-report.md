@@ -9,7 +9,8 @@ had one crash, so it got a third worker. A report for an earlier epoch would als
 
 **Fix.** A task that crashes within 15 s of losing a worker waits for that worker's report, and that report counts.
 
-**What remains.** If neither report arrives before the second revocation, both look like lost machines.
+**What remains.** If neither report arrives before the second revocation, both look like lost machines. A wait after any two losses (undone in abab4713)
+delayed healthy tasks. `CrashingTaskTest.taskDoesNotReachAThirdWorkerBeforeTwoLateReports` is expected to fail.
 
 **Test.** `CrashingTaskTest.taskDoesNotReachAThirdWorkerIfTheSecondReportOvertakesTheFirst`.
 

@@ -17,3 +17,4 @@
 The lag of a new job or an added view counted from its first `complete_through`: it was 12.6 s while the topic lacked an event that was 32 s old. Owners do not know
 when those events were written, so `lag_ms` is now null until the topic has them. The metric `braid_sink_lag_millis` keeps a lower bound meanwhile, because an absent
 value would silence the alert for a sink that is blocked from its start. `BacklogAgeTest` and `reproductions/upgrade/added-view-hides-sink-lag` test that.
+A true value would need the records' timestamps, which producers choose. `SinkLagTest.eventsOfAnInitialBacklogDoNotCountAsNew` is expected to fail.

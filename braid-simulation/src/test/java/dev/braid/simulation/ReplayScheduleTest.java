@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.control.ControlMessage;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
@@ -387,6 +388,29 @@ class ReplayScheduleTest {
 
     expectFailure(
         "A recovering task can wait for a source or partial task that is down",
+        "CATCHING_UP",
+        () -> assertThat(job.getState(job.owner)).isEqualTo(TaskState.RUNNING));
+  }
+
+  @Test
+  void movedOwnerRunsWhileASourceIsPaused() {
+    job = new ScriptedJob();
+    job.runWithLoad(2 * SECOND);
+    var cluster = job.simulation.getCluster();
+    var reports =
+        cluster.listCoordinatorMachines().stream()
+            .map(machine -> job.holdControlMessages(ControlMessage.PreloadedTasks.class, machine))
+            .toList();
+    job.faults.drainWorker(job.getMachine(job.owner), cluster.listCoordinators().get(1));
+    job.runUntilHeld(reports.get(0));
+
+    job.getLoop(SOURCE).getThread().pauseFor(5 * SECOND);
+    reports.forEach(hold -> hold.releaseItems());
+    job.simulation.runFor(3 * SECOND);
+
+    assertThat(job.getLoop(job.owner)).isNotSameAs(job.getLoop(SOURCE));
+    expectFailure(
+        "A moved task waits for a source that has just stalled",
         "CATCHING_UP",
         () -> assertThat(job.getState(job.owner)).isEqualTo(TaskState.RUNNING));
   }

@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
@@ -46,6 +47,36 @@ class SinkLagTest {
         .satisfies(
             backlog ->
                 assertThat(backlog.computeLagMillis(wallMillis)).isBetween(17_000L, 20_000L));
+  }
+
+  @Test
+  void eventsOfAnInitialBacklogDoNotCountAsNew() {
+    ScriptedJob newJob = new ScriptedJob(options -> options.beforeSubmission = this::createBacklog);
+    newJob.simulation.runFor(2 * SECOND);
+
+    long wallMillis = SimulationContext.START_WALL_MILLIS + newJob.getNanos() / MILLISECOND;
+    List<SinkBacklog> backlogs = newJob.simulation.getMonitor().listSinkBacklogs(newJob.owner);
+    assertThat(backlogs).hasSize(1);
+    long lagMillis = backlogs.get(0).computeLagMillis(wallMillis);
+    assertThat(lagMillis).isGreaterThan(1000);
+    expectFailure(
+        "`braid_sink_lag_millis` is too low during an initial backlog",
+        "lagMillis",
+        () -> assertThat(lagMillis).as("lagMillis").isGreaterThan(30_000));
+  }
+
+  /** Produces an event 30 s before the submission, and holds all row frames. */
+  private void createBacklog(Simulation simulation) {
+    var producer = simulation.getProducer();
+    producer.produceEvent(0, List.of(producer.getEventKey(0, "celebrity")), false);
+    simulation.runFor(30 * SECOND);
+    simulation
+        .getNetwork()
+        .getInterceptor()
+        .holdItems(
+            packet ->
+                ScriptedJob.containsMessage(
+                    packet, header -> header.type() == MessageType.ROW_FRAME));
   }
 
   private List<Long> listAgesMillis() {

@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.host.TaskAssignment;
@@ -122,6 +123,24 @@ class CrashingTaskTest {
     cluster.runFor(3000);
 
     assertOnlyTaskHasFailed(task);
+  }
+
+  @Test
+  void taskDoesNotReachAThirdWorkerBeforeTwoLateReports() {
+    for (long pauseMillis : new long[] {12_000, 8000}) {
+      TestWorker worker = findWorker(task);
+      TaskAssignment assignment = findAssignment(worker, task);
+      worker.pauseProcess(pauseMillis);
+      worker.submitAction(
+          0, () -> worker.agent.reportCrash(assignment, "java.lang.StackOverflowError"));
+      cluster.runFor(5000);
+    }
+    NodeInfo thirdWorker = findStatus(task).worker();
+
+    expectFailure(
+        "A task ends a third worker if two crash reports are late",
+        "the task's third worker",
+        () -> assertThat(thirdWorker).as("the task's third worker").isNull());
   }
 
   @Test
