@@ -123,7 +123,9 @@ public final class CoordinatorNode {
   private Optional<StopOutcome> prepareExit(Duration timeout) {
     isExiting = true;
     if (!hasBeenReady && !loop.submitQuery(coordinator::isGrantingFromCurrentState).join()) {
-      return Optional.empty();
+      return canExitWithoutOutcome()
+          ? Optional.empty()
+          : Optional.of(StopOutcome.INCOMPLETE_CHECKPOINTS);
     }
 
     announceExit();
@@ -136,6 +138,17 @@ public final class CoordinatorNode {
     return Optional.of(
         NodeExit.waitForShutdown(
             () -> loop.submitQuery(coordinator::prepareShutdown).join(), timeout));
+  }
+
+  /**
+   * Returns whether a coordinator that cannot stop the jobs may exit without an outcome: there are
+   * no jobs, or a ready peer remains to report on them.
+   */
+  private boolean canExitWithoutOutcome() {
+    ClusterState state = clusterState;
+    return state.getVersion() > ClusterState.EMPTY.getVersion()
+        && (state.getJobs().isEmpty()
+            || NodeRoutes.countReadyNodes(runtime.client, state.listCoordinatorNodes()) > 0);
   }
 
   private RemainingMajority announceExit() {

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.braid.core.control.StopOutcome;
+import dev.braid.core.coordinator.CoordinatorSettings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +34,21 @@ class NodeStartTest {
         assertThat(client.get(path).status()).as(path).isEqualTo(503);
         assertThat(client.get(path).headers().firstValue("Retry-After")).contains("1");
       }
+    }
+  }
+
+  @Test
+  void coordinatorThatHasNeverReadTheStoreReportsAnIncompleteStop() throws IOException {
+    Path storageDirectory = Files.createDirectory(directory.resolve("storage"));
+    Files.writeString(storageDirectory.resolve("cluster"), "A file fails every request below it.");
+    List<String> addresses = TestCluster.allocateAddresses(1);
+    NodeOptions options =
+        createOptions(
+            "c", ListenAddress.parse(addresses.get(0), null), addresses, storageDirectory);
+
+    try (Node coordinator = CoordinatorNode.start(options, CoordinatorSettings.DEFAULT)) {
+      assertThat(coordinator.prepareExit(Duration.ofSeconds(30)))
+          .contains(StopOutcome.INCOMPLETE_CHECKPOINTS);
     }
   }
 
@@ -74,18 +93,22 @@ class NodeStartTest {
   }
 
   private Node startWorker(String id, ListenAddress nodeAddress) throws IOException {
-    List<String> coordinators = TestCluster.allocateAddresses(1);
     NodeOptions options =
-        new NodeOptions(
-            id,
-            nodeAddress,
-            FREE_PORT,
-            coordinators,
-            directory.toUri(),
-            directory.resolve(id),
-            null,
-            null,
-            List.of());
+        createOptions(id, nodeAddress, TestCluster.allocateAddresses(1), directory);
     return WorkerNode.start(new WorkerOptions(options, "rack", 1));
+  }
+
+  private NodeOptions createOptions(
+      String id, ListenAddress nodeAddress, List<String> coordinators, Path storageDirectory) {
+    return new NodeOptions(
+        id,
+        nodeAddress,
+        FREE_PORT,
+        coordinators,
+        storageDirectory.toUri(),
+        directory.resolve(id),
+        null,
+        null,
+        List.of());
   }
 }
