@@ -34,6 +34,11 @@ public interface InputPartition {
     requestOffsetsAndEpochEnd(RecordBatch.UNKNOWN_LEADER_EPOCH, callback);
   }
 
+  /** Returns the kind of a transient {@code failure} of a request for offsets. */
+  default InputStall.Cause classifyFailure(Exception failure) {
+    return InputStall.Cause.UNREACHABLE;
+  }
+
   /** Releases the partition. The caller closes its readers itself. */
   void close();
 }

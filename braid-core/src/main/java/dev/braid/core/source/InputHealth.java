@@ -59,13 +59,8 @@ final class InputHealth {
       statistics.values().put(TaskMetric.LAG_OFFSETS, Math.max(0, endOffset - position));
     }
     findLeaseProblem(nowNanos)
-        .or(this::findFetchProblem)
-        .or(
-            () ->
-                createProblem(
-                    Cause.KAFKA_UNREACHABLE,
-                    monitor.measureUnansweredNanos(nowNanos),
-                    monitor.describeLastFailure()))
+        .or(() -> Optional.ofNullable(reader.findStall()).flatMap(this::describeStall))
+        .or(() -> describeStall(monitor.describeStall(nowNanos)))
         .or(() -> offsets != null && isPaused() ? describePause(offsets) : Optional.empty())
         .ifPresent(statistics.problems()::add);
   }
@@ -90,11 +85,7 @@ final class InputHealth {
             "The worker gets no lease from a majority of the coordinators");
   }
 
-  private Optional<DeliveryProblem> findFetchProblem() {
-    InputStall stall = reader.findStall();
-    if (stall == null) {
-      return Optional.empty();
-    }
+  private Optional<DeliveryProblem> describeStall(InputStall stall) {
     Cause cause =
         switch (stall.cause()) {
           case UNREACHABLE -> Cause.KAFKA_UNREACHABLE;

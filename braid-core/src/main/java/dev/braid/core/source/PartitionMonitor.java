@@ -5,6 +5,7 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.AcceptedGap;
@@ -125,13 +126,15 @@ final class PartitionMonitor {
     return offsets;
   }
 
-  /** Returns the time since the first request after the last successful one, or zero. */
-  long measureUnansweredNanos(long nowNanos) {
-    return isRequesting || lastFailure != null ? nowNanos - unansweredSinceNanos : 0;
-  }
-
-  String describeLastFailure() {
-    return lastFailure == null ? "Kafka does not answer" : String.valueOf(lastFailure.getMessage());
+  /** Describes the requests after the last successful one. The duration is zero without any. */
+  InputStall describeStall(long nowNanos) {
+    long durationNanos = isRequesting || lastFailure != null ? nowNanos - unansweredSinceNanos : 0;
+    return lastFailure == null
+        ? new InputStall(InputStall.Cause.UNREACHABLE, durationNanos, "Kafka does not answer")
+        : new InputStall(
+            input.classifyFailure(lastFailure),
+            durationNanos,
+            String.valueOf(lastFailure.getMessage()));
   }
 
   /** Returns whether {@code position} has reached a stable offset that was requested recently. */

@@ -58,6 +58,11 @@ public final class RepairedPartition implements InputPartition {
   }
 
   @Override
+  public InputStall.Cause classifyFailure(Exception failure) {
+    return input.classifyFailure(failure);
+  }
+
+  @Override
   public void close() {
     input.close();
   }

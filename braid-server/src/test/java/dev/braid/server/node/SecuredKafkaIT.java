@@ -142,6 +142,29 @@ class SecuredKafkaIT {
   }
 
   @Test
+  void revokedPermissionOfAnOffsetRequestIsReportedAsRefused() throws Exception {
+    String name = "plain-revoked";
+    String address = addressesByListener.get("plain");
+    CountingJob job = new CountingJob(cluster, name);
+    createAcls(allowOperations(ResourceType.TOPIC, name + "-results", "Write Create"));
+    assertThat(job.submitJob(client, address, address).status()).isEqualTo(201);
+    job.checkProgress(List.of(client));
+
+    createAcls(
+        List.of(
+            new AclBinding(
+                new ResourcePattern(ResourceType.TOPIC, name, PatternType.LITERAL),
+                new AccessControlEntry(
+                    "User:braid", "*", AclOperation.DESCRIBE_CONFIGS, AclPermissionType.DENY))));
+
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(client.get("/v1/jobs/" + name).text())
+                .contains("AUTHORIZATION_FAILED", "kafka_refused")
+                .doesNotContain("kafka_unreachable"));
+  }
+
+  @Test
   void serverThatNoSettingsListGetsNoConnection() throws IOException {
     CountingJob job = new CountingJob(cluster, "unlisted");
     try (ServerSocket unlisted = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
@@ -260,6 +283,10 @@ class SecuredKafkaIT {
     }
     bindings.addAll(allowOperations(ResourceType.GROUP, "braid-", "Read"));
     bindings.addAll(allowOperations(ResourceType.TRANSACTIONAL_ID, "braid-", "Write Describe"));
+    createAcls(bindings);
+  }
+
+  private static void createAcls(List<AclBinding> bindings) throws Exception {
     try (Admin admin =
         Admin.create(Map.of("bootstrap.servers", cluster.kafka.getBootstrapServers()))) {
       admin.createAcls(bindings).all().get();

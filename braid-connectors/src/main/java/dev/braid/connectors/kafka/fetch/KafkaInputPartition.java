@@ -7,6 +7,7 @@ import dev.braid.connectors.kafka.topic.EpochEndLookup;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
@@ -51,6 +52,11 @@ public final class KafkaInputPartition implements InputPartition {
                 () -> resolveOffsets().thenCompose(offsets -> addEpochEnd(offsets, leaderEpoch))),
         loop,
         callback);
+  }
+
+  @Override
+  public InputStall.Cause classifyFailure(Exception failure) {
+    return Prefetcher.classifyFailure(failure);
   }
 
   /** The connections belong to the worker, so there is nothing to release. */

@@ -194,7 +194,7 @@ final class Prefetcher {
     transientFailure = cause instanceof PermanentFailureException ? null : cause;
   }
 
-  private static InputStall.Cause classifyFailure(Exception cause) {
+  static InputStall.Cause classifyFailure(Exception cause) {
     if (cause instanceof ThrottlingQuotaExceededException) {
       return InputStall.Cause.THROTTLED;
     }
