@@ -87,6 +87,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Kafka input
 
+- A tight `request_percentage` quota [stalls a job](bugs/request-quota-stops-input.md).
+- `complete_through` [can be earlier after a recovery](bugs/complete-through-falls-after-restart.md) during an open input transaction.
 - A partial task that outlives a truncation and then fails can [release its owner too early](bugs/owner-ignores-partial-task-checkpoints.md#what-remains).
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
   records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
@@ -101,7 +103,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   connection for each partition.
 - A worker with a sink still requests the whole result topic's metadata every 2 s. A worker with a source does so for the input topic while
   one of its replicas is unreachable.
-- Pacing under a `consumer_byte_rate` quota is untested with several workers that share the quota.
 
 ## Memory
 
@@ -114,6 +115,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## State store
 
+- On a very slow store, a restore [repeats its downloads](bugs/slow-store-downloads.md).
 - Under overload in an outage, a store's spills can outpace its compactions. Each open scan page reads a block or two of every run, so it
   grows with their number ([measurements](bugs/store-outage-exhausts-heap.md)).
 - After a restore, a scan for spilled rows waits for nearly the whole download ([catching up](sink-catch-up.md)).
@@ -123,6 +125,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Failover
 
+- A Kafka stall during a store outage [stops publishing for 12 s more](bugs/kafka-stall-in-store-outage.md).
 - A coordinator that restarts during a store outage grants no lease until the store returns, if another coordinator is down or
   restarts too. The same holds after a pause of 3 s or more if the others form no majority ([paused coordinators](paused-coordinators.md)).
 - Only sources replay before a silent worker is revoked. Owners and partial tasks just load their checkpoints ([silent workers](silent-workers.md)).

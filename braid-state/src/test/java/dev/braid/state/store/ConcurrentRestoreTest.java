@@ -1,5 +1,6 @@
 package dev.braid.state.store;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -57,6 +58,25 @@ class ConcurrentRestoreTest {
     loop.runFor(TestLoop.SECOND);
 
     assertThat(objects.getHeldCount()).isBetween(1, TASK_COUNT);
+  }
+
+  @Test
+  void slowDownloadsAdmitNoFurtherOnes() {
+    objects.holdCondition = request -> request.name().endsWith(".run");
+    restoreTasks();
+    loop.runFor(TestLoop.SECOND);
+    int initialCount = objects.getHeldCount();
+    assertThat(initialCount).isPositive();
+
+    loop.runFor(20 * TestLoop.SECOND);
+
+    expectFailure(
+        "A restore repeats its downloads on a very slow store",
+        "GETs in flight",
+        () ->
+            assertThat(objects.getHeldCount())
+                .as("GETs in flight")
+                .isLessThanOrEqualTo(initialCount));
   }
 
   @Test
