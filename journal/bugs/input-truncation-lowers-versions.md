@@ -33,8 +33,8 @@ Without those limits, one failed task would keep a whole job unavailable after a
 
 - Reads return the lower rows while the only task with evidence stays down beyond those limits.
 - The sink notices nothing if no replayed key is below its version in the topic, as when new events have replaced the lost ones.
-- The check is off in a job that has accepted any gap in its input, because such a gap lowers versions too.
-- A key that has only lost events keeps its higher row in the topic until its next event.
+- The check is off for an owner while an accepted gap [may still lower its rows](accepted-gap-hides-later-loss.md).
+- A key that has only lost events keeps its higher row in the topic until its next event, unless a sink has found the loss.
 
 A complete fix needs a durable write before each publication, or a stop after every leader change during an outage, since a client cannot tell
 a clean election from an unclean one. `TopicChangeTest.ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` is the

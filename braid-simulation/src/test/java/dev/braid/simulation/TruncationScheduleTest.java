@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.ScriptedJob.SOURCE;
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +10,11 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.workload.KeyHistory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka loses acknowledged input and reuses its offsets, at times when a reader cannot tell. */
 class TruncationScheduleTest {
@@ -266,6 +270,120 @@ class TruncationScheduleTest {
     assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(2);
   }
 
+  @Test
+  void gapOfASourcePermitsNoLowerVersionAfterAnotherLoss() {
+    job.produceColdEvents(0, 4);
+    job.assertConverges();
+    Damage.truncatePartition(job.simulation, 0, 3);
+    repairOnce(SOURCE);
+
+    losePublishedEvents();
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+    assertThat(getLastResultVersion(job.key)).isEqualTo(5);
+    repairSink();
+  }
+
+  @Test
+  void gapOfASinkPermitsNoLowerVersionAfterAnotherLoss() {
+    losePublishedEvents();
+    repairOnce(job.sink);
+    assertThat(getLastResultVersion(job.key)).isEqualTo(2);
+
+    losePublishedEvents();
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+    assertThat(getLastResultVersion(job.key)).isEqualTo(7);
+    repairOnce(job.sink);
+    assertThat(getLastResultVersion(job.key)).isEqualTo(4);
+  }
+
+  @Test
+  void gapPermitsALowerVersionUntilTheOwnersCheckpointsHavePassedIt() {
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    job.produceKeyEvents(5);
+    job.simulation.runFor(2 * SECOND);
+    Damage.truncatePartition(job.simulation, 0, 2);
+    repairOnce(SOURCE);
+
+    job.restartTasks(job.owner);
+    puts.dropItems();
+
+    job.assertConverges();
+    assertThat(getLastResultVersion(job.key)).isEqualTo(2);
+  }
+
+  /** Only the sink task of {@code job.key} finds a lower version. No replay changes another key. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 20, 50, 100, 200, 400, 800, 1600})
+  void gapOfASinkCorrectsTheRowsOfAllKeys(int restartDelayMillis) {
+    job = new ScriptedJob();
+    job.produceEvents(20, 1);
+    job.simulation.runFor(5 * SECOND);
+    losePublishedEvents(() -> job.produceEvents(40, 1));
+
+    startRepair(job.sink);
+    if (restartDelayMillis >= 0) {
+      job.simulation.runFor(restartDelayMillis * MILLISECOND);
+      restartAllTasks();
+    }
+    job.simulation.runFor(15 * SECOND);
+
+    job.assertConverges();
+    for (int index = 0; index < 40; index++) {
+      assertThat(getLastResultVersion(job.simulation.getProducer().getEventKey(0, "k" + index)))
+          .as("last version of key k%d in the topic", index)
+          .isEqualTo(index < 20 ? 1 : 0);
+    }
+  }
+
+  @Test
+  void gapOfASinkCorrectsTheRowOfAKeyWithOnlyLostEvents() {
+    job = new ScriptedJob();
+    job.produceColdEvents(0, 20);
+    job.simulation.runFor(5 * SECOND);
+    KeyHistory lostKey = job.simulation.getProducer().getEventKey(0, "k0");
+    losePublishedEvents(() -> job.produceEvents(1, 1));
+    assertThat(getLastResultVersion(lostKey)).isOne();
+
+    repairOnce(job.sink);
+
+    job.assertConverges();
+    assertThat(getLastResultVersion(lostKey)).isZero();
+  }
+
+  /** The snapshot ends with a notice, so the sink compares the next row with its earlier scan. */
+  @Test
+  void rowAfterALoweredOneRevealsNoOtherLoss() {
+    losePublishedEvents();
+    repairOnce(job.sink);
+
+    job.produceKeyEvents(1);
+
+    job.assertConverges();
+    assertThat(getLastResultVersion(job.key)).isEqualTo(3);
+  }
+
+  private void repairOnce(TaskId failedTask) {
+    startRepair(failedTask);
+    job.simulation.runFor(10 * SECOND);
+  }
+
+  /** Waits for the failure of {@code failedTask}, and returns once a repair has restarted it. */
+  private void startRepair(TaskId failedTask) {
+    job.simulation.runUntil("the task fails", () -> job.getState(failedTask) == TaskState.FAILED);
+    job.simulation.runFor(2 * SECOND);
+    int epoch = job.getEpoch(failedTask);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).repairOnce();
+    job.runUntilEpoch(failedTask, epoch + 1);
+  }
+
+  private long getLastResultVersion(KeyHistory key) {
+    return job.simulation.getCheckers().getExactlyOnce().getLastResultVersion(0, key);
+  }
+
   private void restartAllTasks() {
     job.restartTasks(job.simulation.getTopology().listTasks().toArray(TaskId[]::new));
     job.simulation.runFor(5 * SECOND);
@@ -273,14 +391,21 @@ class TruncationScheduleTest {
 
   /** Leaves 2 of 5 events, and no evidence of the others except in the result topic. */
   private void losePublishedEvents() {
+    losePublishedEvents(() -> {});
+  }
+
+  /** Also loses the events that {@code laterProducer} appends. */
+  private void losePublishedEvents(Runnable laterProducer) {
+    int startOffset = Math.toIntExact(job.getInputLog().getEndOffset());
     List<TaskId> tasks = job.simulation.getTopology().listTasks();
     var puts = tasks.stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
     job.produceKeyEvents(5);
+    laterProducer.run();
     job.simulation.runFor(2 * SECOND);
     tasks.forEach(task -> job.faults.restartTask(task, 2 * SECOND));
     job.simulation.runFor(SECOND);
     puts.forEach(held -> held.dropItems());
-    Damage.truncatePartition(job.simulation, 0, 2);
+    Damage.truncatePartition(job.simulation, 0, startOffset + 2);
   }
 
   private void repairSink() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * state records that count, so a checkpoint that precedes one of those gaps is a backup. Its replay
  * would lack the events of the gap that the task had counted.
  */
-final class PassedGaps {
+public final class PassedGaps {
   private final TaskContext context;
   private final Cursors cursors;
   private final int group;
@@ -31,6 +31,14 @@ final class PassedGaps {
     this.context = context;
     this.cursors = cursors;
     this.group = group;
+  }
+
+  /** Returns whether the cluster state records that {@code receiver} has passed all its gaps. */
+  public static boolean areRecorded(TaskContext context, TaskId receiver) {
+    int group = context.getTopology().findGroup(receiver.stage());
+    return context.getTopology().repairs().gaps().stream()
+        .skip(context.getPlacement().getCheckpointRecord(receiver).passedGapCount())
+        .noneMatch(gap -> concernsTask(context, group, receiver, gap));
   }
 
   /** Stops the task if its restored cursors precede a gap that an earlier epoch had passed. */
@@ -82,11 +90,19 @@ final class PassedGaps {
   }
 
   private boolean concernsTask(AcceptedGap gap) {
-    return gap.omitsRecordsFor(group, context.getId()) || resetsCandidate(gap);
+    return concernsTask(context, group, context.getId(), gap);
+  }
+
+  private static boolean concernsTask(
+      TaskContext context, int group, TaskId task, AcceptedGap gap) {
+    return gap.omitsRecordsFor(group, task) || resetsCandidate(context, task, gap);
   }
 
   private boolean resetsCandidate(AcceptedGap gap) {
-    TaskId task = context.getId();
+    return resetsCandidate(context, context.getId(), gap);
+  }
+
+  private static boolean resetsCandidate(TaskContext context, TaskId task, AcceptedGap gap) {
     return task.kind() == TaskKind.AGGREGATE
         && gap.cause() == Diagnosis.Kind.STATE_LOST
         && !Collections.disjoint(gap.tasks(), context.getRouter().listCandidates(task));

@@ -1,5 +1,6 @@
 package dev.braid.core.job;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
@@ -70,6 +71,14 @@ public record AcceptedGap(
     return tasks.isEmpty() ? source.stage() == group : receivers.stream().anyMatch(tasks::contains);
   }
 
+  /**
+   * Returns whether only a result topic has revealed this loss of input, whose range is unknown.
+   */
+  @JsonIgnore
+  public boolean isFoundBySink() {
+    return resultLoss == null && tasks.stream().anyMatch(task -> task.kind() == TaskKind.SINK);
+  }
+
   /** Returns {@link #lastRead}, or what a truncation of an earlier release implies about it. */
   public Optional<LogPosition> findLastRead() {
     // The leader epoch of the record before a truncation ends there in the log that remains.
@@ -96,7 +105,7 @@ public record AcceptedGap(
               ? " (expired windows return if no partial task has the horizon, and a sink that is being added may lack expiring ones)"
               : "");
     }
-    if (tasks.stream().anyMatch(task -> task.kind() == TaskKind.SINK)) {
+    if (isFoundBySink()) {
       return "the published events that Kafka lost, in any partition";
     }
     if (toOffset <= fromOffset) {

@@ -12,7 +12,7 @@ import dev.braid.state.Horizon;
  * @param hasCheckpoints whether the task has lost its state if its storage prefix has no
  *     checkpoint. It is recorded only for owners of a view with a retention (R13).
  * @param passedGapCount both retained checkpoints have passed those of the job's first so many gaps
- *     that concern the task
+ *     that concern the task. For a sink task, those gaps no longer permit a lower version (R10).
  * @param horizonMillis all partial tasks of the owner have stored this horizon, and no higher one
  *     takes effect (R13)
  * @param releasedEmitLimit the source may have passed every stored emit limit up to this offset

@@ -56,8 +56,10 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
     return streamGaps(task, 0).anyMatch(gap -> gap.cause() == Diagnosis.Kind.EXPIRY_LOST);
   }
 
-  /** Returns whether the operator has accepted that rows may cover less than published ones. */
-  public boolean permitsLowerVersions() {
+  /**
+   * Returns whether the operator has ever accepted that rows may cover less than published ones.
+   */
+  public boolean hasInputGap() {
     return gaps.stream().anyMatch(gap -> gap.resultLoss() == null);
   }
 

@@ -78,7 +78,7 @@ final class RemovedKeySearch {
 
   /** An owner that was rebuilt, or has skipped a gap, has all its rows compared with the topic. */
   static boolean isNeeded(TaskContext context, RowFrame firstFrame, long[] endOffsets) {
-    return context.getTopology().repairs().permitsLowerVersions()
+    return context.getTopology().repairs().hasInputGap()
         && ResultPosition.isAtMost(
             firstFrame.scanOffsets(), TopicScan.computeJobStartOffsets(context, endOffsets));
   }

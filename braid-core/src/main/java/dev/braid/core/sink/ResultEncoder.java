@@ -14,6 +14,7 @@ import dev.braid.core.routing.KeyRouter;
 import dev.braid.state.table.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -24,9 +25,10 @@ final class ResultEncoder {
   /**
    * The records of the first frames, and their encoded {@link VersionEntry entries} by frame.
    *
-   * @param lowersVersion whether a record has a lower version than its key has in the topic
+   * @param loweringEdges the edges with a tombstone, or with a record that has a lower version than
+   *     its key has in the topic
    */
-  record Transaction(ResultBatch batch, List<byte[]> frameEntries, boolean lowersVersion) {
+  record Transaction(ResultBatch batch, List<byte[]> frameEntries, BitSet loweringEdges) {
     int frameCount() {
       return frameEntries.size();
     }
@@ -42,7 +44,6 @@ final class ResultEncoder {
   private final RowFormatter formatter;
   private final VersionHasher hasher;
   private final ByteWriter json = new ByteWriter();
-  private boolean lowersVersion;
 
   ResultEncoder(JobTopology topology, TaskId task, VersionHasher hasher) {
     this.hasher = hasher;
@@ -65,7 +66,7 @@ final class ResultEncoder {
     ResultBatch batch = new ResultBatch();
     List<byte[]> frameEntries = new ArrayList<>();
     ByteWriter entries = new ByteWriter();
-    lowersVersion = false;
+    BitSet loweringEdges = new BitSet();
     while (frameEntries.size() < frames.size() && batch.getSizeBytes() < maxBytes) {
       SinkFrame sinkFrame = frames.get(frameEntries.size());
       entries.clear();
@@ -82,7 +83,9 @@ final class ResultEncoder {
             json.writeByte('}');
             long valueHash = KeyHash.hashKey(json.getArray(), 0, json.size());
             long version = row[RowLayout.VERSION];
-            lowersVersion |= written != null && version < written.version();
+            if (written != null && version < written.version()) {
+              loweringEdges.set(sinkFrame.edge());
+            }
             // After an accepted loss, a new row may have a version that the topic already has.
             if (written == null || written.valueHash() != valueHash) {
               OptionalInt requiredBytes = sizeLimit.findRequiredBytes(length, json.size());
@@ -101,11 +104,11 @@ final class ResultEncoder {
           });
       frameEntries.add(entries.toByteArray());
     }
-    return new Transaction(batch, frameEntries, lowersVersion);
+    return new Transaction(batch, frameEntries, loweringEdges);
   }
 
   /** Encodes the tombstones of one owner's {@code keys}. It may run on the event loop. */
-  Transaction encodeTombstones(List<byte[]> keys) {
+  Transaction encodeTombstones(int edge, List<byte[]> keys) {
     ResultBatch batch = new ResultBatch();
     ByteWriter entries = new ByteWriter();
     ByteWriter emptyValue = new ByteWriter(0);
@@ -114,7 +117,9 @@ final class ResultEncoder {
       batch.addRecord(findPartition(key, 0, key.length), key, 0, key.length, emptyValue);
       hasher.createEntry(key, 0, key.length, valueHash, 0).writeTo(entries);
     }
-    return new Transaction(batch, List.of(entries.toByteArray()), false);
+    BitSet loweringEdges = new BitSet();
+    loweringEdges.set(edge);
+    return new Transaction(batch, List.of(entries.toByteArray()), loweringEdges);
   }
 
   private int findPartition(byte[] key, int offset, int length) {

@@ -15,6 +15,7 @@ import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.edge.RowReceiver;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
@@ -73,6 +74,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private final ResultEncoder encoder;
   private final RejectedKeyLimit rejectedKeyLimit;
   private final RowReceiver owners;
+  private final OpenGaps gaps;
   private final SnapshotFilter filter;
   private final PoolAccount memory;
   private final long[] unconfirmedFrameBytes;
@@ -125,6 +127,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     this.owners =
         new RowReceiver(
             context, context.getRouter().listSinkSenders(plan.view(), context.getId()), this);
+    this.gaps = new OpenGaps(context, owners);
     this.unconfirmedFrameBytes = new long[owners.getEdgeCount()];
     this.writer =
         RepairedResultWriter.openWriter(
@@ -146,6 +149,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     if (loss.isPresent()) {
       throw loss.get().createFailure();
     }
+    gaps.openNewGaps();
     transitionTo(SinkState.UNINITIALIZED);
   }
 
@@ -184,8 +188,21 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   @Override
+  public boolean isAwaitingSnapshot(int edge) {
+    return gaps.isOpen(edge);
+  }
+
+  @Override
+  public CheckpointRecord describeCheckpoints() {
+    return gaps.describeCheckpoints();
+  }
+
+  @Override
   public void handlePlacement() {
     owners.handlePlacement();
+    if (gaps.openNewGaps() && state.isSubscribed()) {
+      owners.subscribeAll();
+    }
   }
 
   @Override
@@ -212,6 +229,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
           Math.min(deadline, Math.min(maybeConfirmFrames(nowNanos), maybeEncodeFrames(nowNanos)));
       maybeCommitTombstones();
     }
+    gaps.closeEdges();
     filter.closeUnusedScans(readyFrames);
     memory.setUsedBytes(computeUsedBytes());
     return Math.min(deadline, searchDeadline);
@@ -313,6 +331,10 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   private void addFirstFrame(int edge, RowFrame frame) {
+    if (gaps.checkNeedsAllRows(edge, frame)) {
+      owners.subscribeToAllRows(edge, checkedWriter.describeIntactPartitions());
+      return;
+    }
     if (!RemovedKeySearch.isNeeded(context, frame, checkedWriter.getPosition().offsets())) {
       filter.addFrame(edge, frame);
       return;
@@ -357,7 +379,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
           if (state == SinkState.IDLE && search.hasRemovedKeys()) {
             hasCommittedTombstonesLast = true;
             openFrames = List.of(new SinkFrame(edge, search.getFirstFrame(), List.of()));
-            commitBatch(encoder.encodeTombstones(search.takeRemovedKeys()));
+            commitBatch(encoder.encodeTombstones(edge, search.takeRemovedKeys()));
           }
         });
   }
@@ -481,7 +503,11 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   private void commitBatch(ResultEncoder.Transaction transaction) {
-    if (transaction.lowersVersion() && !context.getTopology().repairs().permitsLowerVersions()) {
+    if (openFrames.stream()
+        .anyMatch(
+            open ->
+                transaction.loweringEdges().get(open.edge())
+                    && !gaps.permitsLowerVersions(open.edge(), open.frame()))) {
       throw new PermanentFailureException(
           "Result topic '%s' has a higher version of a key than the job has now, so Kafka has lost input records that were already published"
               .formatted(context.getTopology().plan().sinks().get(context.getId().stage()).topic()),

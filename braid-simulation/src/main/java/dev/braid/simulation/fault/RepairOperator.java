@@ -30,10 +30,15 @@ public record RepairOperator(Simulation simulation, SeededRandom random, boolean
 
   /** Repairs the job through any coordinator, now and whenever a task has failed. */
   public void startRepairing() {
+    repairOnce();
+    simulation.getContext().scheduler().schedule(INTERVAL_NANOS, this::startRepairing);
+  }
+
+  /** Repairs the tasks that have failed by now. */
+  public void repairOnce() {
     random
         .chooseElement(simulation.getCluster().listCoordinators())
         .callCoordinator(this::repairJob);
-    simulation.getContext().scheduler().schedule(INTERVAL_NANOS, this::startRepairing);
   }
 
   private void repairJob(Coordinator coordinator) {
