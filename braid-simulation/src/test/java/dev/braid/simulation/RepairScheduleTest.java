@@ -84,6 +84,28 @@ class RepairScheduleTest {
     job.assertConverges();
   }
 
+  @ParameterizedTest
+  @CsvSource({"PARTIAL", "AGGREGATE"})
+  void deletedCheckpointsOfARebuiltTaskAreLostState(TaskKind kind) {
+    TaskId task = kind == TaskKind.PARTIAL ? job.partials.get(0) : job.owner;
+    splitKeyAndCheckpoint();
+    loseState(task, false);
+    startRepairing(true);
+    job.runUntilRunning(task);
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+
+    loseState(task, true);
+    job.runUntilRunning(task);
+
+    assertThat(job.countPath("REBUILD of " + kind + " after STATE_LOST")).isEqualTo(2);
+    splitKeyAndCheckpoint();
+    if (kind == TaskKind.PARTIAL) {
+      job.readUntilKeyIsCurrent();
+    }
+    job.assertConverges();
+  }
+
   @Test
   void sourceThatKafkaCannotRebuildLosesNoCountedEvent() {
     splitKeyAndCheckpoint();

@@ -106,6 +106,32 @@ final class BackupCheck {
   }
 
   /**
+   * Stops a recovering task without a checkpoint whose replay needs records that Kafka has deleted.
+   * After a repair has permitted its rewind, no source reports that its state is lost. A partial
+   * task that skipped those records would replace its owners' slots with lower rows.
+   */
+  void checkReplayReplacesState(ReplayRefusal refusal) {
+    TaskId task = context.getId();
+    Repairs repairs = context.getTopology().repairs();
+    Diagnosis loss = refusal.diagnosis();
+    if (hasCheckpoint || loss.kind() != Kind.DELETED || !repairs.permitsRewind(task)) {
+      return;
+    }
+    long[] startOffsets =
+        context.getTopology().getGroup(group).startOffsets().stream()
+            .mapToLong(Long::longValue)
+            .toArray();
+    // An owner keeps what it has replayed, and can extend a gap without another rebuild.
+    if (task.kind() == TaskKind.PARTIAL
+        || (loss.fromOffset() <= startOffsets[loss.partition()]
+            && !repairs.hasGapAfter(group, task, startOffsets))) {
+      throw new PermanentFailureException(
+          "the task has no checkpoint, and its source " + refusal.cause(),
+          Diagnosis.ofKind(Kind.STATE_LOST));
+    }
+  }
+
+  /**
    * Stops the task if its state precedes the reset of a partial task. An owner's replay would route
    * events to a task that starts after them. The partial task's own rows would count twice.
    */

@@ -510,6 +510,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     }
     if (loss.toOffset() <= loss.fromOffset()
         || !repairs.permitsSkip(context.getId(), partition, loss.fromOffset(), loss.toOffset())) {
+      if (!hasPassedBarrier()) {
+        backupCheck.checkReplayReplacesState(refusal);
+      }
       throw new PermanentFailureException(refusal.cause(), loss);
     }
     // Frames before the gap may be deferred or lost.
