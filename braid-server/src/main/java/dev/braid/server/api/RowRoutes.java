@@ -20,7 +20,6 @@ import dev.braid.server.http.Router;
 import dev.braid.server.runtime.SystemClock;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +42,6 @@ final class RowRoutes {
   private static final long MIN_TIMEOUT_MILLIS = 25;
 
   private static final long PLACEMENT_POLL_MILLIS = 20;
-  private static final int MAX_CACHED_CODECS = 1_024;
   private static final int EXPECTED_ROW_BYTES = 256;
   private static final Response ABSENT =
       HttpException.ofNotFound("the key has no events").getResponse();
@@ -95,7 +93,7 @@ final class RowRoutes {
   private final BooleanSupplier isCutOff;
   private final ReadLimiter limiter =
       new ReadLimiter(HttpServer.REQUEST_MEMORY_BYTES, SystemClock.INSTANCE::getNanos);
-  private final List<IdentityHashMap<ViewPlan, ViewCodec>> codecsByLoop = new ArrayList<>();
+  private final List<ViewCodecCache> codecsByLoop = new ArrayList<>();
 
   RowRoutes(
       LocalTasks tasks,
@@ -107,7 +105,7 @@ final class RowRoutes {
     this.directory = directory;
     this.isCutOff = isCutOff;
     for (int loop = 0; loop < tasks.getLoopCount(); loop++) {
-      codecsByLoop.add(new IdentityHashMap<>());
+      codecsByLoop.add(new ViewCodecCache());
     }
   }
 
@@ -180,7 +178,7 @@ final class RowRoutes {
       ViewPlan plan = job.plan().views().get(view);
       if (plan.name().equals(request.getSegment(Routes.VIEW))) {
         return new ViewRequest(
-            request, job, view, getCodec(request.loopIndex(), plan), waitedMillis);
+            request, job, view, codecsByLoop.get(request.loopIndex()).getCodec(plan), waitedMillis);
       }
     }
     return null;
@@ -257,14 +255,6 @@ final class RowRoutes {
                     request.http().loopIndex(),
                     request.createRead(List.of(key), minimumVersion, timeoutMillis, eviction))
                 .thenApply(results -> formatter.apply(results.get(0))));
-  }
-
-  private ViewCodec getCodec(int loopIndex, ViewPlan view) {
-    IdentityHashMap<ViewPlan, ViewCodec> codecs = codecsByLoop.get(loopIndex);
-    if (codecs.size() >= MAX_CACHED_CODECS) {
-      codecs.clear();
-    }
-    return codecs.computeIfAbsent(view, ViewCodec::new);
   }
 
   static long getTimeoutMillis(Request request) {

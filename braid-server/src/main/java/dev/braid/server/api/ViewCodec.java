@@ -24,6 +24,7 @@ final class ViewCodec {
   /** The length of {@code 123Z} at the end of a time. */
   private static final int MILLIS_SUFFIX_LENGTH = 4;
 
+  private final ViewPlan view;
   private final @Nullable WindowPlan window;
   private final KeyCodec keyCodec;
   private final RowFormatter rowFormatter;
@@ -34,9 +35,14 @@ final class ViewCodec {
   private byte[] cachedSecondText = new byte[0];
 
   ViewCodec(ViewPlan view) {
+    this.view = view;
     window = view.window();
     keyCodec = new KeyCodec(view);
     rowFormatter = new RowFormatter(view);
+  }
+
+  ViewPlan getView() {
+    return view;
   }
 
   byte[] encodeKey(List<@Nullable String> columns) {
