@@ -25,7 +25,11 @@ public enum MessageType {
   /** An owner to the event loop that asked. */
   PAGE_REPLY(13),
   /** A stopping source to the other sources of its partition: its position as a Kafka offset. */
-  STOP_POSITION(14);
+  STOP_POSITION(14),
+  /** Any event loop to an owner's loop: follows queries that have no reply yet. */
+  READ_PROBE(15),
+  /** The same payload, back to the event loop that asked. */
+  READ_PROBE_REPLY(16);
 
   private static final MessageType[] TYPES = values();
 
@@ -37,7 +41,12 @@ public enum MessageType {
 
   /** Returns true for the queries and replies of reads and exports, which need no order. */
   public boolean isRead() {
-    return this == READ_QUERY || this == READ_REPLY || this == PAGE_QUERY || this == PAGE_REPLY;
+    return this == READ_QUERY
+        || this == READ_REPLY
+        || this == PAGE_QUERY
+        || this == PAGE_REPLY
+        || this == READ_PROBE
+        || this == READ_PROBE_REPLY;
   }
 
   int getCode() {

@@ -17,6 +17,7 @@ import dev.braid.core.lease.Lease;
 import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.PageRouter;
+import dev.braid.core.read.ReadProbe;
 import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadRouter;
@@ -276,6 +277,12 @@ public final class TaskHost {
       reads.handleReply(message);
     } else if (type == MessageType.PAGE_REPLY) {
       pages.handleReply(message);
+    } else if (type == MessageType.READ_PROBE) {
+      ReadServer.answerProbe(outbox, message);
+    } else if (type == MessageType.READ_PROBE_REPLY) {
+      ReadProbe probe = ReadProbe.readFrom(message.payload());
+      reads.handleProbeReply(message.header().sender(), probe);
+      pages.handleProbeReply(probe);
     } else if (type == MessageType.READ_QUERY && (runner == null || !runner.isRestored())) {
       ReadServer.answerQuery(outbox, message, key -> ReadResult.UNAVAILABLE);
     } else if (runner != null) {

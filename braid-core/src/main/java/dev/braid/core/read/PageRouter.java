@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The asking side of exports on one event loop. It repeats each query to the owner's current epoch
- * until the timeout. As with {@link ReadRouter}, a reply was computed after its read began (P2).
+ * until the timeout, unless its reply may be in transit ({@link PendingQueries}). As with {@link
+ * ReadRouter}, a reply was computed after its read began (P2).
  */
 public final class PageRouter {
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -25,10 +26,16 @@ public final class PageRouter {
   private static final class PendingPage {
     final PageRequest request;
     final Consumer<Optional<PageResult>> onResult;
+    final PendingQueries query;
     final long endNanos;
     long retryNanos = Long.MIN_VALUE;
 
-    PendingPage(PageRequest request, Consumer<Optional<PageResult>> onResult, long nowNanos) {
+    PendingPage(
+        PageRequest request,
+        Consumer<Optional<PageResult>> onResult,
+        PendingQueries query,
+        long nowNanos) {
+      this.query = query;
       this.request = request;
       this.onResult = onResult;
       this.endNanos = nowNanos + request.timeoutNanos();
@@ -56,7 +63,14 @@ public final class PageRouter {
   }
 
   public void startRead(PageRequest request, Consumer<Optional<PageResult>> onResult) {
-    reads.put(random.nextLong(), new PendingPage(request, onResult, clock.getNanos()));
+    long readId = random.nextLong();
+    PendingQueries query =
+        new PendingQueries(
+            outbox,
+            new MessageHeader(MessageType.PAGE_QUERY, request.jobId(), request.owner()),
+            readId);
+    query.addQuery(0, new PageQuery(readId, request.fromHash(), request.maxRowCount()));
+    reads.put(readId, new PendingPage(request, onResult, query, clock.getNanos()));
   }
 
   public void handleReply(Message message) {
@@ -64,6 +78,13 @@ public final class PageRouter {
     PendingPage read = reads.remove(reply.readId());
     if (read != null) {
       read.onResult.accept(Optional.of(reply.page()));
+    }
+  }
+
+  public void handleProbeReply(ReadProbe probe) {
+    PendingPage read = reads.get(probe.readId());
+    if (read != null) {
+      read.query.handleProbeReply(probe, clock.getNanos());
     }
   }
 
@@ -82,7 +103,7 @@ public final class PageRouter {
       }
       if (nowNanos >= read.retryNanos) {
         read.retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
-        sendQuery(readId, read.request);
+        read.query.sendQueriesOrProbe(findOwnerEndpoint(read.request), nowNanos);
       }
       deadline = Math.min(deadline, Math.min(read.retryNanos, read.endNanos));
     }
@@ -95,15 +116,8 @@ public final class PageRouter {
     }
   }
 
-  private void sendQuery(long readId, PageRequest request) {
+  private @Nullable Endpoint findOwnerEndpoint(PageRequest request) {
     JobPlacement job = jobs.apply(request.jobId());
-    Endpoint endpoint = job == null ? null : job.getEndpoint(request.owner());
-    if (endpoint != null) {
-      outbox.addMessage(
-          endpoint,
-          new MessageHeader(MessageType.PAGE_QUERY, request.jobId(), request.owner()),
-          request.owner(),
-          new PageQuery(readId, request.fromHash(), request.maxRowCount()));
-    }
+    return job == null ? null : job.getEndpoint(request.owner());
   }
 }

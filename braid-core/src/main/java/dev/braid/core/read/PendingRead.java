@@ -2,9 +2,12 @@ package dev.braid.core.read;
 
 import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.RowLayout;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -14,8 +17,8 @@ final class PendingRead {
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /**
-   * A query without a reply is repeated after this time. The first one may outlast a shorter
-   * timeout.
+   * A query without a reply is followed by a probe after this time. The first query may outlast a
+   * shorter timeout.
    */
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -33,11 +36,11 @@ final class PendingRead {
   private final MemoryPool memory;
   private final Consumer<List<ReadResult>> onResults;
   private final ReadResult[] results;
+  private final Map<TaskId, PendingQueries> queriesByOwner = new LinkedHashMap<>();
   private final long startNanos;
   private long largeRowBytes;
   private boolean endsEarly;
   private int unavailableCount;
-  private int outstandingQueryCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long retryNanos;
   private int remainingInboxPassCount = INBOX_PASS_COUNT;
@@ -61,12 +64,16 @@ final class PendingRead {
     return results[index].status() == ReadResult.Status.UNAVAILABLE;
   }
 
-  void recordQueries(int queryCount, long nowNanos) {
-    outstandingQueryCount = queryCount;
+  /** Returns the unanswered queries. The id of each is the index of its first key. */
+  Map<TaskId, PendingQueries> getQueriesByOwner() {
+    return queriesByOwner;
+  }
+
+  void startReplyTimeout(long nowNanos) {
     retryNanos = nowNanos + REPLY_TIMEOUT_NANOS;
   }
 
-  void recordReply(ReadReply reply, long nowNanos) {
+  void recordReply(TaskId owner, ReadReply reply, long nowNanos) {
     for (int position = 0; position < reply.results().size(); position++) {
       int index = reply.indexes().getInt(position);
       ReadResult result = reply.results().get(position);
@@ -76,7 +83,7 @@ final class PendingRead {
         backoffNanos = MIN_BACKOFF_NANOS;
       }
     }
-    if (--outstandingQueryCount == 0) {
+    if (removeQuery(owner, reply) && queriesByOwner.isEmpty()) {
       // Every owner has answered, so the read now only waits for a recovery or a version.
       remainingInboxPassCount = 0;
       retryNanos = nowNanos + backoffNanos;
@@ -86,6 +93,7 @@ final class PendingRead {
 
   /** A read does not hold large rows while it waits for a job that has stopped. */
   void handleMissingJob() {
+    queriesByOwner.clear();
     endsEarly |= largeRowBytes > 0;
   }
 
@@ -110,7 +118,7 @@ final class PendingRead {
       return Clock.NEVER;
     }
     return startNanos
-        + Math.max(request.timeoutNanos(), outstandingQueryCount > 0 ? REPLY_TIMEOUT_NANOS : 0);
+        + Math.max(request.timeoutNanos(), queriesByOwner.isEmpty() ? 0 : REPLY_TIMEOUT_NANOS);
   }
 
   void complete() {
@@ -118,6 +126,16 @@ final class PendingRead {
     if (largeRowBytes > 0) {
       memory.addBytes(-largeRowBytes);
     }
+  }
+
+  /** Returns true if {@code reply} answers the last pending query to {@code owner}. */
+  private boolean removeQuery(TaskId owner, ReadReply reply) {
+    PendingQueries queries = queriesByOwner.get(owner);
+    if (queries == null || reply.indexes().isEmpty()) {
+      return false;
+    }
+    queries.removeQuery(reply.indexes().getInt(0));
+    return queries.isEmpty() && queriesByOwner.remove(owner) != null;
   }
 
   /**
@@ -138,7 +156,7 @@ final class PendingRead {
   }
 
   private boolean mayHaveQueuedReply() {
-    return outstandingQueryCount > 0 && remainingInboxPassCount > 0;
+    return !queriesByOwner.isEmpty() && remainingInboxPassCount > 0;
   }
 
   private boolean isAcceptable(ReadResult result) {

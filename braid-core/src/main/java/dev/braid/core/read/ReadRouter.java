@@ -6,11 +6,11 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Outbox;
-import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.routing.KeyRouter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -79,13 +79,21 @@ public final class ReadRouter {
     PendingRead read = reads.get(reply.readId());
     if (read != null) {
       long nowNanos = clock.getNanos();
-      read.recordReply(reply, nowNanos);
+      read.recordReply(message.header().sender(), reply, nowNanos);
       if (nowNanos >= read.getEndNanos()) {
         reads.remove(reply.readId());
         answeredReads.add(read);
       } else {
         scheduleSweep(read);
       }
+    }
+  }
+
+  public void handleProbeReply(TaskId owner, ReadProbe probe) {
+    PendingRead read = reads.get(probe.readId());
+    PendingQueries queries = read == null ? null : read.getQueriesByOwner().get(owner);
+    if (queries != null) {
+      queries.handleProbeReply(probe, clock.getNanos());
     }
   }
 
@@ -146,43 +154,53 @@ public final class ReadRouter {
   }
 
   private void sendQueries(long readId, PendingRead read) {
-    ReadRequest request = read.getRequest();
-    JobPlacement job = jobs.apply(request.jobId());
-    int queryCount = 0;
+    JobPlacement job = jobs.apply(read.getRequest().jobId());
+    long nowNanos = clock.getNanos();
     if (job != null) {
-      KeyRouter router = new KeyRouter(job.getTopology());
-      Map<TaskId, ReadQuery> queries = new LinkedHashMap<>();
-      for (int index = 0; index < request.keys().size(); index++) {
-        if (read.isUnavailable(index)) {
-          TaskId owner = router.getOwner(request.view(), request.keys().get(index));
-          ReadQuery query =
-              queries.computeIfAbsent(
-                  owner, unused -> new ReadQuery(readId, new IntArrayList(), new ArrayList<>()));
-          query.indexes().add(index);
-          query.keys().add(request.keys().get(index));
-          if (query.keys().size() == MAX_QUERY_KEYS) {
-            sendQuery(job, owner, query);
-            queries.remove(owner);
-            queryCount++;
-          }
-        }
-      }
-      queries.forEach((owner, query) -> sendQuery(job, owner, query));
-      queryCount += queries.size();
+      read.getQueriesByOwner().putAll(createQueries(readId, read, job));
+      read.getQueriesByOwner()
+          .forEach(
+              (owner, queries) -> queries.sendQueriesOrProbe(job.getEndpoint(owner), nowNanos));
     } else {
       read.handleMissingJob();
     }
-    read.recordQueries(queryCount, clock.getNanos());
+    read.startReplyTimeout(nowNanos);
   }
 
-  private void sendQuery(JobPlacement job, TaskId owner, ReadQuery query) {
-    Endpoint endpoint = job.getEndpoint(owner);
-    if (endpoint != null) {
-      outbox.addMessage(
-          endpoint,
-          new MessageHeader(MessageType.READ_QUERY, job.getTopology().id(), owner),
-          owner,
-          query);
+  /** Creates the queries for the unavailable keys of the owners that have no pending query. */
+  private Map<TaskId, PendingQueries> createQueries(
+      long readId, PendingRead read, JobPlacement job) {
+    ReadRequest request = read.getRequest();
+    KeyRouter router = new KeyRouter(job.getTopology());
+    Map<TaskId, IntList> indexesByOwner = new LinkedHashMap<>();
+    for (int index = 0; index < request.keys().size(); index++) {
+      if (read.isUnavailable(index)) {
+        TaskId owner = router.getOwner(request.view(), request.keys().get(index));
+        if (!read.getQueriesByOwner().containsKey(owner)) {
+          indexesByOwner.computeIfAbsent(owner, unused -> new IntArrayList()).add(index);
+        }
+      }
     }
+    Map<TaskId, PendingQueries> queriesByOwner = new LinkedHashMap<>();
+    indexesByOwner.forEach(
+        (owner, indexes) -> queriesByOwner.put(owner, splitKeys(readId, request, owner, indexes)));
+    return queriesByOwner;
+  }
+
+  private PendingQueries splitKeys(
+      long readId, ReadRequest request, TaskId owner, IntList indexes) {
+    PendingQueries queries =
+        new PendingQueries(
+            outbox, new MessageHeader(MessageType.READ_QUERY, request.jobId(), owner), readId);
+    for (int position = 0; position < indexes.size(); ) {
+      ReadQuery query = new ReadQuery(readId, new IntArrayList(), new ArrayList<>());
+      while (position < indexes.size() && query.keys().size() < MAX_QUERY_KEYS) {
+        int index = indexes.getInt(position++);
+        query.indexes().add(index);
+        query.keys().add(request.keys().get(index));
+      }
+      queries.addQuery(query.indexes().getInt(0), query);
+    }
+    return queries;
   }
 }

@@ -4,6 +4,7 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Outbox;
+import dev.braid.core.channel.Payload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -18,6 +19,10 @@ public final class ReadServer {
 
   private ReadServer() {}
 
+  public static void answerProbe(Outbox outbox, Message message) {
+    sendReply(outbox, message, MessageType.READ_PROBE_REPLY, ReadProbe.readFrom(message.payload()));
+  }
+
   public static void answerQuery(
       Outbox outbox, Message message, Function<byte[], ReadResult> keyReader) {
     ReadQuery query = ReadQuery.readFrom(message.payload());
@@ -29,12 +34,15 @@ public final class ReadServer {
       results.add(result);
       valueBytes += result.computeValueBytes();
     }
-    MessageHeader header =
-        new MessageHeader(MessageType.READ_REPLY, message.header().jobId(), message.target());
-    outbox.addMessage(
-        message.origin(),
-        header,
-        message.header().sender(),
+    sendReply(
+        outbox,
+        message,
+        MessageType.READ_REPLY,
         new ReadReply(query.readId(), query.indexes(), results));
+  }
+
+  private static void sendReply(Outbox outbox, Message request, MessageType type, Payload reply) {
+    MessageHeader header = new MessageHeader(type, request.header().jobId(), request.target());
+    outbox.addMessage(request.origin(), header, request.header().sender(), reply);
   }
 }

@@ -1,0 +1,206 @@
+package dev.braid.core.host;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.base.memory.MemoryBudget;
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.PacketFormat;
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.SampleTopologies;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.lease.Lease;
+import dev.braid.core.read.PageRequest;
+import dev.braid.core.read.ReadRequest;
+import dev.braid.core.source.ChunkBudget;
+import dev.braid.core.task.TaskSettings;
+import dev.braid.state.RowPage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** When reads and exports repeat their queries. The owner's host has not started the task yet. */
+class ReadRetryTest {
+  private static final Endpoint READER = new Endpoint("reader", 0);
+  private static final Endpoint OWNER = new Endpoint("owner", 0);
+  private static final JobTopology JOB =
+      SampleTopologies.createTopology(Parallelism.ofAggregateCount(1), 1, 1);
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private record Packet(long sendMillis, Endpoint destination, byte[] bytes) {}
+
+  private final ManualClock clock = new ManualClock();
+  private final Queue<Runnable> inbox = new ArrayDeque<>();
+  private final Queue<Packet> link = new ArrayDeque<>();
+  private final List<Packet> sentPackets = new ArrayList<>();
+  private final Placement placement = new Placement();
+  private final TaskHost reader = createHost(READER);
+  private final TaskHost owner = createHost(OWNER);
+  private long linkDelayMillis = 1;
+
+  @ParameterizedTest
+  @EnumSource(names = {"READ_QUERY", "PAGE_QUERY"})
+  void queryIsSentOncePerRoundTripOfASlowLink(MessageType type) {
+    linkDelayMillis = 500;
+    startRead(type);
+
+    runUntil(3_000);
+
+    assertThat(listPackets(type)).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"READ_QUERY", "PAGE_QUERY"})
+  void lostQueryIsRepeatedOneRoundTripAfterTheReplyTimeout(MessageType type) {
+    startRead(type);
+    runUntil(1);
+    link.clear();
+
+    runUntil(110);
+
+    // A read also waits for two passes over the inbox, of 2 ms each.
+    assertThat(listPackets(type).get(1).sendMillis()).isBetween(102L, 106L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"READ_QUERY", "PAGE_QUERY"})
+  void movedOwnerGetsTheQueryWithoutAReplyFromItsPreviousWorker(MessageType type) {
+    linkDelayMillis = 60_000;
+    startRead(type);
+    runUntil(3_000);
+    placement.endpoint = new Endpoint("new owner", 0);
+
+    runUntil(3_100);
+
+    assertThat(listPackets(type))
+        .extracting(Packet::destination)
+        .containsExactly(OWNER, placement.endpoint);
+  }
+
+  private void startRead(MessageType type) {
+    if (type == MessageType.READ_QUERY) {
+      reader.read(new ReadRequest(JOB.id(), 0, List.of(new byte[1]), 0, TIMEOUT_NANOS), rows -> {});
+    } else {
+      TaskId task = new TaskId(TaskKind.AGGREGATE, 0, 0);
+      reader.readPage(new PageRequest(JOB.id(), task, RowPage.START, 1, TIMEOUT_NANOS), page -> {});
+    }
+  }
+
+  private List<Packet> listPackets(MessageType type) {
+    return sentPackets.stream()
+        .filter(packet -> PacketFormat.collectTypes(packet.bytes()).contains(type))
+        .toList();
+  }
+
+  private void runUntil(long endMillis) {
+    for (; clock.millis < endMillis; clock.millis++) {
+      while (!link.isEmpty() && link.peek().sendMillis() + linkDelayMillis <= clock.millis) {
+        Packet packet = link.remove();
+        (packet.destination().equals(READER) ? reader : owner).handlePacket(packet.bytes());
+      }
+      while (!inbox.isEmpty()) {
+        inbox.remove().run();
+      }
+      reader.step();
+      owner.step();
+    }
+  }
+
+  private void sendPacket(Endpoint destination, byte[] bytes) {
+    Packet packet = new Packet(clock.millis, destination, bytes);
+    link.add(packet);
+    sentPackets.add(packet);
+  }
+
+  private TaskHost createHost(Endpoint endpoint) {
+    TaskHost host =
+        new TaskHost(
+            new HostEnvironment(
+                endpoint,
+                clock,
+                new SplittableRandom(1),
+                this::sendPacket,
+                inbox::add,
+                null,
+                null,
+                null,
+                null,
+                new MemoryBudget(area -> 1 << 20),
+                new ChunkBudget(1, 1),
+                TaskSettings.DEFAULT,
+                TaskExecutors.UNTRACKED));
+    host.applyAssignment(
+        new HostAssignment(new ValidLease(), List.of(placement), List.of(), List.of()));
+    return host;
+  }
+
+  private static final class ManualClock implements Clock {
+    private long millis;
+
+    @Override
+    public long getNanos() {
+      return MILLISECONDS.toNanos(millis);
+    }
+
+    @Override
+    public long getWallMillis() {
+      return millis;
+    }
+  }
+
+  private static final class ValidLease implements Lease {
+    @Override
+    public boolean isValid() {
+      return true;
+    }
+
+    @Override
+    public boolean isGrantedAfter(long nanos) {
+      return true;
+    }
+
+    @Override
+    public long getExpiryLimitMillis() {
+      return 1;
+    }
+
+    @Override
+    public long getConfirmedWallMillis() {
+      return 1;
+    }
+  }
+
+  private static final class Placement implements JobPlacement {
+    private Endpoint endpoint = OWNER;
+
+    @Override
+    public JobTopology getTopology() {
+      return JOB;
+    }
+
+    @Override
+    public int countWorkers() {
+      return 2;
+    }
+
+    @Override
+    public int getEpoch(TaskId task) {
+      return 1;
+    }
+
+    @Override
+    public Endpoint getEndpoint(TaskId task) {
+      return endpoint;
+    }
+  }
+}
