@@ -32,7 +32,7 @@ public final class Outbox {
   private final List<Packet> packets = new ArrayList<>();
   private final Map<Endpoint, Packet> openPackets = new HashMap<>();
   private final ObjectOpenHashSet<Endpoint> knownEndpoints = new ObjectOpenHashSet<>();
-  private final ByteWriter payloadBytes = new ByteWriter();
+  private ByteWriter payloadBytes = new ByteWriter();
 
   public Outbox(Endpoint origin) {
     this.origin = origin;
@@ -87,5 +87,9 @@ public final class Outbox {
   public void discardMessages() {
     packets.clear();
     openPackets.clear();
+    // No memory area covers this buffer, and each event loop has one.
+    if (payloadBytes.getArray().length > TARGET_PACKET_BYTES) {
+      payloadBytes = new ByteWriter();
+    }
   }
 }

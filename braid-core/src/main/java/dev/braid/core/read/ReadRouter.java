@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadRouter {
   private static final int MAX_QUERY_KEYS = 1024;
+
+  /** A query takes no further key from this size on. */
+  private static final int TARGET_QUERY_BYTES = 1 << 20;
+
   private static final long MIN_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final Clock clock;
@@ -194,10 +198,14 @@ public final class ReadRouter {
             outbox, new MessageHeader(MessageType.READ_QUERY, request.jobId(), owner), readId);
     for (int position = 0; position < indexes.size(); ) {
       ReadQuery query = new ReadQuery(readId, new IntArrayList(), new ArrayList<>());
-      while (position < indexes.size() && query.keys().size() < MAX_QUERY_KEYS) {
+      int keyBytes = 0;
+      while (position < indexes.size()
+          && query.keys().size() < MAX_QUERY_KEYS
+          && keyBytes < TARGET_QUERY_BYTES) {
         int index = indexes.getInt(position++);
         query.indexes().add(index);
         query.keys().add(request.keys().get(index));
+        keyBytes += request.keys().get(index).length;
       }
       queries.addQuery(query.indexes().getInt(0), query);
     }

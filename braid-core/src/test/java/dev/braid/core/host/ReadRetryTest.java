@@ -23,9 +23,11 @@ import dev.braid.core.task.TaskSettings;
 import dev.braid.state.RowPage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -85,6 +87,18 @@ class ReadRetryTest {
     assertThat(listPackets(type))
         .extracting(Packet::destination)
         .containsExactly(OWNER, placement.endpoint);
+  }
+
+  @Test
+  void longKeysAreSplitIntoQueriesOfAboutOneMebibyte() {
+    List<byte[]> keys = Collections.nCopies(1_000, new byte[16_000]);
+    reader.read(new ReadRequest(JOB.id(), 0, keys, 0, TIMEOUT_NANOS), rows -> {});
+
+    runUntil(1);
+
+    assertThat(sentPackets)
+        .hasSize(16)
+        .allSatisfy(packet -> assertThat(packet.bytes().length).isLessThan(1_100_000));
   }
 
   private void startRead(MessageType type) {
