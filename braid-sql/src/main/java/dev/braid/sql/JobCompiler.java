@@ -4,6 +4,7 @@ import static dev.braid.sql.JobFileException.quoteText;
 
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.function.FunctionLibrary;
+import dev.braid.core.function.FunctionReference;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
@@ -94,13 +95,17 @@ public final class JobCompiler {
       @Nullable FunctionLibrary library,
       List<StoredView> storedViews)
       throws JobFileException {
-    return new JobCompiler(
-            jobText,
-            new JobParameters(parameters, true),
-            library,
-            storedViews,
-            Dialect.CURRENT_VERSION)
-        .readJob();
+    JobPlan plan =
+        new JobCompiler(
+                jobText,
+                new JobParameters(parameters, true),
+                library,
+                storedViews,
+                Dialect.CURRENT_VERSION)
+            .readJob();
+    // A coordinator keeps this plan until the job is deleted, but never calls its functions.
+    plan.views().forEach(view -> view.listFunctions().forEach(FunctionReference::releaseFunction));
+    return plan;
   }
 
   /**

@@ -100,6 +100,32 @@ class UserFunctionTest {
   }
 
   @Test
+  void compiledPlanHoldsNoFunctionUntilItIsUsed() throws Exception {
+    String text =
+        "CREATE SOURCE s (%s) WITH (bootstrap_servers = 'h:1', topic = 't');".formatted(COLUMNS)
+            + DECLARATIONS
+            + "CREATE MATERIALIZED VIEW v AS SELECT k, padding(n) AS a FROM s GROUP BY k;";
+    JobPlan plan = JobCompiler.compileJob(text, Map.of(), LIBRARY);
+    UserFunction reloaded = new Padding();
+
+    plan.linkFunctions(
+        new FunctionLibrary() {
+          @Override
+          public String computeDigest(String jarName) {
+            return "digest";
+          }
+
+          @Override
+          public UserFunction loadFunction(
+              String jarName, String sha256, String className, boolean exposesResources) {
+            return reloaded;
+          }
+        });
+
+    assertThat(plan.views().get(0).listFunctions().get(0).resolveFunction()).isSameAs(reloaded);
+  }
+
+  @Test
   void storedViewKeepsItsClassLoadingWhileAnAddedViewExposesResources() throws Exception {
     String view =
         "CREATE MATERIALIZED VIEW v1 AS SELECT padding(n) AS a FROM s GROUP BY summarize(k, n, t, TRUE);";

@@ -7,14 +7,20 @@ import dev.braid.core.function.FunctionCallListener;
 import dev.braid.core.function.FunctionLibrary;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +36,14 @@ public final class FunctionDirectory implements FunctionLibrary {
   private static final Pattern JAR_NAME = Pattern.compile("[A-Za-z0-9][\\w.+-]{0,123}\\.jar");
 
   private final @Nullable Path directory;
-  private final Map<LoaderKey, JarClassLoader> loaders = new ConcurrentHashMap<>();
+
+  /** A jar has one loader for as long as anything uses its classes. */
+  private final Map<LoaderKey, WeakReference<JarClassLoader>> loaders = new ConcurrentHashMap<>();
+
+  /** Guarded by this object, as is {@link #isRetainedDigest}. */
+  private final Map<LoaderKey, JarClassLoader> retainedLoaders = new HashMap<>();
+
+  private Predicate<String> isRetainedDigest = sha256 -> true;
   private volatile FunctionCallListener callListener = FunctionCallListener.NONE;
 
   private record LoaderKey(String sha256, boolean exposesResources) {}
@@ -45,6 +58,15 @@ public final class FunctionDirectory implements FunctionLibrary {
     this.callListener = callListener;
   }
 
+  /**
+   * From now on, only the jars with these digests stay loaded while none of their classes is in
+   * use. Before the first call, all do. It does not wait for a jar that is being read.
+   */
+  public synchronized void retainJars(Set<String> digests) {
+    isRetainedDigest = digests::contains;
+    retainedLoaders.keySet().removeIf(key -> !digests.contains(key.sha256()));
+  }
+
   @Override
   public String computeDigest(String jarName) {
     return hashContent(readJar(jarName));
@@ -53,10 +75,7 @@ public final class FunctionDirectory implements FunctionLibrary {
   @Override
   public UserFunction loadFunction(
       String jarName, String sha256, String className, boolean exposesResources) {
-    JarClassLoader loader =
-        loaders.computeIfAbsent(
-            new LoaderKey(sha256, exposesResources),
-            key -> openJar(jarName, key.sha256(), key.exposesResources()));
+    JarClassLoader loader = findOrOpenJar(jarName, new LoaderKey(sha256, exposesResources));
     String subject = "class %.200s in %s".formatted(className, jarName);
     if (!loader.containsClass(className)) {
       throw new PermanentFailureException("there is no " + subject);
@@ -80,6 +99,26 @@ public final class FunctionDirectory implements FunctionLibrary {
               .formatted(subject, cause),
           failure);
     }
+  }
+
+  private JarClassLoader findOrOpenJar(String jarName, LoaderKey key) {
+    loaders.values().removeIf(reference -> reference.refersTo(null));
+    AtomicReference<JarClassLoader> result = new AtomicReference<>();
+    loaders.compute(
+        key,
+        (unused, reference) -> {
+          JarClassLoader known = reference == null ? null : reference.get();
+          result.set(
+              known != null ? known : openJar(jarName, key.sha256(), key.exposesResources()));
+          return new WeakReference<>(result.get());
+        });
+    JarClassLoader loader = Objects.requireNonNull(result.get());
+    synchronized (this) {
+      if (isRetainedDigest.test(key.sha256())) {
+        retainedLoaders.put(key, loader);
+      }
+    }
+    return loader;
   }
 
   private JarClassLoader openJar(String jarName, String sha256, boolean exposesResources) {

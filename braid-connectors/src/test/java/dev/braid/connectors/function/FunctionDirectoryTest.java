@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -97,6 +98,36 @@ class FunctionDirectoryTest {
     assertRefused(
         () -> callFunction(new FunctionDirectory(directory), first),
         "has the SHA-256 " + second + ", but the job was submitted with " + first);
+  }
+
+  @Test
+  void jarIsUnloadedOnceItIsNeitherRetainedNorInUse() throws IOException {
+    FunctionDirectory library = new FunctionDirectory(directory);
+    writeJar(1);
+    String digest = library.computeDigest("a.jar");
+    library.retainJars(Set.of(digest));
+    assertThat(callFunction(library, digest)).isEqualTo(1L);
+    Files.delete(directory.resolve("a.jar"));
+    System.gc();
+    assertThat(callFunction(library, digest)).isEqualTo(1L);
+
+    library.retainJars(Set.of());
+    System.gc();
+
+    assertRefused(() -> callFunction(library, digest), "has no a.jar");
+  }
+
+  @Test
+  void jarThatIsInUseIsNotLoadedTwice() throws IOException {
+    FunctionDirectory library = new FunctionDirectory(directory);
+    library.retainJars(Set.of());
+    writeJar(1);
+    String digest = library.computeDigest("a.jar");
+    Object function = library.loadFunction("a.jar", digest, CLASS_NAME, true);
+
+    System.gc();
+
+    assertThat(library.loadFunction("a.jar", digest, CLASS_NAME, true)).hasSameClassAs(function);
   }
 
   @ParameterizedTest

@@ -64,6 +64,13 @@ public final class FunctionReference {
     library = newLibrary;
   }
 
+  /**
+   * Drops the loaded function, so that this reference keeps no jar in memory until its next use.
+   */
+  public void releaseFunction() {
+    function = null;
+  }
+
   /** Returns the function, or throws {@link PermanentFailureException} if it cannot be loaded. */
   public UserFunction resolveFunction() {
     UserFunction resolved = function;

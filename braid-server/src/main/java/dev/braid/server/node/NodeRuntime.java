@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -96,6 +97,8 @@ final class NodeRuntime {
                 startPool("tls", TLS_THREAD_COUNT));
     client = new NodeClient(httpExecutor, resolver, tls, StorageHeader.ofStorage(formatStorage()));
     functions = new FunctionDirectory(options.functionDirectory());
+    // A coordinator needs a jar only to compile a job. A worker adds those of the running jobs.
+    functions.retainJars(Set.of());
     topics = new TopicAdministrator(options.kafka(), formatStorage());
     metrics = new NodeMetrics(httpExecutor);
     objectStore =

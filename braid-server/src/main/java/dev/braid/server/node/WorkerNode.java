@@ -237,6 +237,12 @@ public final class WorkerNode {
     taskLoops.applyAssignment(loopIndex, assignment);
     warmUp.handleAssignment(assignment, agent.getClusterState());
     if (loopIndex == 0) {
+      runtime.functions.retainJars(
+          assignment.jobs().stream()
+              .flatMap(job -> job.getTopology().plan().views().stream())
+              .flatMap(view -> view.listFunctions().stream())
+              .map(function -> function.getDeclaration().sha256())
+              .collect(Collectors.toSet()));
       updateExitReport();
       background.execute(() -> assignment.jobs().forEach(job -> kafka.warmUp(job.getTopology())));
     }
