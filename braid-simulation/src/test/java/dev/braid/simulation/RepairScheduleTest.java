@@ -4,6 +4,7 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -11,7 +12,9 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.storage.SimulatedBucket;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -212,6 +215,33 @@ class RepairScheduleTest {
 
     job.assertConverges();
     assertThat(job.countPath("SKIP_GAP of SOURCE after DIVERGED")).isOne();
+  }
+
+  @Test
+  void statusListsATruncatedSourceUntilItsRepair() {
+    job.produceKeyEvents(5);
+    job.assertConverges();
+    assertThat(listTruncatedSources()).isEmpty();
+    Damage.truncatePartition(job.simulation, 0, 2);
+    job.simulation.runFor(3 * SECOND);
+    assertThat(listTruncatedSources()).containsExactly(ScriptedJob.SOURCE);
+
+    startRepairing(true);
+    job.runUntilRunning(ScriptedJob.SOURCE);
+
+    assertThat(listTruncatedSources()).isEmpty();
+  }
+
+  private List<TaskId> listTruncatedSources() {
+    CompletableFuture<JobStatus> status = new CompletableFuture<>();
+    String name = job.simulation.getTopology().name();
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(coordinator -> status.complete(coordinator.findJob(name)));
+    job.simulation.runUntil("the coordinator replies", status::isDone);
+    return status.join().truncatedSources();
   }
 
   private void splitKeyAndCheckpoint() {

@@ -1,10 +1,21 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import java.util.List;
 
-/** A job and a summary of its tasks. */
+/**
+ * A job and a summary of its tasks.
+ *
+ * @param truncatedSources the sources that have found a truncation which no repair has accepted
+ */
 public record JobStatus(
-    JobTopology topology, State state, int taskCount, int runningTaskCount, int resumeCount) {
+    JobTopology topology,
+    State state,
+    int taskCount,
+    int runningTaskCount,
+    int resumeCount,
+    List<TaskId> truncatedSources) {
   /** The life cycle of a job. */
   public enum State {
     /** Some task is not running yet, and none has had a second epoch. */

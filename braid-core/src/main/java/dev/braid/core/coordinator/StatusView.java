@@ -5,6 +5,9 @@ import dev.braid.core.coordinator.ClusterStatus.WorkerState;
 import dev.braid.core.coordinator.ClusterStatus.WorkerStatus;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.InputLoss;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.NodeInfo;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Joins the stored state with what this coordinator has heard from workers and peers. */
 final class StatusView {
@@ -65,7 +69,24 @@ final class StatusView {
           case DELETING -> JobStatus.State.DELETING;
         };
     return new JobStatus(
-        job.getTopology(), jobState, tasks.size(), runningCount, job.getDefinition().resumeCount());
+        job.getTopology(),
+        jobState,
+        tasks.size(),
+        runningCount,
+        job.getDefinition().resumeCount(),
+        listTruncatedSources(state, job));
+  }
+
+  /** Includes the losses that are reported but not stored yet. */
+  private List<TaskId> listTruncatedSources(ClusterState state, JobState job) {
+    return Stream.concat(
+            job.listInputLosses().stream().map(InputLoss::task),
+            reports.listInputLossReports(state).stream()
+                .filter(report -> report.jobId() == job.getTopology().id())
+                .map(TaskReport::task))
+        .filter(task -> task.kind() == TaskKind.SOURCE)
+        .distinct()
+        .toList();
   }
 
   List<TaskStatus> describeTasks(ClusterState state, JobState job) {

@@ -199,7 +199,11 @@ final class JobSubmitter {
                 .formatted(change.source().topic(), job.name()));
       }
       startOffsets = input.startOffsets();
-      StoredJobChecks.checkAddedViewStart(job, request, startOffsets);
+      for (JobStatus status : cluster.jobs()) {
+        if (status.topology().id() == job.id()) {
+          StoredJobChecks.checkAddedViewStart(status, request, startOffsets);
+        }
+      }
     }
     return new JobUpdate(
         job,

@@ -3,8 +3,10 @@ package dev.braid.server.api;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
+import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.server.http.HttpException;
@@ -13,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Refuses an update or a resumption that does not fit what Kafka holds now. */
 final class StoredJobChecks {
@@ -64,7 +67,9 @@ final class StoredJobChecks {
    * Checks that views that start at {@code startOffsets} count all that the job's first views do,
    * unless {@code request} states where they start. Repeating those views' start time does not.
    */
-  static void checkAddedViewStart(JobTopology job, SubmitRequest request, List<Long> startOffsets) {
+  static void checkAddedViewStart(
+      JobStatus status, SubmitRequest request, List<Long> startOffsets) {
+    JobTopology job = status.topology();
     long startMillis = request.plan().source().startMillis();
     boolean isTime = startMillis != SourcePlan.EARLIEST && startMillis != SourcePlan.LATEST;
     if (request.statesStart() && !(isTime && startMillis == job.plan().source().startMillis())) {
@@ -74,12 +79,19 @@ final class StoredJobChecks {
         .anyMatch(gap -> gap.cause() == Diagnosis.Kind.TOPIC_CHANGED)) {
       throw createPartialTotalsRefusal(job, "its records when it was recreated");
     }
-    for (AcceptedGap gap : job.repairs().gaps()) {
-      if (gap.tasks().isEmpty()
-          && (gap.cause() == Diagnosis.Kind.TRUNCATED || gap.cause() == Diagnosis.Kind.DIVERGED)) {
-        throw createPartialTotalsRefusal(
-            job, "records of partition " + gap.source().index() + " in a truncation");
-      }
+    Stream<TaskId> repairedSources =
+        job.repairs().gaps().stream()
+            .filter(
+                gap ->
+                    gap.tasks().isEmpty()
+                        && (gap.cause() == Diagnosis.Kind.TRUNCATED
+                            || gap.cause() == Diagnosis.Kind.DIVERGED))
+            .map(AcceptedGap::source);
+    Optional<TaskId> truncatedSource =
+        Stream.concat(repairedSources, status.truncatedSources().stream()).findFirst();
+    if (truncatedSource.isPresent()) {
+      throw createPartialTotalsRefusal(
+          job, "records of partition " + truncatedSource.get().index() + " in a truncation");
     }
     List<Long> jobOffsets = job.withPartitionCount(startOffsets.size()).input().startOffsets();
     for (int partition = 0; partition < startOffsets.size(); partition++) {

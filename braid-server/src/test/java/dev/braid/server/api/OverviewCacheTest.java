@@ -189,7 +189,7 @@ class OverviewCacheTest {
               false));
     }
     return new JobSnapshot(
-        new JobStatus(topology, JobStatus.State.RUNNING, tasks.size(), tasks.size(), 0),
+        new JobStatus(topology, JobStatus.State.RUNNING, tasks.size(), tasks.size(), 0, List.of()),
         tasks,
         List.of(),
         List.of());
