@@ -16,5 +16,9 @@ An aggregate task does so only at a partition's start offset and before its firs
 
 **Cost.** As with any reset, the partial task loses its share of the events between its failure and the repair.
 
+**Backups.** The tester saw the same delayed loss after restoring a partial task's backup from before an accepted gap. A partial task now reports `state_lost` for such a backup,
+and for one that needs deleted records (`BackupScheduleTest.partialTaskIsResetIfItsBackupCannotBeReplayed`). The latter is recognized as a checkpoint that is not
+from the preceding epoch. So a task that was repaired before is also reset, with a named loss, if Kafka has deleted its next records and the preceding epoch stored nothing.
+
 **Leads, not reproduced.** By the code, a partial task also skips a gap without a reset if its rebuild meets unreadable records, or if it restarts from a checkpoint of an
-unfinished rebuild after Kafka has deleted the next records.
+unfinished rebuild or replay of a backup after Kafka has deleted the next records.

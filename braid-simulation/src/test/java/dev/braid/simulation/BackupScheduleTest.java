@@ -264,6 +264,28 @@ class BackupScheduleTest {
     assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partialTaskIsResetIfItsBackupCannotBeReplayed(boolean hasAcceptedGap) {
+    TaskId partial = job.partials.get(0);
+    splitKeyAndCheckpoint();
+    Map<String, byte[]> backup = job.copyObjects(partial);
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    startRepairing(true);
+    if (hasAcceptedGap) {
+      rebuildTask(SOURCE);
+    }
+
+    restoreBackup(partial, backup);
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isOne();
+    splitKeyAndCheckpoint();
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+  }
+
   @Test
   void backupNeedsNoRecordFromBeforeItsCursor() {
     job.produceKeyEvents(3);

@@ -27,6 +27,7 @@ final class BackupCheck {
   private final Cursors cursors;
   private final int group;
   private final boolean hasCheckpoint;
+  private final boolean isRestoredFromPredecessor;
   private boolean mayBeOutdated;
 
   /**
@@ -39,6 +40,7 @@ final class BackupCheck {
     this.cursors = cursors;
     this.group = group;
     this.hasCheckpoint = store.getRestoredCheckpoint().isPresent();
+    this.isRestoredFromPredecessor = store.isRestoredFromPredecessor();
     Repairs repairs = context.getTopology().repairs();
     boolean hasRebuiltSource =
         IntStream.range(0, context.getTopology().countSources())
@@ -46,6 +48,14 @@ final class BackupCheck {
     this.mayBeOutdated =
         repairs.permitsRewind(context.getId())
             || (hasCheckpoint && (hasRebuiltSource || !store.isRestoredFromPredecessor()));
+  }
+
+  /**
+   * Returns whether a backup of {@code task} may skip events that the task had counted. The rows of
+   * a partial task would then replace its owners' slots with lower ones, so it is reset instead.
+   */
+  static boolean mayReplayAcrossGap(TaskId task) {
+    return task.kind() != TaskKind.PARTIAL;
   }
 
   boolean mayBeOutdated() {
@@ -96,7 +106,7 @@ final class BackupCheck {
     if (repairs.permitsRewind(context.getId()) && !crossesGap) {
       return;
     }
-    if (!hasCheckpoint) {
+    if (!hasCheckpoint || (crossesGap && !mayReplayAcrossGap(context.getId()))) {
       throw new PermanentFailureException(refusal.cause(), refusal.diagnosis());
     }
     checkResets();
@@ -106,15 +116,17 @@ final class BackupCheck {
   }
 
   /**
-   * Stops a recovering task without a checkpoint whose replay needs records that Kafka has deleted.
-   * After a repair has permitted its rewind, no source reports that its state is lost. A partial
-   * task that skipped those records would replace its owners' slots with lower rows.
+   * Stops a recovering task whose replay needs deleted records, if it has no checkpoint or is a
+   * partial task with a backup. After a repair has permitted its rewind, no source reports that its
+   * state is lost. A partial task that skipped those records would replace its owners' slots with
+   * lower rows.
    */
   void checkReplayReplacesState(ReplayRefusal refusal) {
     TaskId task = context.getId();
     Repairs repairs = context.getTopology().repairs();
     Diagnosis loss = refusal.diagnosis();
-    if (hasCheckpoint || loss.kind() != Kind.DELETED || !repairs.permitsRewind(task)) {
+    boolean keepsState = hasCheckpoint && (isRestoredFromPredecessor || mayReplayAcrossGap(task));
+    if (keepsState || loss.kind() != Kind.DELETED || !repairs.permitsRewind(task)) {
       return;
     }
     long[] startOffsets =
@@ -126,7 +138,7 @@ final class BackupCheck {
         || (loss.fromOffset() <= startOffsets[loss.partition()]
             && !repairs.hasGapAfter(group, task, startOffsets))) {
       throw new PermanentFailureException(
-          "the task has no checkpoint, and its source " + refusal.cause(),
+          "the task lacks its last checkpoint, and its source " + refusal.cause(),
           Diagnosis.ofKind(Kind.STATE_LOST));
     }
   }

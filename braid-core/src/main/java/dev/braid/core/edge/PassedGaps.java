@@ -62,7 +62,10 @@ public final class PassedGaps {
     throw new PermanentFailureException(
         "the task's saved state ends at offset %d of partition %d, before an accepted gap that its checkpoints had already passed"
             .formatted(JobOffsets.toKafkaOffset(cursors.getCaptured(partition)), partition),
-        Diagnosis.ofKind(hasCheckpoint ? cause : Diagnosis.Kind.STATE_LOST));
+        Diagnosis.ofKind(
+            hasCheckpoint && BackupCheck.mayReplayAcrossGap(context.getId())
+                ? cause
+                : Diagnosis.Kind.STATE_LOST));
   }
 
   /** May be called only once no successor can fall back behind the retained cursors (R11). */
