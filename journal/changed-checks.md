@@ -134,3 +134,8 @@ A second reader (a model), who did not write these changes, compared them.
 | `JobOperationsTest` | As strict. One expected failure became an assertion, and the exact list of a store's objects includes the job's tombstone. |
 | `CoordinatorClockTest` | Stricter. Three expected failures became assertions, and two are new. |
 | `Convergence` | Stricter. Its bound on `complete_through` is the higher of the earlier one and a new one. |
+
+## The teardown of KafkaChangeIT
+
+The test killed its broker, and then required `braid cluster down` to report delivered rows. That passed only because of [a bug](bugs/stop-misses-lost-result-tail.md).
+It now kills the broker after the stop, which must still succeed. No test method has changed.

@@ -17,5 +17,4 @@ a repair during the acquisition of a claim.
 **Cost.** A sink task that is held, or has restarted and cannot reach Kafka, delays a stop like any blocked sink even if no row is pending. The stop then
 reports undelivered rows.
 
-**What remains.** A stop does not notice a loss that a running sink has yet to find with its periodic check, or one during the acquisition of a claim.
-The job finds it when it resumes.
+A [later fix](stop-misses-lost-result-tail.md) covers running sinks, and removes the exception for claims.

@@ -16,6 +16,7 @@ import dev.braid.core.placement.JobDefinition;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.fault.ResultPartitionFaults;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.RemoteService;
 import java.util.ArrayList;
@@ -272,6 +273,48 @@ class CancelScheduleTest {
 
     assertThat(waitForOutcome()).isEqualTo(true);
     assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
+  }
+
+  @Test
+  void cancellationRewritesTheRowsThatAnIdleSinkHasLost() {
+    var checks = truncateResultsOfIdleSink();
+
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(3 * SECOND);
+    assertThat(outcomes).as("outcomes before the sink has checked its topic").isEmpty();
+    checks.releaseItems();
+
+    assertThat(waitForOutcome()).isEqualTo(true);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
+    resumeJob();
+    job.assertConverges();
+    assertThat(job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN)).isZero();
+  }
+
+  @Test
+  void rowsDoNotCountAsDeliveredIfAnIdleSinkCannotCheckItsTopic() {
+    var checks = truncateResultsOfIdleSink();
+
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(50 * SECOND);
+
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
+    checks.releaseItems();
+    assertResumes();
+  }
+
+  /** Returns the hold on the requests with which the sink task would find the loss. */
+  private Interceptor<RemoteService.Request>.Hold truncateResultsOfIdleSink() {
+    simulation.runFor(2 * SECOND);
+    var checks = job.holdKafkaRequests(job.sink, "findEpochEnds");
+    for (int index = 0; index < countResultPartitions(); index++) {
+      ResultPartitionFaults.truncatePartition(simulation, job.sink, index, Long.MAX_VALUE);
+    }
+    return checks;
+  }
+
+  private int countResultPartitions() {
+    return simulation.getTopology().results().get(0).listPartitions(job.sink.index()).length;
   }
 
   private void failIdleSinks() {

@@ -10,6 +10,7 @@ import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.TopicClaim;
+import dev.braid.simulation.fault.ResultPartitionFaults;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -107,12 +108,7 @@ class ClaimScheduleTest {
       job.produceKeyEvents(1);
       job.simulation.runFor(SECOND);
     }
-    var observer = job.simulation.getCluster().listCoordinators().get(0);
-    String name = job.simulation.getTopology().name();
-    observer.callCoordinator(
-        coordinator ->
-            coordinator.cancelJob(
-                name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
+    requestCancellation();
     job.simulation.runFor(2 * SECOND);
     job.produceKeyEvents(1);
     acquireClaim();
@@ -121,8 +117,43 @@ class ClaimScheduleTest {
     commits.releaseItems();
     job.simulation.runFor(5 * SECOND);
 
-    assertThat(observer.getClusterState().findJob(name).getDefinition().phase())
-        .isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
+  }
+
+  @Test
+  void rowsDoNotCountAsDeliveredWhileAClaimWithholdsTheCheckOfTheTopic() {
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.produceColdEvents(0, 1);
+    acquireClaim();
+    job.simulation.runFor(SECOND);
+    ResultPartitionFaults.truncatePartition(job.simulation, job.sink, 0, Long.MAX_VALUE);
+
+    requestCancellation();
+    job.simulation.runFor(3 * SECOND);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CHECKPOINTING);
+    fetches.releaseItems();
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
+  }
+
+  private void requestCancellation() {
+    String name = job.simulation.getTopology().name();
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(
+            coordinator ->
+                coordinator.cancelJob(
+                    name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
+  }
+
+  private JobDefinition.Phase getPhase() {
+    var state = job.simulation.getCluster().listCoordinators().get(0).getClusterState();
+    return state.findJob(job.simulation.getTopology().name()).getDefinition().phase();
   }
 
   private void assertKeyIsWrittenOnce() {

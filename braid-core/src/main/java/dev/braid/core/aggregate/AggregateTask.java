@@ -222,6 +222,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   public FinalCheckpoint prepareFinalCheckpoint() {
     FinalCheckpoint progress = deltas.prepareFinalCheckpoint();
     stopNanos = isPublishingAllKeys() ? Math.min(stopNanos, context.getNanos()) : Clock.NEVER;
+    for (SinkOutput output : outputs) {
+      output.setCheckRequired(progress == FinalCheckpoint.COMPLETE);
+    }
     if (progress != FinalCheckpoint.COMPLETE
         || lacksSinkOutput()
         || (outputs.length > 0 && isDeliveringRows())) {
@@ -236,6 +239,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   public void abandonFinalCheckpoint() {
     stopNanos = Clock.NEVER;
     deltas.abandonFinalCheckpoint();
+    Arrays.stream(outputs).forEach(output -> output.setCheckRequired(false));
   }
 
   @Override

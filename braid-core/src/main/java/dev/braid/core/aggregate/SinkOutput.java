@@ -102,7 +102,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   private long nextLocalWriteNanos;
   private boolean hasWithheldKeys;
-  private boolean isSendingRows;
+  private boolean isCheckRequired;
 
   /**
    * Restores the unconfirmed keys from {@code checkpoint}, or starts at the result topic's start
@@ -169,6 +169,18 @@ final class SinkOutput implements UnconfirmedRows.Table {
     }
   }
 
+  /**
+   * From the call that sets {@code isCheckRequired}, rows count as unconfirmed until each sink task
+   * has checked its partitions again. An idle task may not have noticed a loss, or not reach Kafka.
+   */
+  void setCheckRequired(boolean isCheckRequired) {
+    if (isCheckRequired != this.isCheckRequired) {
+      this.isCheckRequired = isCheckRequired;
+      sender.setCheckPending(isCheckRequired);
+      context.requestStep();
+    }
+  }
+
   void setSnapshotUrgent(boolean isSnapshotUrgent) {
     sender.setSnapshotUrgent(isSnapshotUrgent);
   }
@@ -216,7 +228,6 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   /** Sends rows if the owner {@code isPublishing}, and returns the time of the next call. */
   long step(long nowNanos, boolean isPublishing, boolean isCurrent) {
-    isSendingRows = isPublishing;
     if (isCurrent) {
       sender.markCurrent();
     }
@@ -482,18 +493,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
                 rows.countRows(edge) > 0
                     || rows.getSpilledEdges().get(edge)
                     || (fill != null && !fill.isFinished())
-                    || mayLackConfirmedRows(edge));
-  }
-
-  /**
-   * A sink task checks its topic with the first frame. While a claim withholds that frame, only a
-   * repair's new topic counts, so that a stop does not wait for the claim without rows to deliver.
-   */
-  private boolean mayLackConfirmedRows(int edge) {
-    return isSendingRows
-        ? !sender.isPositionChecked(edge)
-        : JobOffsets.getGeneration(rows.getConfirmedOffsets(edge)[0])
-            < context.getTopology().repairs().countRebuilds(sender.getReceiver(edge));
+                    || !sender.isPositionChecked(edge));
   }
 
   private List<byte[]> listRejectedKeys(int edge) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param isSnapshotComplete the snapshot ends with this frame or has ended before
  * @param needsImmediateConfirmation more rows wait than the frame holds, so the receiver should not
  *     delay the confirmation
+ * @param isPositionCheck the frame has no rows, and a sink confirms it only after Kafka has shown
+ *     that the partitions still hold all earlier rows (R10)
  * @param isCurrent the sender is current, its snapshot was confirmed, and no row waits for this
  *     edge except those that are being loaded, or were spilled after the snapshot. With a long
  *     commit interval, it is also true while rows wait only for that interval
@@ -40,6 +42,7 @@ public record RowFrame(
     boolean isNotice,
     boolean isSnapshotComplete,
     boolean needsImmediateConfirmation,
+    boolean isPositionCheck,
     boolean isCurrent,
     long completeThroughMillis,
     long[] scanOffsets,
@@ -54,6 +57,7 @@ public record RowFrame(
     return new RowFrame(
         reader.readVarLong(),
         reader.readVarLong(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
@@ -80,6 +84,7 @@ public record RowFrame(
     writer.writeBoolean(isNotice);
     writer.writeBoolean(isSnapshotComplete);
     writer.writeBoolean(needsImmediateConfirmation);
+    writer.writeBoolean(isPositionCheck);
     writer.writeBoolean(isCurrent);
     writer.writeVarLong(completeThroughMillis);
     writer.writeSizedWords(scanOffsets);

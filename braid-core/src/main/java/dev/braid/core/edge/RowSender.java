@@ -70,6 +70,12 @@ public final class RowSender {
   /** The edges whose last frame the receiver confirms only after its commit interval. */
   private final BitSet edgesAwaitingInterval = new BitSet();
 
+  /** The edges that have yet to confirm a {@link RowFrame#isPositionCheck} frame of this stop. */
+  private final BitSet edgesWithPendingCheck = new BitSet(0);
+
+  /** The edges whose last frame is such a frame. */
+  private final BitSet edgesWithSentCheck = new BitSet(0);
+
   private boolean hasLongCommitInterval;
   private boolean isSnapshotUrgent;
   private int maxFrameBytes;
@@ -143,10 +149,19 @@ public final class RowSender {
 
   /**
    * Returns whether the receiver's newest epoch has confirmed a frame of its current subscription,
-   * and so has checked that its partitions hold the rows that were confirmed before (R10).
+   * and so has checked that its partitions hold the rows that were confirmed before (R10). After
+   * {@link #setCheckPending}, that takes a new check.
    */
   public boolean isPositionChecked(int edge) {
-    return subscriptionOffsets[edge] != null && !isSubscriberSuperseded(edge);
+    return subscriptionOffsets[edge] != null
+        && !isSubscriberSuperseded(edge)
+        && !edgesWithPendingCheck.get(edge);
+  }
+
+  /** Requests a {@link RowFrame#isPositionCheck} frame on every edge, or withdraws the request. */
+  public void setCheckPending(boolean isCheckPending) {
+    edgesWithPendingCheck.set(0, receivers.size(), isCheckPending);
+    edgesWithSentCheck.clear();
   }
 
   public int findEdge(TaskId receiver) {
@@ -199,6 +214,9 @@ public final class RowSender {
         edgesAwaitingConfirmation.clear(edge);
         if (isSnapshotSent(edge)) {
           edgesWithConfirmedSnapshot.set(edge);
+        }
+        if (edgesWithSentCheck.get(edge)) {
+          edgesWithPendingCheck.clear(edge);
         }
         rows.confirmInFlightRows(edge);
         table.handleConfirmedFrame(edge, status.rejectedRows());
@@ -292,7 +310,10 @@ public final class RowSender {
         edgesWithSpilledSnapshot.clear(edge);
         snapshotRowCounts[edge] = rows.countQueuedRows(edge);
       }
-      if (!isAwaiting && (sentSequences[edge] == 0 || rows.countQueuedRows(edge) > 0)) {
+      if (!isAwaiting
+          && (sentSequences[edge] == 0
+              || rows.countQueuedRows(edge) > 0
+              || edgesWithPendingCheck.get(edge))) {
         isWaitingForLoad |=
             !isLoadPollDue || !sendFrame(edge, completeThroughMillis, maxUnloadedCount);
         hasPolled = true;
@@ -360,9 +381,11 @@ public final class RowSender {
     ByteWriter entries = new ByteWriter();
     UnconfirmedRows.Taken taken =
         rows.takeRows(edge, snapshotRowCounts[edge], maxFrameBytes, maxUnloadedCount, entries);
-    if (rows.countQueuedRows(edge) == queuedRowCount && !isFirstFrame) {
+    boolean isCheck = !isFirstFrame && queuedRowCount == 0;
+    if (rows.countQueuedRows(edge) == queuedRowCount && !isFirstFrame && !isCheck) {
       return false;
     }
+    edgesWithSentCheck.set(edge, isCheck);
     boolean isAfterSnapshot = !isFirstFrame && isSnapshotSent(edge);
     snapshotRowCounts[edge] -= taken.leadingTakenCount();
     sentSequences[edge]++;
@@ -374,7 +397,7 @@ public final class RowSender {
     boolean isRoundOpen = isFilling || roundRowCounts[edge] > 0;
     boolean hasMoreRows = isRoundOpen || table.hasSpilledRows(edge);
     boolean needsImmediateConfirmation =
-        hasMoreRows || (hasLongCommitInterval && isSnapshotUrgent && !isAfterSnapshot);
+        isCheck || hasMoreRows || (hasLongCommitInterval && isSnapshotUrgent && !isAfterSnapshot);
     edgesAwaitingInterval.set(edge, !isFirstFrame && !needsImmediateConfirmation);
     send(
         edge,
@@ -422,6 +445,7 @@ public final class RowSender {
             isNotice,
             isSnapshotSent(edge),
             hasMoreRows,
+            !isNotice && edgesWithSentCheck.get(edge),
             isCurrent && isDrained,
             hasSentAllRows ? completeThroughMillis : 0,
             scanOffsets,

@@ -515,15 +515,12 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     }
     ResultBatch batch = transaction.batch();
     if (batch.getRecordCount() == 0) {
-      for (SinkFrame open : openFrames) {
-        if (open.rejectedRows().isEmpty()) {
-          confirmFrame(open);
-        } else {
-          scheduleConfirmation(open);
-        }
+      if (openFrames.stream().anyMatch(open -> open.frame().isPositionCheck())) {
+        transitionTo(SinkState.COMMITTING);
+        checkedWriter.checkLeaders(createWriteCallback(position -> finishEmptyTransaction()));
+      } else {
+        finishEmptyTransaction();
       }
-      transitionTo(SinkState.IDLE);
-      context.requestStep();
       return;
     }
     transitionTo(SinkState.COMMITTING);
@@ -544,6 +541,18 @@ public final class SinkTask implements Task, RowReceiver.Listener {
               }
               transitionTo(SinkState.IDLE);
             }));
+  }
+
+  private void finishEmptyTransaction() {
+    for (SinkFrame open : openFrames) {
+      if (open.rejectedRows().isEmpty()) {
+        confirmFrame(open);
+      } else {
+        scheduleConfirmation(open);
+      }
+    }
+    transitionTo(SinkState.IDLE);
+    context.requestStep();
   }
 
   /** A recovery ends only with the frame after the first. */

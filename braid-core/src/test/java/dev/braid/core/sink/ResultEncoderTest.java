@@ -84,6 +84,7 @@ class ResultEncoderTest {
             true,
             false,
             false,
+            false,
             0,
             new long[0],
             ResultPosition.NONE,

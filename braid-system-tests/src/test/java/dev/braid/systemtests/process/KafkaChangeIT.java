@@ -10,15 +10,22 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Updates and resumptions after Kafka has moved to another port, or has deleted input. */
 class KafkaChangeIT {
   private static KafkaBroker broker;
 
+  /** The lower order makes this run after the stop of the cluster, whose sinks need Kafka. */
+  @Order(1)
+  @RegisterExtension
+  static final AfterAllCallback BROKER_CLEANUP = context -> broker.kill();
+
+  @Order(2)
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster(
@@ -29,11 +36,6 @@ class KafkaChangeIT {
   @BeforeAll
   static void startKafka() throws IOException {
     startBroker(allocateAddress());
-  }
-
-  @AfterAll
-  static void killKafka() throws IOException {
-    broker.kill();
   }
 
   @Test
