@@ -36,7 +36,8 @@ public final class KafkaAddresses {
                         group.firstView(),
                         group.source().withBootstrapServers(inputServers),
                         group.startOffsets(),
-                        group.checksEarlierViews()))
+                        group.checksEarlierViews(),
+                        group.recompiledViews()))
             .toList();
     return job.withStages(
         new JobPlan(

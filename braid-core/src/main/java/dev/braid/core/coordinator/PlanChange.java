@@ -77,7 +77,11 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
             ? List.of()
             : List.of(
                 new ViewGroup(
-                    plan.views().size(), source, update.startOffsets(), source.strictTypes()));
+                    plan.views().size(),
+                    source,
+                    update.startOffsets(),
+                    source.strictTypes(),
+                    update.recompiledViews()));
     List<ResultTopic> addedResults =
         addedSinks.stream()
             .map(sink -> Objects.requireNonNull(update.resultsBySink().get(sink.name())))

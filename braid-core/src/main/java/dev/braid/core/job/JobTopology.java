@@ -3,6 +3,7 @@ package dev.braid.core.job;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.ViewPlan;
@@ -113,6 +114,14 @@ public record JobTopology(
         : addedGroups.get(group - 1);
   }
 
+  /** Lets a job that was read from JSON load its user-defined functions from {@code library}. */
+  public void linkFunctions(FunctionLibrary library) {
+    plan.linkFunctions(library);
+    for (ViewGroup group : addedGroups) {
+      group.recompiledViews().forEach(view -> view.linkFunctions(library));
+    }
+  }
+
   /** Returns the view's group, which is the stage of its source tasks. */
   public int findGroup(int view) {
     int group = 0;
@@ -150,7 +159,7 @@ public record JobTopology(
                 selected.source(),
                 listViews(group),
                 sinks,
-                plan.views().subList(0, selected.checksEarlierViews() ? selected.firstView() : 0)),
+                selected.listCheckedViews(plan.views())),
             selected.startOffsets(),
             topics,
             List.of())
@@ -171,7 +180,8 @@ public record JobTopology(
                         group.firstView(),
                         group.source(),
                         padOffsets(group.startOffsets(), startOffsets.size()),
-                        group.checksEarlierViews()))
+                        group.checksEarlierViews(),
+                        group.recompiledViews()))
             .toList();
     return withStages(plan, startOffsets, results, groups);
   }

@@ -2,7 +2,9 @@ package dev.braid.core.job;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.ViewPlan;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Views that entered a job together, and the source tasks that serve only them. So a later view
@@ -14,9 +16,34 @@ import java.util.List;
  * @param checksEarlierViews whether a record that fails in an earlier view is rejected for these
  *     views too. It is false without {@code strict_types}, and in the groups that were stored
  *     before version 6.
+ * @param recompiledViews the earlier views whose plan in a new job differs from the stored one,
+ *     because of their dialect. The check uses these plans.
  */
 public record ViewGroup(
     int firstView,
     SourcePlan source,
     List<Long> startOffsets,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean checksEarlierViews) {}
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean checksEarlierViews,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ViewPlan> recompiledViews) {
+  public ViewGroup {
+    recompiledViews = Objects.requireNonNullElse(recompiledViews, List.of());
+  }
+
+  public ViewGroup(
+      int firstView, SourcePlan source, List<Long> startOffsets, boolean checksEarlierViews) {
+    this(firstView, source, startOffsets, checksEarlierViews, List.of());
+  }
+
+  /** Returns the plans that this group's sources check, given all {@code jobViews}. */
+  List<ViewPlan> listCheckedViews(List<ViewPlan> jobViews) {
+    return jobViews.stream()
+        .limit(checksEarlierViews ? firstView : 0)
+        .map(
+            stored ->
+                recompiledViews.stream()
+                    .filter(view -> view.name().equals(stored.name()))
+                    .findFirst()
+                    .orElse(stored))
+        .toList();
+  }
+}

@@ -42,6 +42,6 @@ public record JobPlan(
 
   /** Lets a plan that was read from JSON load its user-defined functions from {@code library}. */
   public void linkFunctions(FunctionLibrary library) {
-    views.forEach(view -> view.listFunctions().forEach(function -> function.linkTo(library)));
+    views.forEach(view -> view.linkFunctions(library));
   }
 }

@@ -3,6 +3,7 @@ package dev.braid.core.plan;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.core.accumulator.Accumulator;
 import dev.braid.core.accumulator.UserAccumulator;
+import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.function.FunctionReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,10 @@ public record ViewPlan(
       }
     }
     return functions;
+  }
+
+  public void linkFunctions(FunctionLibrary library) {
+    listFunctions().forEach(function -> function.linkTo(library));
   }
 
   private static void collectFunctions(Expression expression, List<FunctionReference> target) {

@@ -210,7 +210,8 @@ final class JobSubmitter {
         request.plan(),
         startOffsets,
         prepareResultTopics(
-            request.plan(), listAddedSinks(request.plan(), change), job.input(), cluster));
+            request.plan(), listAddedSinks(request.plan(), change), job.input(), cluster),
+        request.recompiledViews());
   }
 
   /** Returns the added sinks as {@code plan} has them, where they refer to its own views. */

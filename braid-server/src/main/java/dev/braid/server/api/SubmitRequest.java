@@ -7,6 +7,7 @@ import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
@@ -27,9 +28,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param aggregateCount the requested number of aggregate tasks for each view, or null
  * @param statesStart whether the source has the option {@code start_from}
+ * @param recompiledViews see {@link dev.braid.core.job.ViewGroup#recompiledViews}
  */
 record SubmitRequest(
-    String name, JobPlan plan, @Nullable Integer aggregateCount, boolean statesStart) {
+    String name,
+    JobPlan plan,
+    @Nullable Integer aggregateCount,
+    boolean statesStart,
+    List<ViewPlan> recompiledViews) {
   private static final int MAX_AGGREGATE_COUNT = 100_000;
 
   private record JobFileError(String error, int line, int column, String cause) {}
@@ -55,15 +61,34 @@ record SubmitRequest(
                     job.topology().name().equals(name) && job.state() != JobStatus.State.DELETING)
             .flatMap(job -> listStoredViews(job.topology()))
             .toList();
-    JobPlan plan =
-        compileJob(getText("sql", root.path("sql")), getParameters(root), functions, storedViews);
+    String sql = getText("sql", root.path("sql"));
+    Map<String, String> parameters = getParameters(root);
+    JobPlan plan = compileJob(sql, parameters, functions, storedViews);
+    List<ViewPlan> recompiledViews =
+        plan.source().strictTypes() && !storedViews.isEmpty()
+            ? recompileViews(sql, parameters, functions, plan)
+            : List.of();
     long startMillis = plan.source().startMillis();
     if (startMillis == SourcePlan.STATED_EARLIEST) {
       plan =
           new JobPlan(
               plan.source().withStartMillis(SourcePlan.EARLIEST), plan.views(), plan.sinks());
     }
-    return new SubmitRequest(name, plan, aggregateCount, startMillis != SourcePlan.EARLIEST);
+    return new SubmitRequest(
+        name, plan, aggregateCount, startMillis != SourcePlan.EARLIEST, recompiledViews);
+  }
+
+  /** Returns the views of a new job with {@code sql} that differ from those of {@code plan}. */
+  private static List<ViewPlan> recompileViews(
+      String sql, Map<String, String> parameters, FunctionLibrary functions, JobPlan plan) {
+    try {
+      return JobCompiler.compileJob(sql, parameters, functions).views().stream()
+          .filter(view -> !plan.views().contains(view))
+          .toList();
+    } catch (JobFileException invalidNewJob) {
+      // Only an earlier dialect accepts a stored view, so the stored plans are checked.
+      return List.of();
+    }
   }
 
   private static Stream<StoredView> listStoredViews(JobTopology job) {

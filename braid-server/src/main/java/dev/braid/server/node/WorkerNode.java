@@ -233,7 +233,7 @@ public final class WorkerNode {
   }
 
   private void applyAssignment(int loopIndex, HostAssignment assignment) {
-    assignment.jobs().forEach(job -> job.getTopology().plan().linkFunctions(runtime.functions));
+    assignment.jobs().forEach(job -> job.getTopology().linkFunctions(runtime.functions));
     taskLoops.applyAssignment(loopIndex, assignment);
     warmUp.handleAssignment(assignment, agent.getClusterState());
     if (loopIndex == 0) {

@@ -1,21 +1,31 @@
 package dev.braid.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.connectors.function.FunctionDirectory;
 import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.coordinator.JobUpdate;
+import dev.braid.core.coordinator.KafkaAddresses;
+import dev.braid.core.coordinator.PlanChange;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.record.RecordEvaluator;
 import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
+import dev.braid.sql.StoredView;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** An added view counts what a new job with the same file would, or the update is refused. */
@@ -42,6 +52,42 @@ class AddedViewTest {
         .hasMessageContaining("records of partition 0 in a truncation");
     assertThatCode(() -> StoredJobChecks.checkAddedViewStart(job, requestWithStart, List.of(0L)))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void strictViewChecksAStoredViewInTheCurrentDialect() throws JobFileException, IOException {
+    JobPlan current = JobCompiler.compileJob(FIRST_SQL, Map.of());
+    StoredView earlierView =
+        new StoredView(current.views().get(0).withLanguageVersion(0), current.source());
+    JobStatus status =
+        createStatus(
+            JobCompiler.compileJob(FIRST_SQL, Map.of(), null, List.of(earlierView)), List.of());
+    JobTopology job = status.topology();
+    SubmitRequest request = parseUpdate(status, UPDATED_SQL);
+    JobUpdate update =
+        new JobUpdate(job, request.plan(), List.of(0L), Map.of(), request.recompiledViews());
+
+    JobTopology updated = PlanChange.comparePlans(job, request.plan()).applyTo(job, update);
+    JobTopology moved = KafkaAddresses.adoptAddresses(updated, request.plan());
+    ObjectMapper mapper = new ObjectMapper();
+    JobTopology reloaded =
+        mapper.readValue(mapper.writeValueAsString(moved.withPartitionCount(2)), JobTopology.class);
+
+    assertThat(countDeltas(reloaded.selectGroup(0), "yes")).isZero();
+    assertThat(countDeltas(reloaded.selectGroup(1), "yes")).isOne();
+    assertThat(countDeltas(reloaded.selectGroup(1), "invalid")).isZero();
+  }
+
+  private static int countDeltas(JobTopology group, String paid) {
+    byte[] value = "{\"k\":\"a\",\"paid\":\"%s\"}".formatted(paid).getBytes(UTF_8);
+    AtomicInteger deltaCount = new AtomicInteger();
+    new RecordEvaluator(group.plan(), InputRules.V2)
+        .evaluateRecord(
+            value,
+            0,
+            value.length,
+            (view, key, start, length, delta, blobs) -> deltaCount.incrementAndGet());
+    return deltaCount.get();
   }
 
   private static SubmitRequest parseUpdate(JobStatus job, String sql) {

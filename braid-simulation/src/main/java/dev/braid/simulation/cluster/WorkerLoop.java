@@ -137,7 +137,7 @@ public final class WorkerLoop {
   }
 
   void postAssignment(HostAssignment assignment) {
-    assignment.jobs().forEach(job -> job.getTopology().plan().linkFunctions(IndexList.LIBRARY));
+    assignment.jobs().forEach(job -> job.getTopology().linkFunctions(IndexList.LIBRARY));
     thread.post(
         () -> {
           if (sessionLease == null || !sessionLease.lease().equals(assignment.lease())) {
