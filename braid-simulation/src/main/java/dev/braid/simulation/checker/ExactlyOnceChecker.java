@@ -68,6 +68,9 @@ public final class ExactlyOnceChecker {
 
   /** Checks that a tombstone removes only events that Kafka has lost. */
   public void checkTombstone(int sink, KeyHistory key) {
+    if (key.getLostEvents().isEmpty()) {
+      throw new Violation(ExactlyOnceChecker.class, key + " has a tombstone, but no lost event");
+    }
     DecodedRow row = lastResultRows.remove(new TopicKey(sink, key));
     BitSet removedEvents = row == null ? new BitSet() : selectRetainedEvents(key, row);
     if (!removedEvents.isEmpty()) {
