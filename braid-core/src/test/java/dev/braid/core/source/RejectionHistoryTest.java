@@ -1,5 +1,6 @@
 package dev.braid.core.source;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +59,18 @@ class RejectionHistoryTest {
     assertThat(statistics.rejectedCountsByView())
         .isEqualTo(Map.of(FIRST_VIEW, 7L, FIRST_VIEW + 1, 7L));
     assertThat(statistics.recentRejections()).containsExactly(new RejectedRecord(0, 9, "x"));
+  }
+
+  /** The job's count omits shared records. Here, only the added view has rejected one record. */
+  @Test
+  void recordThatOnlyAnAddedViewRejectedUnderVersion2CountsForTheJob() {
+    TaskStatistics statistics = restoreStatistics(HexFormat.of().parseHex("0100"), 2);
+    Long sharedCount = statistics.values().get(TaskMetric.SHARED_REJECTED_RECORDS);
+
+    expectFailure(
+        "`rejected_count` can be wrong after an upgrade of a job with added views",
+        "but was: 1L",
+        () -> assertThat(sharedCount).isEqualTo(0L));
   }
 
   private static TaskStatistics restoreStatistics(byte[] metadata, int version) {
