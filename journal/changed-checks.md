@@ -139,3 +139,22 @@ A second reader (a model), who did not write these changes, compared them.
 
 The test killed its broker, and then required `braid cluster down` to report delivered rows. That passed only because of [a bug](bugs/stop-misses-lost-result-tail.md).
 It now kills the broker after the stop, which must still succeed. No test method has changed.
+
+## Checks that changed from eb99b824 to e3753349
+
+A second reader (a model) compared them.
+
+| Check | Verdict |
+| --- | --- |
+| `SeedRunTest`, seed 1000000048 | As strict as on eb99b824: it permits the same violation, and now also a pass. It is still [weaker than the other seeds](#a-seed-that-is-expected-to-fail). |
+| `FaultScope`, `LocalRecoveryChecker` | Stricter. Each remaining exemption was one before. |
+| `LeakCheck` | Weaker: it repeats a deletion that ends as `UNAVAILABLE`, as a client must. The deadline and all checks for leaks remain, so that was kept. The seed that needed it was not recorded. |
+| `ExactlyOnceChecker` | Weaker: it accepted any tombstone of a key without a row, even in a run that lost nothing. It now requires a lost event of that key. It does not check a tombstone's partition. |
+| `RuleSwitchScheduleTest` | As strict. It names the two rule versions that existed. No simulation covers the switch to `V3`. |
+| The test of `r7-limit-of-a-fallback-is-trusted` | As strict. It catches the unchanged mutation, and the fill's test remains. |
+| `r10-added-sink-passes-its-stored-limit` | Replaced with reason: the limit now only bounds a scan. Another mutation covers the new rule. |
+| `AcceptedLossTest`, `BackupScheduleTest`, `MemoryBudgetTest` | Stricter. In each, an expected failure became an assertion. |
+| `PacketFormatTest`, `FrameTest`, `StoredSampleIT`, `EarlierGroupsTest` | As strict. They follow version 6. |
+
+With the fixes disabled, the new cases of `BacklogAgeTest` and `MemoryBudgetTest` failed, and two each of `JobDefinitionTest` and `FaultScopeTest`.
+The other four cases check behaviour that had to stay the same.
