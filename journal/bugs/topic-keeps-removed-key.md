@@ -16,3 +16,6 @@ the frame. So no new row precedes a tombstone, and a restart of either task repe
 **Cost:** After such a repair, a sink reads its partitions once more for each affected owner, and that owner's rows wait. They also wait for a partial
 task that is down and may hold an otherwise absent key. A search holds about one frame's size of keys outside the memory budget. Consumers must
 accept null values.
+
+**Readers:** The verifier of the Pollenfeed example threw on a null value. It now reports a tombstone as a version that has fallen to 0
+(`ViewVerifierTest.aTombstoneIsAViolation`). By a reading of the code, the black-box check and the benchmarks, which accept no loss, already fail their run on one.

@@ -7,6 +7,7 @@ import dev.braid.cli.Json;
 import dev.braid.cli.client.KeyResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** The values of one key in either view. */
 public record Row(long clicks, long carts, long payments, long revenueCents, long version) {
@@ -31,8 +32,11 @@ public record Row(long clicks, long carts, long payments, long revenueCents, lon
     }
   }
 
-  /** Parses the value of a record in a result topic. */
-  static Row parseRow(byte[] json) throws IOException {
+  /** Parses the value of a record in a result topic. That of a tombstone is null. */
+  static Row parseRow(byte @Nullable [] json) throws IOException {
+    if (json == null) {
+      return ABSENT;
+    }
     try (JsonParser parser = Json.MAPPER.createParser(json)) {
       return readRow(parser);
     }

@@ -52,6 +52,15 @@ class ViewVerifierTest {
   }
 
   @Test
+  void aTombstoneIsAViolation() throws IOException {
+    verifier.acceptTopicRow(4, EXACT_ROW);
+    verifier.acceptTopicRow(4, Row.parseRow(null));
+
+    assertThat(violations.listExamples())
+        .containsExactly("seller-counters has version 0 after version 3 for s-4");
+  }
+
+  @Test
   void aMissingRowAndRowsOfKeysWithoutEventsAreViolations() {
     verifier.acceptTopicRow(5, EXACT_ROW);
     verifier.acceptTopicRow(verifier.parseKey("s-x"), EXACT_ROW);
