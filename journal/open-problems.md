@@ -69,7 +69,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A planned move [stops an owner while a source is paused](bugs/moved-task-waits-for-paused-source.md), and its successor waits for that source. Seed 2000000667 fails P3 for that reason.
 - Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's second checkpoint after the
   upgrade, the deletion of all its objects and all those of its partial tasks can therefore go unnoticed.
-- An owner that always has over 4,096 live window times, or had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
+- An owner with over 4,096 live window times that span more than twice the retention, or one that had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
 - An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md).
 - A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
 - A source's backup can [restore an emit limit](bugs/recovery-reads-outside-storage-prefix.md) whose release no coordinator has recorded.

@@ -22,3 +22,27 @@ had already discarded its counters.
 **Second fix:** The cluster state now [records](../checkpoint-records.md) which horizon has taken effect. A rebuilt owner with an added sink adopts
 only that one, so the sink gets the later windows, unless the rebuild lacks input. A replay cannot tell which events came before their seal, so
 they also take their late events, and the repair still needs `--accept-loss` for `expired_count`.
+
+## Third fix: a retention of many windows
+
+A view whose retention holds over 4,096 windows, such as one-second windows that are kept for ten hours, exceeded the limit at all times.
+No rebuild of its owners was ever exact.
+
+**Fix:** A horizon now stops only at an expiry boundary (`WindowPlan.findExpiryBoundary`), and an owner keeps one counter for each boundary.
+A retention holds 1,024 to 2,047 boundaries. In a view with fewer than 2,048 windows in its retention, every window's end is one, as before.
+Boundaries depend only on the view, so a rebuilt owner has the same. No format has changed.
+
+**Test:** `ExpiryScheduleTest.ownerWhoseRetentionHoldsManyWindowsIsRebuiltExactly`, and `reproductions/operator/long-retention-loses-expired-count`.
+
+**Cost:** Such a view's horizon lags by up to a 1,024th of the retention more. An earlier release's horizon can lie between two boundaries, so a rebuild
+can need `--accept-loss` until the next one takes effect. The upgrade has no test.
+
+**What remains:** Live windows that span over 4,096 boundaries, after a backlog or with future times.
+`ExpiryScheduleTest.ownerThatHasTooManyWindowsIsRebuiltWithoutALoss` is still expected to fail. A fix is possible. None of these was built:
+
+| Option | Obstacle |
+| --- | --- |
+| Merge the newest windows, or raise the limit | It passes that test, but only moves the loss to a later horizon or a larger backlog. |
+| Widen the boundaries with the span of the live windows | One far future time or a long backlog would delay an expiry beyond its documented lag. |
+| Sum the versions of the sealed rows with a scan | Each step of the horizon scans the whole state, and a successor that adopts a horizon needs the sum at once. |
+| Back up the count of expired events with the cursors at which it was taken | This needs no counters, and is the most promising. Sources must cut the replay at those cursors, which changes the protocol, and each backup grows with the partitions. |

@@ -491,6 +491,11 @@ class ExpiryScheduleTest {
     runUntilExpired(OLD_MILLIS);
     produceEvents(1, 3, OLD_MILLIS);
     job.assertConverges();
+
+    assertRebuildKeepsTheExpiredCount();
+  }
+
+  private void assertRebuildKeepsTheExpiredCount() {
     long expiredCount = job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS);
 
     loseState(List.of(job.owner));
@@ -503,6 +508,27 @@ class ExpiryScheduleTest {
         .isPositive()
         .isEqualTo(expiredCount);
     assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+  }
+
+  /** The retention holds 12,000 windows, so the limit on counters is exceeded at all times. */
+  @Test
+  void ownerWhoseRetentionHoldsManyWindowsIsRebuiltExactly() {
+    long slideMillis = 100;
+    job =
+        new ScriptedJob(
+            options -> {
+              options.window = new WindowShape(slideMillis, 1, 12_000 * slideMillis);
+              options.windowStartMillis = OLD_MILLIS;
+            });
+    produceManyWindows(slideMillis);
+    // The horizon stops among the first of those windows.
+    runAtTime(OLD_MILLIS + 12_505 * slideMillis, 30 * SECOND, 0, 1);
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+    produceEvents(1, 3, OLD_MILLIS);
+    // A checkpoint that is still being written would survive the damage.
+    job.simulation.runFor(5 * SECOND);
+
+    assertRebuildKeepsTheExpiredCount();
   }
 
   @Test

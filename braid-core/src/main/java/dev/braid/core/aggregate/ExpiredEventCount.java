@@ -31,8 +31,12 @@ final class ExpiredEventCount {
   private static final int MERGED_WINDOWS_VERSION = 4;
 
   private final Slots slots;
+  private final WindowPlan window;
 
-  /** For each unexpired window, the events that the owner's own deltas have added to its rows. */
+  /**
+   * The events that the owner's own deltas have added to unexpired windows, by the expiry boundary
+   * that follows each window.
+   */
   private final WindowCounts ownWindowCounts;
 
   /** The same for all expired windows together, or {@link #UNKNOWN}. */
@@ -64,6 +68,7 @@ final class ExpiredEventCount {
       TaskStore store, Slots slots, WindowPlan window, int fanOut, Optional<ByteReader> metadata) {
     Optional<ByteReader> backupFields = ExpiryReplication.selectBackupFields(store, metadata);
     this.slots = slots;
+    this.window = window;
     ownCount =
         backupFields
             .map(ByteReader::readSignedVarLong)
@@ -125,7 +130,7 @@ final class ExpiredEventCount {
   /** Counts own events that the rows of the window with {@code endMillis} have taken. */
   void addIncludedEvents(long endMillis, long eventCount) {
     if (ownIncludedCount != UNKNOWN) {
-      ownWindowCounts.getCounts(endMillis)[0] += eventCount;
+      ownWindowCounts.getCounts(window.findNextExpiryBoundary(endMillis))[0] += eventCount;
       if (ownWindowCounts.countWindows() > MAX_WINDOW_COUNT) {
         mergedEndMillis = Math.max(mergedEndMillis, ownWindowCounts.mergeOlderHalf());
       }
@@ -142,7 +147,11 @@ final class ExpiredEventCount {
 
   /** Returns whether {@link #computeIncludedCounts} is exact for {@code horizonMillis}. */
   boolean hasIncludedCounts(long horizonMillis) {
-    return ownIncludedCount != UNKNOWN && horizonMillis >= mergedEndMillis;
+    // An earlier release may have chosen a horizon between two boundaries.
+    return ownIncludedCount != UNKNOWN
+        && horizonMillis >= mergedEndMillis
+        && !ownWindowCounts.hasWindowBetween(
+            horizonMillis, window.findNextExpiryBoundary(horizonMillis));
   }
 
   /** Returns {@link ExpiryBackup#includedCounts} for a time at or after the owner's horizon. */
@@ -190,7 +199,7 @@ final class ExpiredEventCount {
         : OptionalLong.of(ownCount + Arrays.stream(partialCounts).sum());
   }
 
-  /** Returns the end of the last unexpired window with own events, if that is known. */
+  /** Returns a bound on the end of the last unexpired window with own events, if that is known. */
   OptionalLong findLastWindowEnd() {
     return ownWindowCounts.findLastWindowEnd();
   }

@@ -34,6 +34,11 @@ final class WindowCounts {
     return countsByWindowEnd.computeIfAbsent(endMillis, unused -> new long[counterCount]);
   }
 
+  /** Returns whether a window ends in {@code (fromMillis, toMillis]}. */
+  boolean hasWindowBetween(long fromMillis, long toMillis) {
+    return !countsByWindowEnd.subMap(fromMillis, false, toMillis, true).isEmpty();
+  }
+
   boolean hasWindowAfter(long endMillis) {
     return countsByWindowEnd.higherKey(endMillis) != null;
   }

@@ -327,8 +327,7 @@ final class WindowExpiry {
             && horizonMillis < replication.getRecordedHorizonMillis();
     if (horizonMillis < durable.sealedMillis() && (hasNewRecord || nowNanos >= nextAttemptNanos)) {
       nextAttemptNanos = nowNanos + context.getSettings().progressIntervalNanos();
-      long limitMillis =
-          Math.min(durable.sealedMillis(), owner.findFirstUnconfirmedTime(windowEnd) - 1);
+      long limitMillis = Math.min(durable.sealedMillis(), findLastConfirmedBoundary());
       writtenMillis = Math.max(writtenMillis, window.findLatestStart(limitMillis));
       if (!owner.lacksSinkOutput()) {
         long replicatedMillis = replication.replicateHorizon(window.findLatestStart(limitMillis));
@@ -374,7 +373,7 @@ final class WindowExpiry {
   void captureMetadata(ByteWriter metadata) {
     announcedMillis = chooseAnnouncement(computeBoundMillis());
     if (writtenMillis < sealedMillis) {
-      long limitMillis = Math.min(sealedMillis, owner.findFirstUnconfirmedTime(windowEnd) - 1);
+      long limitMillis = Math.min(sealedMillis, findLastConfirmedBoundary());
       writtenMillis = Math.max(writtenMillis, window.findLatestStart(limitMillis));
     }
     unconfirmed = new Capture(announcedMillis, sealedMillis, writtenMillis);
@@ -465,9 +464,13 @@ final class WindowExpiry {
     return progressMillis - window.retentionMillis();
   }
 
+  private long findLastConfirmedBoundary() {
+    return window.findExpiryBoundary(owner.findFirstUnconfirmedTime(windowEnd) - 1);
+  }
+
   /** Windows end where others start, since the size is a multiple of the slide. */
   private long chooseAnnouncement(long boundMillis) {
-    long endMillis = window.findLatestStart(boundMillis);
+    long endMillis = window.findExpiryBoundary(boundMillis);
     return endMillis - announcedMillis > window.retentionMillis() / STEP_DIVISOR
         ? endMillis
         : announcedMillis;

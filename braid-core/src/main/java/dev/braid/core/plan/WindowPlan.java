@@ -10,6 +10,8 @@ package dev.braid.core.plan;
  */
 public record WindowPlan(
     Expression time, long sizeMillis, long slideMillis, long offsetMillis, long retentionMillis) {
+  private static final int MIN_BOUNDARY_COUNT_PER_RETENTION = 1024;
+
   /** Returns the number of windows that contain any one time. */
   public int countWindowsPerEvent() {
     return (int) (sizeMillis / slideMillis);
@@ -18,5 +20,23 @@ public record WindowPlan(
   /** Returns the start of the latest window that contains {@code timeMillis}. */
   public long findLatestStart(long timeMillis) {
     return timeMillis - Math.floorMod(timeMillis - offsetMillis, slideMillis);
+  }
+
+  /**
+   * Returns the last time up to {@code timeMillis} at which an expiry may stop (R13). That is any
+   * window's end, unless the retention holds thousands of windows.
+   */
+  public long findExpiryBoundary(long timeMillis) {
+    return timeMillis - Math.floorMod(timeMillis - offsetMillis, computeBoundaryIntervalMillis());
+  }
+
+  /** Returns the first {@link #findExpiryBoundary boundary} at or after {@code timeMillis}. */
+  public long findNextExpiryBoundary(long timeMillis) {
+    return findExpiryBoundary(timeMillis + computeBoundaryIntervalMillis() - 1);
+  }
+
+  private long computeBoundaryIntervalMillis() {
+    return slideMillis
+        * Math.max(1, retentionMillis / slideMillis / MIN_BOUNDARY_COUNT_PER_RETENTION);
   }
 }
