@@ -27,3 +27,4 @@ the next frame with a scan from before the lowered rows. That stopped a sink wit
 
 **What remains:** A second loss is not reported if its lower versions reach the sink while the gap is open. That normally lasts seconds, and longer while
 one of the edge's tasks is down or cannot checkpoint. A gap does not name its keys, so the sink cannot tell the two losses apart.
+`TruncationScheduleTest.openGapPermitsNoLowerVersionAfterAnotherLoss` is expected to fail: the topic falls from version 5 to 2. No fix was attempted.

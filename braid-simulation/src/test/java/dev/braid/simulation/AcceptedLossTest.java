@@ -15,6 +15,7 @@ import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.simulation.workload.WindowShape;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,6 +131,53 @@ class AcceptedLossTest {
         () -> assertThat(readVersion()).isEqualTo(6L * BLOCK_SIZE));
   }
 
+  @Test
+  void ownerKeepsTheEventsOfAPartialTaskWhoseRebuildFindsUnreadableRecords() {
+    TaskId partial = job.partials.get(0);
+    splitKeyAndCheckpoint();
+    job.getInputLog().makeUnreadable(2 * BLOCK_SIZE, 4 * BLOCK_SIZE);
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
+
+    repairUntilConverged();
+
+    assertOwnerKeepsSplitEvents();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownerKeepsTheEventsOfAPartialTaskThatRestartsDuringItsReplay(boolean restoresBackup) {
+    job = new ScriptedJob(options -> options.backfillRecords = BLOCK_SIZE);
+    TaskId partial = job.partials.get(0);
+    job.produceKeyEvents(BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+    Map<String, byte[]> backup = job.copyObjects(partial);
+    splitKeyAndCheckpoint();
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ true);
+    job.simulation.runUntil("the task fails", () -> job.getState(partial) == TaskState.FAILED);
+    if (restoresBackup) {
+      backup.forEach(job.simulation.getBucket()::putObject);
+      job.restartTasks(partial);
+    }
+    job.simulation.runFor(2 * SECOND);
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    int epoch = job.getEpoch(partial);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), false).repairOnce();
+    job.runUntilEpoch(partial, epoch + 1);
+    // Only the first fetches of the replay complete.
+    job.simulation.runFor(SECOND);
+    var laterFetches = job.holdKafkaRequests(SOURCE, "fetch");
+    fetches.releaseItems();
+    job.runUntilCheckpoint(partial);
+    assertThat(job.getState(partial)).isNotEqualTo(TaskState.RUNNING);
+
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    job.restartTasks(partial);
+    laterFetches.releaseItems();
+    repairUntilConverged();
+
+    assertOwnerKeepsSplitEvents();
+  }
+
   /** The partial tasks have stored a horizon, and cannot know that it has not taken effect. */
   @Test
   void addedSinkGetsASealedWindowWhoseOwnerIsRebuiltBeforeTheFill() {
@@ -213,6 +261,27 @@ class AcceptedLossTest {
     ownerPuts.dropItems();
     sourcePuts.dropItems();
     repairUntilConverged();
+  }
+
+  private void splitKeyAndCheckpoint() {
+    job.produceKeyEvents(10 * BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+    assertThat(readVersion()).isEqualTo(job.key.getEvents().size());
+  }
+
+  /** The new events make the partial task send its row, which replaces the owner's slot. */
+  private void assertOwnerKeepsSplitEvents() {
+    job.produceKeyEvents(12 * BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+    long version = readVersion();
+    assertThat(version).isGreaterThan(12 * BLOCK_SIZE);
+    expectFailure(
+        "A partial task that skips a gap during a rebuild lowers split keys",
+        "version of the split key",
+        () ->
+            assertThat(version)
+                .as("version of the split key")
+                .isEqualTo(job.key.getEvents().size()));
   }
 
   private void repairUntilConverged() {

@@ -3,6 +3,7 @@ package dev.braid.simulation;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.host.TaskState;
@@ -283,6 +284,26 @@ class TruncationScheduleTest {
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
     assertThat(getLastResultVersion(job.key)).isEqualTo(5);
     repairSink();
+  }
+
+  /** The held checkpoints of the owner keep the gap open. It has no event of {@code job.key}. */
+  @Test
+  void openGapPermitsNoLowerVersionAfterAnotherLoss() {
+    job.produceColdEvents(0, 4);
+    job.assertConverges();
+    job.holdStoreRequests(job.owner, "put", "");
+    Damage.truncatePartition(job.simulation, 0, 3);
+    repairOnce(SOURCE);
+
+    losePublishedEvents();
+    assertThat(getLastResultVersion(job.key)).isEqualTo(5);
+    job.simulation.runFor(10 * SECOND);
+
+    expectFailure(
+        "A second loss of input goes unreported while an accepted gap is open",
+        "but was: 2L",
+        () -> assertThat(getLastResultVersion(job.key)).isEqualTo(5L));
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
   }
 
   @Test
