@@ -46,7 +46,8 @@ final class ConfirmedClock {
     boolean isLagging = reportedOffsetMillis + MAX_LAG_MILLIS < offsetMillis;
     lagStartNanos = isLagging ? Math.min(lagStartNanos, nowNanos) : Clock.NEVER;
     boolean isLeading =
-        steps.measureAdvanceMillis() == 0 && reportedOffsetMillis - MIN_LEAD_MILLIS > offsetMillis;
+        !steps.mayResultFromStep(confirmedWallMillis)
+            && reportedOffsetMillis - MIN_LEAD_MILLIS > offsetMillis;
     if (isLeading || (isLagging && nowNanos - lagStartNanos >= LAG_TIMEOUT_NANOS)) {
       offsetMillis = reportedOffsetMillis;
       lagStartNanos = Clock.NEVER;

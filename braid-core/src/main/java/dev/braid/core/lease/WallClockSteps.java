@@ -18,6 +18,7 @@ public final class WallClockSteps {
   private long offsetMillis;
   private long stepSumMillis;
   private long lastStepNanos;
+  private boolean hasRecentAdvance;
 
   public WallClockSteps(Clock clock) {
     this.clock = clock;
@@ -30,11 +31,21 @@ public final class WallClockSteps {
     if (hasOffset && Math.abs(stepMillis) >= MIN_STEP_MILLIS) {
       stepSumMillis += stepMillis;
       lastStepNanos = clock.getNanos();
+      hasRecentAdvance |= stepSumMillis > 0;
     } else if (clock.getNanos() - lastStepNanos >= STEP_LIFETIME_NANOS) {
       stepSumMillis = 0;
+      hasRecentAdvance = false;
     }
     hasOffset = true;
     return Math.max(0, stepSumMillis);
+  }
+
+  /**
+   * Returns whether {@code wallMillis} may result from a recent forward step. Other nodes can still
+   * report such a time after the step has been corrected.
+   */
+  public boolean mayResultFromStep(long wallMillis) {
+    return measureAdvanceMillis() > 0 || (hasRecentAdvance && wallMillis > clock.getWallMillis());
   }
 
   private long measureOffsetMillis() {

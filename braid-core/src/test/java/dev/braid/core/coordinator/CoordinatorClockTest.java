@@ -55,6 +55,22 @@ class CoordinatorClockTest {
     assertTimeIsCorrect();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void briefStepOfTheCoordinatorsDoesNotConfirmAWorkerThatStartedAhead(int coordinatorCount) {
+    startCluster(coordinatorCount);
+    restartWorker(HOUR_MILLIS);
+    shiftCoordinatorClocks(HOUR_MILLIS);
+    cluster.runFor(4000);
+
+    for (var coordinator : cluster.coordinators) {
+      coordinator.wallOffsetMillis -= HOUR_MILLIS + 20;
+      cluster.runFor(10_000);
+    }
+
+    assertTimeIsCorrect();
+  }
+
   @Test
   void correctedCoordinatorLowersTheTimeWhileAnotherIsDown() {
     startCluster(3);
