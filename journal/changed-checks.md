@@ -135,6 +135,13 @@ A second reader (a model), who did not write these changes, compared them.
 | `CoordinatorClockTest` | Stricter. Three expected failures became assertions, and two are new. |
 | `Convergence` | Stricter. Its bound on `complete_through` is the higher of the earlier one and a new one. |
 
+## Checks that changed when a drain waited for a held source again
+
+[That part of a fix was undone](bugs/drain-beside-lost-source-withholds-keys.md), so the requirement is again that of da05373.
+
+- `PlannedMoveTest.drainFinishesWhileTheTasksOfAnotherWorkerAreHeld` has the same assertion, as an expected failure.
+- The case of a held source in `PlannedMoveScheduleTest` expects the owner to stay and publish during the hold, and to move after it. The case of a partial task keeps its assertions.
+
 ## The teardown of KafkaChangeIT
 
 The test killed its broker, and then required `braid cluster down` to report delivered rows. That passed only because of [a bug](bugs/stop-misses-lost-result-tail.md).

@@ -171,7 +171,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A task that has stopped for a planned move stays stopped if the store fails before its next epoch has loaded ([why](bugs/store-outage-stops-moving-task.md)).
 - While a sink works off a spilled backlog or a fill, a busy key can get rows more often than `commit_interval_ms`.
 - A cluster's shutdown gives up, and reports that, if a task stays `restoring` for 15 s while no other task advances.
-- `braid drain`, unlike SIGTERM, [waits for a failed source](bugs/drain-waits-for-failed-task.md) that may serve no replays.
+- `braid drain`, unlike SIGTERM, [waits for a held or failed source](bugs/drain-beside-lost-source-withholds-keys.md), which may serve no replays.
 - Placement by speed is tested only with reported values, and not on machines with different cores.
 
 ## New workers and restores

@@ -43,7 +43,7 @@ class PlannedMoveScheduleTest {
 
   @ParameterizedTest
   @EnumSource(names = {"SOURCE", "PARTIAL"})
-  void drainMovesAnOwnerWhileItsInputTaskIsHeld(TaskKind kind) {
+  void drainMovesAnOwnerBesideAHeldPartialTaskButNotBesideAHeldSource(TaskKind kind) {
     ScriptedJob job = new ScriptedJob();
     TaskId heldTask = kind == TaskKind.SOURCE ? ScriptedJob.SOURCE : job.partials.get(0);
     String machine = job.getMachine(job.owner);
@@ -56,10 +56,11 @@ class PlannedMoveScheduleTest {
     job.runWithLoad(5 * SECOND);
 
     assertThat(job.getState(heldTask)).isEqualTo(TaskState.HELD);
-    assertThat(job.getMachine(job.owner)).isNotEqualTo(machine);
+    assertThat(job.getMachine(job.owner).equals(machine)).isEqualTo(kind == TaskKind.SOURCE);
     assertThat(job.getState(job.owner).isPublishing()).isTrue();
     job.runWithLoad(15 * SECOND, 250 * MILLISECOND);
     job.assertConverges();
+    assertThat(job.getMachine(job.owner)).isNotEqualTo(machine);
   }
 
   @Test

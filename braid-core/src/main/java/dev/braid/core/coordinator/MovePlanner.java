@@ -67,8 +67,9 @@ final class MovePlanner {
   private int rebalanceRoundCount;
 
   /**
-   * What one round of planning works on. {@code activeMoves} are those that no held or failed task
-   * blocks. The jobs in {@code slowJobIds} have a slow preload, as in an outage of their Kafka.
+   * What one round of planning works on. {@code activeMoves} are those that wait for no held or
+   * failed task. The jobs in {@code slowJobIds} have a slow preload, as in an outage of their
+   * Kafka.
    */
   private record Round(
       StateDraft draft,
@@ -178,7 +179,7 @@ final class MovePlanner {
     if (!candidates.isEmpty()) {
       List<TaskPlacement> activeMoves =
           moves.listMovingTasks(state).stream()
-              .filter(task -> !dependencies.isBlocked(task))
+              .filter(task -> !dependencies.isBlocked(task) || dependencies.canHandOver(task))
               .toList();
       Set<Integer> slowJobIds =
           activeMoves.stream()

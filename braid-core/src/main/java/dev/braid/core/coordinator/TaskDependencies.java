@@ -65,16 +65,14 @@ final class TaskDependencies {
   /**
    * A failed task has nothing to lose, so it can always move. A blocked task of an exiting worker
    * moves too, since it would otherwise end with the process, without a checkpoint. One of a
-   * draining worker stays only if a source serves no replays, since all its keys would then become
-   * unavailable.
+   * draining worker moves only if its sources are available. The replay task of a source that is
+   * down may be unable to serve it, and all its keys would then become unavailable.
    */
   boolean canHandOver(TaskPlacement task) {
     return hasFailed(task)
         || canRestart(task)
         || (isExiting.test(task.session()) && isBlocked(task))
-        || (isDraining(task)
-            && isBlocked(task)
-            && findWorstDependency(task) != Availability.NO_REPLAYS);
+        || (isDraining(task) && isBlocked(task) && findWorstSource(task) == Availability.AVAILABLE);
   }
 
   private boolean isDraining(TaskPlacement task) {
@@ -133,24 +131,32 @@ final class TaskDependencies {
 
   /** Returns the worst availability among the tasks that {@code placement} depends on. */
   Availability findWorstDependency(TaskPlacement placement) {
+    Availability sources = findWorstSource(placement);
+    TaskId task = placement.task();
+    if (task.kind() != TaskKind.AGGREGATE) {
+      return sources;
+    }
+    JobState job = Objects.requireNonNull(state.findJob(placement.jobId()));
+    JobTopology topology = job.getTopology();
+    return findWorst(job, new KeyRouter(topology).listCandidates(task).stream(), sources);
+  }
+
+  /** Returns the worst availability among the sources that {@code placement} depends on. */
+  private Availability findWorstSource(TaskPlacement placement) {
     TaskId task = placement.task();
     if (task.kind() == TaskKind.SOURCE || task.kind() == TaskKind.SINK) {
       return Availability.AVAILABLE;
     }
     JobState job = Objects.requireNonNull(state.findJob(placement.jobId()));
     JobTopology topology = job.getTopology();
-    Availability sources =
-        sourceGroups.computeIfAbsent(
-            new SourceGroup(job.getId(), topology.findGroup(task.stage())),
-            key ->
-                findWorst(
-                    job,
-                    IntStream.range(0, topology.countSources())
-                        .mapToObj(index -> new TaskId(TaskKind.SOURCE, key.group(), index)),
-                    Availability.AVAILABLE));
-    return task.kind() == TaskKind.PARTIAL
-        ? sources
-        : findWorst(job, new KeyRouter(topology).listCandidates(task).stream(), sources);
+    return sourceGroups.computeIfAbsent(
+        new SourceGroup(job.getId(), topology.findGroup(task.stage())),
+        key ->
+            findWorst(
+                job,
+                IntStream.range(0, topology.countSources())
+                    .mapToObj(index -> new TaskId(TaskKind.SOURCE, key.group(), index)),
+                Availability.AVAILABLE));
   }
 
   private Availability findWorst(JobState job, Stream<TaskId> tasks, Availability initial) {

@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.coordinator.ClusterStatus.WorkerState;
 import dev.braid.core.health.ExternalService;
 import dev.braid.core.host.TaskState;
@@ -12,6 +13,8 @@ import dev.braid.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PlannedMoveTest {
   @Test
@@ -104,7 +107,51 @@ class PlannedMoveTest {
     cluster.drainWorker("worker-1");
     cluster.runFor(30_000);
 
-    assertThat(cluster.workers.get(1).epochs).isEmpty();
+    ExpectedFailure.expectFailure(
+        "`braid drain` waits for a held or failed source",
+        "remaining tasks",
+        () -> assertThat(listTaskIds(cluster.workers.get(1))).as("remaining tasks").isEmpty());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HELD", "FAILED"})
+  void drainStopsNoTaskWhoseReplayCouldWaitForASource(TaskState sourceState) {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    TestWorker other = cluster.workers.get(0);
+    other.diagnosis = Diagnosis.ofKind(Diagnosis.Kind.STATE_LOST);
+    List.copyOf(other.epochs).stream()
+        .filter(epoch -> epoch.assignment.task().kind() == TaskKind.SOURCE)
+        .forEach(epoch -> other.endEpoch(epoch, sourceState, "cause"));
+    cluster.runFor(100);
+    List<TaskId> dependentTasks =
+        listTaskIds(cluster.workers.get(1)).stream()
+            .filter(task -> task.kind() == TaskKind.AGGREGATE || task.kind() == TaskKind.PARTIAL)
+            .toList();
+
+    cluster.drainWorker("worker-1");
+    cluster.runFor(30_000);
+
+    assertThat(listTaskIds(cluster.workers.get(1))).isNotEmpty().isEqualTo(dependentTasks);
+  }
+
+  @Test
+  void drainBesideFailedPartialTasksKeepsTheMoveLimit() {
+    TestCluster cluster = new TestCluster(1, 3, 2, 2);
+    cluster.awaitWorkers();
+    cluster.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 1, 64));
+    cluster.runFor(5000);
+    TestWorker other = cluster.workers.get(0);
+    other.completesPreloads = false;
+    List.copyOf(other.epochs).stream()
+        .filter(epoch -> epoch.assignment.task().kind() == TaskKind.PARTIAL)
+        .forEach(epoch -> other.endEpoch(epoch, TaskState.FAILED, "cause"));
+    cluster.runFor(100);
+
+    cluster.drainWorker("worker-1");
+    cluster.runFor(10_000);
+
+    assertThat(cluster.listTasks().stream().filter(task -> task.successor() != null).count())
+        .isBetween(1L, 8L);
   }
 
   @Test
@@ -249,7 +296,7 @@ class PlannedMoveTest {
     List<TaskId> remainingTasks = listTaskIds(cluster.workers.get(1));
     assertThat(remainingTasks).noneMatch(task -> task.kind() == TaskKind.SOURCE);
     ExpectedFailure.expectFailure(
-        "`braid drain` waits for a failed source",
+        "`braid drain` waits for a held or failed source",
         "remaining tasks",
         () -> assertThat(remainingTasks).as("remaining tasks").isEmpty());
   }

@@ -56,6 +56,9 @@ final class TestWorker extends TestProcess {
   /** The job whose preloads never complete, or -1. */
   int stalledJobId = -1;
 
+  /** The diagnosis of each task report. */
+  Diagnosis diagnosis = Diagnosis.EXTERNAL;
+
   /** Whether a task stops when it is asked to hand over, and not only when it is withdrawn. */
   boolean completesHandovers = true;
 
@@ -186,7 +189,7 @@ final class TestWorker extends TestProcess {
             state,
             7,
             cause,
-            Diagnosis.EXTERNAL,
+            diagnosis,
             task.needsFinalCheckpoint() && state == TaskState.RUNNING
                 ? new StopProgress(task.stopRequestId(), FinalCheckpoint.DELIVERED, 0, 0)
                 : StopProgress.NONE,
