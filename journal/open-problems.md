@@ -65,6 +65,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
   flaps with outages of under 1.6 s, which delays keys by over 5 s or gets a healthy worker revoked. Most others have a worker that is slow, but not slow enough to be relieved.
 - Seeds 1000000137 and 1000000281 were reported as failing, without a commit or a trace. Both pass on eb99b824 and e3753349, so their causes are unknown.
+- Seed 754568 fails `Convergence` with the known issue "`complete_through` lags if all nodes start while most coordinators' clocks are behind". All nodes restart, and the only coordinator's clock
+  is set back before any time is confirmed. `SimulatedCluster.computeMinConfirmedMillis` does not excuse that case. With the earlier bound, the coordinators' wall time, the seed passes.
 - Rare seeds with the smallest frames or segments [exceed the limits on time or memory](bugs/smallest-limits-exceed-simulation-checks.md). Seed 11732 did on f8350104, and passes on e3753349.
 - A planned move [stops an owner while a source is paused](bugs/moved-task-waits-for-paused-source.md), and its successor waits for that source. Seed 2000000667 fails P3 for that reason.
 - Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's second checkpoint after the
