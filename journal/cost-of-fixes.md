@@ -24,3 +24,23 @@ bin/braid-benchmark freshness --warm-up 25s --steady 8s --window 8s --directory 
 
 By the medians, the third job's throughput fell by 18%, although the second job's rose by as much. A steady load takes 24% more CPU time, and rows reach the
 topic 13 ms later. The runs do not say which fix costs what. Recoveries are faster because of the [new ways to fence a worker](recovery-time.md#the-third-round).
+
+## With the later fixes
+
+`da05373` and `bf941a0` ran in the same way. Every run was exact. The VM waited for its host during the first two runs of `da05373` and the first of `bf941a0`.
+
+| Figure | `da05373` | `bf941a0` |
+| --- | --- | --- |
+| Thousands of events per CPU-second, second job | 329, 473, 646 | 478, 659, 687 |
+| The same, third job | 394, 574, 738 | 511, 775, 728 |
+| Cores at 500,000 events/s | 3.41, 3.29, 2.83 | 3.78, 2.75, 3.05 |
+| Steady p99 over HTTP, in ms | 43, 37, 34 | 40, 34, 31 |
+| Steady p99 in the topic | 137, 133, 130 | 151, 137, 137 |
+| A killed worker, worst event on its path over HTTP | 978, 987, 916 | 358, 185, 227 |
+| The same in the topic | 1,301, 1,356, 1,184 | 417, 284, 343 |
+| A killed worker, worst event off its path over HTTP | 92, 123, 108 | 147, 100, 107 |
+| The same in the topic | 153, 182, 150 | 321, 189, 238 |
+| A paused worker, worst event on its path over HTTP | 2,059, 2,047, 2,132 | 1,283, 1,232, 1,055 |
+| The same in the topic | 2,323, 2,248, 2,271 | 1,407, 1,404, 1,228 |
+
+The undisturbed runs have about equal throughput, so they do not confirm the fall above. Rows reach the topic 7 ms later, and up to 90 ms later off a killed worker's path.
