@@ -165,3 +165,12 @@ A second reader (a model) compared them.
 
 With the fixes disabled, the new cases of `BacklogAgeTest` and `MemoryBudgetTest` failed, and two each of `JobDefinitionTest` and `FaultScopeTest`.
 The other four cases check behaviour that had to stay the same.
+
+## Second reading of 7a237c48 and 7f661118
+
+A second reader (a model), who wrote neither change, compared them.
+
+| Check | Verdict |
+| --- | --- |
+| `ExactlyOnceChecker` | Stricter. It only adds a violation, and the check of the removed row's events is unchanged. It still accepts repeated tombstones of a key that has a lost event. |
+| `KafkaChangeIT` | As strict. No assertion changed, and the stop must still succeed. The teardown had a fault: `TestCluster` deleted the running broker's directory with its pid file, so the later kill could find no process. The reader moved that directory out of the cluster's. |

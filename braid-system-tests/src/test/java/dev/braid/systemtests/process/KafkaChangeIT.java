@@ -8,6 +8,7 @@ import dev.braid.localkafka.BrokerAddress;
 import dev.braid.localkafka.KafkaBroker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -108,8 +109,9 @@ class KafkaChangeIT {
   }
 
   private static void startBroker(BrokerAddress address) throws IOException {
-    broker =
-        new KafkaBroker(CLUSTER.getScript().directory().resolve("broker"), List.of(address), 0);
+    // CLUSTER deletes its directory before BROKER_CLEANUP needs the broker's pid file.
+    Path brokerDirectory = Path.of(CLUSTER.getScript().directory() + "-broker");
+    broker = new KafkaBroker(brokerDirectory, List.of(address), 0);
     broker.start();
     broker.waitUntilReady();
     CLUSTER.runClusterCommand("up", "--kafka", address.formatHostAndPort()).expectSuccess();
