@@ -68,6 +68,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - After a burst of input that leaves a partition empty, nothing expires until more events arrive, since silence makes no partition idle.
 - An owner that crashes before or during an added sink's fill answers `unavailable` for its sealed windows, and serves no export, until the
   fill ends. `expired_count` can be null during any fill.
+- Without any crash, an added sink's fill [withholds windows that were about to expire](bugs/added-sink-fill-delays-reads-and-rows.md), and that sink's new rows wait for the object store.
+- Seed 782652 on aa89f3f7 is [unexplained](simulation.md#the-100000-seeds-from-700000): two sinks reported almost no rows for 60 s while their owners had spilled rows. It converges after 77 s.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
   flaps with outages of under 1.6 s, which delays keys by over 5 s or gets a healthy worker revoked. Most others have a worker that is slow, but not slow enough to be relieved.
 - Seeds 1000000137 and 1000000281 were reported as failing, without a commit or a trace. Both pass on eb99b824 and e3753349, so their causes are unknown.

@@ -173,6 +173,21 @@ although a first epoch has no earlier rows to cover. A first epoch now withholds
 Each wrong answer above occurred in one of 10,000 damage seeds or fewer. Temporary builds that drew mostly truncations and outages of sources reached them
 in about one of 500, and also found a [silent loss of an expired row](result-truncation.md#rows-of-windows-that-have-expired). After the fixes, 4,000 such seeds passed.
 
+## The 100,000 seeds from 700000
+
+On aa89f3f7, 22 of them failed, and so did damage seed -3803. No failure was a wrong row, but a seed ends at its first violation.
+The times below come from a temporary build with a longer timeout, as a diagnosis.
+
+| Seeds | Issue | Evidence |
+| --- | --- | --- |
+| -3803, 736892 | [Frames of one row](bugs/smallest-limits-exceed-simulation-checks.md) | Each sink steadily commits about 60 transactions of one row a second. They converge exactly after 122 and 65 s. |
+| 701872, 736872, 768362, 781572, 784542, 789967, 791812 | [Memory with the smallest limits](bugs/smallest-limits-exceed-simulation-checks.md) | Only the settings and the checker's message. Each has a state budget of 4 KiB or segments of 256 bytes, and holds mostly pages of rows, lookups or segment metadata. |
+| 725609, 733659, 740386 | [All nodes start while the coordinators' clocks are behind](bugs/one-coordinator-clock-behind.md#what-remains) | After a crash of all nodes, most coordinators' clocks are set back 0.06, 2.1 and 0.27 s after the start, and `complete_through` lags by that step. In 733659, network faults fill that time. That no time had been confirmed yet is inferred. |
+| 754568 | Probably the same | Only its message. It was analysed separately. |
+| 741525, 744399, 751146, 761061, 788505 | New: [an added sink's rows wait for the store](bugs/added-sink-fill-delays-reads-and-rows.md) | Each has a store fault around an update. In four, a fill is still running at the violation. In 744399 none is, so its cause is less certain. |
+| 704817, 712437, 761637, 769692 | New: [a fill withholds expiring windows](bugs/added-sink-fill-delays-reads-and-rows.md) | Each read follows an update's restart of the owner, and a held sink, a starved worker or a store outage accompanies it. The windows' expiry times were not checked. |
+| 782652 | Unexplained | It has frames of one row, but its sinks reported only three rows in 60 s. It converges exactly after 77 s. Both owners had spilled rows and segments of 256 bytes, so their scans may have [waited for a download](sink-catch-up.md). |
+
 ## Cost
 
 A seed simulates about 9 s. In a profile the event queue is the largest single cost, so there was

@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
@@ -64,6 +65,49 @@ class AddedSinkScheduleTest {
     assertThat(readWindow().result().status()).isEqualTo(ReadResult.Status.OK);
     frames.releaseItems();
     assertWindowExpiresAfterDelivery();
+  }
+
+  /** The sink is added at each step of the window's expiry. No task crashes. */
+  @Test
+  void expiringWindowStaysReadableDuringTheFill() {
+    List<ReadResult.Status> statuses =
+        IntStream.range(0, 24)
+            .mapToObj(step -> readExpiringWindowDuringFill(step * SECOND / 2))
+            .toList();
+
+    expectFailure(
+        "Windows that are about to expire are unavailable during an added sink's fill",
+        "UNAVAILABLE",
+        () -> assertThat(statuses).allMatch(status -> status != ReadResult.Status.UNAVAILABLE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addedSinkGetsNewRowsWhileItsOwnerCannotCheckpoint(boolean holdsCheckpoints) {
+    ScriptedJob plainJob = new ScriptedJob(options -> options.startsWithoutSink = true);
+    plainJob.produceColdEvents(1, 20);
+    plainJob.simulation.runFor(5 * SECOND);
+    plainJob.addSink();
+    plainJob.runUntilEpoch(plainJob.owner, 2);
+    if (holdsCheckpoints) {
+      plainJob.holdStoreRequests(plainJob.owner, "put", "");
+    }
+    plainJob.runUntilRunning(plainJob.owner);
+
+    plainJob.produceKeyEvents(1);
+    plainJob.simulation.runFor(holdsCheckpoints ? 10 * SECOND : 2 * SECOND);
+
+    assertThat(plainJob.readKey(plainJob.getLoop(plainJob.owner)).row().version()).isOne();
+    long resultVersion =
+        plainJob.simulation.getCheckers().getExactlyOnce().getLastResultVersion(0, plainJob.key);
+    if (holdsCheckpoints) {
+      expectFailure(
+          "An added sink's new rows wait for the object store during its fill",
+          "but was: 0L",
+          () -> assertThat(resultVersion).isEqualTo(1L));
+    } else {
+      assertThat(resultVersion).isOne();
+    }
   }
 
   @Test
@@ -145,6 +189,21 @@ class AddedSinkScheduleTest {
           options.window = new WindowShape(MINUTE_MILLIS, 1, MINUTE_MILLIS);
           options.windowStartMillis = WINDOW_MILLIS;
         });
+  }
+
+  private static ReadResult.Status readExpiringWindowDuringFill(long updateDelayNanos) {
+    AddedSinkScheduleTest test = new AddedSinkScheduleTest();
+    ScriptedJob job = test.job;
+    job.simulation.getCheckers().recordLateSink(0);
+    test.produceWindow();
+    test.advanceEventTime();
+    job.simulation.runFor(updateDelayNanos);
+    job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    job.addSink();
+    job.runUntilEpoch(job.owner, 2);
+    job.simulation.runFor(5 * SECOND);
+    assertThat(job.getState(job.owner).isPublishing()).isTrue();
+    return test.readWindow().result().status();
   }
 
   /** Returns the hold on the coordinators' writes, which keeps the handover from starting. */

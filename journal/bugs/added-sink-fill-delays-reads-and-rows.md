@@ -1,0 +1,17 @@
+# An added sink's fill delays new rows and withholds expiring windows
+
+**Found by.** The developers (models), in [nine of 100,000 seeds](../simulation.md#the-100000-seeds-from-700000). Neither case was tried on real processes.
+
+**How it showed.** In five seeds, store requests failed or were slow around an update that added a sink, and an event reached the topic after 2.2 to 3.5 s.
+In four, a window was `unavailable` for over 2 s after such an update, although its owner had not failed. No row was wrong.
+
+**Cause.** By the code and two scripted schedules, and not by a step-by-step trace of each seed:
+
+- A fill waits for a confirmed checkpoint of the owner's new epoch, and the added sink gets no new row meanwhile.
+- The update restarts the owner. A restarted owner withholds the windows that its predecessor may have expired, and the fill keeps its horizon from passing them.
+  In the schedule, that affects a window if the sink is added within about 1.5 s before its expiry.
+
+**Fix.** None was attempted. The waits belong to R10 and R13.
+
+**Test.** In `AddedSinkScheduleTest`, `addedSinkGetsNewRowsWhileItsOwnerCannotCheckpoint` and `expiringWindowStaysReadableDuringTheFill` are expected to fail.
+The first passes without its fault.
