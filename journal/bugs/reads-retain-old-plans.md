@@ -9,7 +9,7 @@ fault (`reproductions/core/reads-retain-old-plans`). The view had a retention, s
 definition makes every node parse the plan again, and the next read pinned that copy.
 
 **Fix:** `ViewCodecCache` holds only weak references. An eviction at the next read would not do: each idle loop would keep a copy.
-No other long-lived map has a plan as its key. A task can still hold the copy with which it started, so the tasks bound their number.
+No other long-lived map has a plan as its key.
 
 **Test:** `ViewCodecCacheTest.outdatedPlanIsCollectedWithoutAnotherRead`.
 

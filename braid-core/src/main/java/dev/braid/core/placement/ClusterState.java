@@ -181,7 +181,14 @@ public final class ClusterState {
         change.header(),
         change.coordinators().isEmpty() ? base.coordinators : change.coordinators(),
         newSessions,
-        base.updateJobs(change, newSessions));
+        base.updateJobs(
+            change, change.jobs().stream().map(this::shareTopology).toList(), newSessions));
+  }
+
+  /** Reads and tasks keep the topology of their start, so equal copies would fill the heap. */
+  private JobDefinition shareTopology(JobDefinition definition) {
+    JobState earlier = jobs.get(definition.topology().id());
+    return earlier == null ? definition : definition.shareTopology(earlier.getDefinition());
   }
 
   private Map<Integer, WorkerSession> updateSessions(StateChange change) {
@@ -195,10 +202,12 @@ public final class ClusterState {
   }
 
   private Map<Integer, JobState> updateJobs(
-      StateChange change, Map<Integer, WorkerSession> newSessions) {
+      StateChange change,
+      List<JobDefinition> changedJobs,
+      Map<Integer, WorkerSession> newSessions) {
     Map<Integer, JobDefinition> definitions = new TreeMap<>();
     jobs.forEach((jobId, job) -> definitions.put(jobId, job.getDefinition()));
-    change.jobs().forEach(definition -> definitions.put(definition.topology().id(), definition));
+    changedJobs.forEach(definition -> definitions.put(definition.topology().id(), definition));
     change.removedJobs().forEach(definitions::remove);
     Map<Integer, List<TaskPlacement>> updates =
         change.tasks().stream().collect(Collectors.groupingBy(TaskPlacement::jobId));

@@ -87,6 +87,20 @@ public record JobDefinition(
         topology, topologyJson, newPhase, claims, inputLosses, retentions, resumeCount);
   }
 
+  /** Returns this definition with the topology object of {@code earlier}, if the two are equal. */
+  JobDefinition shareTopology(JobDefinition earlier) {
+    return topologyJson.equals(earlier.topologyJson)
+        ? new JobDefinition(
+            earlier.topology,
+            earlier.topologyJson,
+            phase,
+            claims,
+            inputLosses,
+            retentions,
+            resumeCount)
+        : this;
+  }
+
   public TopicClaim getClaim(int sinkIndex) {
     return sinkIndex < claims.size() ? claims.get(sinkIndex) : TopicClaim.INITIAL;
   }

@@ -115,6 +115,41 @@ class JobDefinitionTest {
         List.of());
   }
 
+  @Test
+  void statesShareATopologyUntilItChanges() {
+    JobTopology job = reloadJob(createJobByTime(0));
+    ClusterState first = receiveJob(ClusterState.EMPTY, 0, job);
+    JobTopology firstCopy = getTopology(first);
+
+    assertThat(getTopology(receiveJob(first, first.getVersion(), job))).isSameAs(firstCopy);
+    assertThat(getTopology(receiveJob(first, 0, job))).isSameAs(firstCopy);
+    JobTopology grown = job.withPartitionCount(5);
+    assertThat(getTopology(receiveJob(first, first.getVersion(), grown)).countSources())
+        .isEqualTo(5);
+  }
+
+  /** Applies a change with a new copy of {@code job}. A {@code baseVersion} of 0 is a snapshot. */
+  private static ClusterState receiveJob(ClusterState state, long baseVersion, JobTopology job) {
+    JobDefinition definition =
+        JobDefinition.parse(
+            encodeJob(job), JobDefinition.Phase.RUNNING, List.of(), List.of(), List.of(), 0);
+    return state.applyChange(
+        new StateChange(
+            baseVersion,
+            state.getVersion() + 1,
+            state.getHeader(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(definition),
+            List.of(),
+            List.of()));
+  }
+
+  private static JobTopology getTopology(ClusterState state) {
+    return state.getJobs().iterator().next().getDefinition().topology();
+  }
+
   private static JobTopology reloadJob(JobTopology job) {
     return parseJob(encodeJob(job));
   }
