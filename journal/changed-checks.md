@@ -84,7 +84,7 @@ These checks had been relaxed after failing runs. A developer (a model) who had 
 | P3 in the simulation | 2 s instead of 2.25 s. P3 and P4 cover added tasks, and a new range of seeds has overlapping faults. | The single-fault seeds among 3,000 pass, and 499 of 500 with overlap. In the other, a Kafka fault had hit an added source, which the scope now records. 2 of 400 failover seeds fail, at bounds that have not changed. |
 
 Of 700 further seeds with overlap, 2000000770 and 2000000793 failed on f8350104. In both, a drain had moved a task to a worker that another fault had hit.
-Such a task [has failed](../docs/promises.md), so the new check was wrong. With overlapping faults only, it now counts as hit. No second reader has confirmed that yet.
+Such a task [has failed](../docs/promises.md), so the new check was wrong. With overlapping faults only, it now counts as hit. A second reader [has narrowed that](#two-checks-that-are-broader-than-they-should-be).
 
 ## Five tests that changed just before 948b6a5
 
@@ -174,3 +174,12 @@ A second reader (a model), who wrote neither change, compared them.
 | --- | --- |
 | `ExactlyOnceChecker` | Stricter. It only adds a violation, and the check of the removed row's events is unchanged. It still accepts repeated tombstones of a key that has a lost event. |
 | `KafkaChangeIT` | As strict. No assertion changed, and the stop must still succeed. The teardown had a fault: `TestCluster` deleted the running broker's directory with its pid file, so the later kill could find no process. The reader moved that directory out of the cluster's. |
+
+## Second reading of 94f3b66c and f6927292
+
+A second reader (a model), who wrote neither change, compared them.
+
+| Check | Verdict |
+| --- | --- |
+| `PlannedMoveTest`, `PlannedMoveScheduleTest` | Weaker for a held source, because that part of the fix was undone. Its assertion remains as an expected failure. Two new cases are stricter. |
+| `KafkaChangeIT` | As strict. Only the broker's directory has moved. |

@@ -13,6 +13,7 @@ driver. MinIO's data was in memory, and all else shared 24 GB of disk.
 | 5ca68de with the [merged scan and settled ranges](sink-catch-up.md) | `--seed 21`, for an hour | **Passed**, as described below. |
 | 9d2575d, with markers, replay tasks and the new failure detection | `--seed 21`, for an hour | **Passed**, but its store became full. |
 | eb99b82, on 8 cores of a shared machine | `--seed 21`, for an hour | **Failed.** 82M events, and all 22,935,886 rows were exact, but a worker [ran out of heap](bugs/store-outage-exhausts-heap.md) twice. |
+| 7c301e9, with the fix for that, on the same cores | `--seed 21`, for an hour | **Passed.** 86M events and 73 faults. All 22,943,266 rows were exact, and no node exited. |
 
 ## The hour that failed
 
