@@ -46,6 +46,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Sinks
 
+- Unconfirmed: a new scan that skips the settled range with a lowered row [may omit a later row](bugs/topic-omits-row-after-lowered-row.md) that equals the one before the loss.
 - Result records that Kafka lost before an upgrade to checkpoint version 3 are not found ([result truncation](result-truncation.md)).
 - Input is not slowed for a sink. With far more keys than fit in memory, an owner applies deltas faster than their rows can be
   loaded and written, so a result topic falls behind HTTP reads while the cores are saturated ([catching up](sink-catch-up.md)).

@@ -12,6 +12,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.workload.KeyHistory;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -385,6 +386,21 @@ class TruncationScheduleTest {
 
     job.assertConverges();
     assertThat(getLastResultVersion(job.key)).isEqualTo(3);
+  }
+
+  /** A producer resends the lost records, so the row equals the record in the sink's scan. */
+  @Test
+  void topicGetsARowThatEqualsTheOneBeforeALoweredRow() {
+    List<byte[]> lostValues = new ArrayList<>();
+    losePublishedEvents(() -> lostValues.addAll(job.getInputLog().listValues(2)));
+    repairOnce(job.sink);
+    assertThat(getLastResultVersion(job.key)).isEqualTo(2);
+
+    lostValues.forEach(value -> job.getInputLog().appendRecord(value, false));
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(5);
+    assertThat(getLastResultVersion(job.key)).as("last version in the topic").isEqualTo(5);
   }
 
   private void repairOnce(TaskId failedTask) {

@@ -76,18 +76,18 @@ final class ResultEncoder {
           layout,
           () -> batch.getSizeBytes() - startBytes >= maxBytesPerFrame,
           (key, offset, length, row, blobs) -> {
-            VersionEntry written = sinkFrame.findLastRecord(key, offset, length);
+            SinkFrame.ScannedRecord written = sinkFrame.findLastRecord(key, offset, length);
             json.clear();
             json.writeByte('{');
             formatter.writeFields(key, offset, length, row, blobs, json);
             json.writeByte('}');
             long valueHash = KeyHash.hashKey(json.getArray(), 0, json.size());
             long version = row[RowLayout.VERSION];
-            if (written != null && version < written.version()) {
+            if (written != null && version < written.entry().version()) {
               loweringEdges.set(sinkFrame.edge());
             }
             // After an accepted loss, a new row may have a version that the topic already has.
-            if (written == null || written.valueHash() != valueHash) {
+            if (written == null || !written.isLastValue(valueHash)) {
               OptionalInt requiredBytes = sizeLimit.findRequiredBytes(length, json.size());
               if (requiredBytes.isPresent()) {
                 sinkFrame
@@ -97,6 +97,10 @@ final class ResultEncoder {
                             Arrays.copyOfRange(key, offset, offset + length),
                             requiredBytes.getAsInt()));
                 return;
+              }
+              if (written != null) {
+                // After an accepted loss, a later row can equal the scanned record again.
+                written.markSuperseded();
               }
               batch.addRecord(findPartition(key, offset, length), key, offset, length, json);
               hasher.createEntry(key, offset, length, valueHash, version).writeTo(entries);

@@ -32,6 +32,11 @@ final class VersionRun {
       return VersionEntry.readFrom(bytes, computeOffset(index - fromIndex));
     }
 
+    /** Returns the index of the last entry that does not follow {@code key}, or of the first. */
+    int findEntryIndex(VersionEntry key) {
+      return findFloorIndex(fromIndex, toIndex, middle -> readEntry(middle).compareKeyTo(key) <= 0);
+    }
+
     /** Returns -1 if {@code key} precedes all entries, 1 if it follows them, and otherwise 0. */
     int locateKey(VersionEntry key) {
       if (key.compareKeyTo(readEntry(fromIndex)) < 0) {
@@ -60,16 +65,15 @@ final class VersionRun {
 
   /** Returns the entry that has the same key as {@code key}, or null. */
   @Nullable VersionEntry findEntry(VersionEntry key) {
-    Blocks block =
-        (lastBlock != null && lastBlock.locateKey(key) == 0) ? lastBlock : findBlock(key);
-    lastBlock = block;
-    int index =
-        findFloorIndex(
-            block.fromIndex(),
-            block.toIndex(),
-            middle -> block.readEntry(middle).compareKeyTo(key) <= 0);
-    VersionEntry floor = block.readEntry(index);
+    Blocks block = loadBlock(key);
+    VersionEntry floor = block.readEntry(block.findEntryIndex(key));
     return floor.compareKeyTo(key) == 0 ? floor : null;
+  }
+
+  /** Returns the index in this run of the entry for {@code key}, which must exist. */
+  int findEntryIndex(VersionEntry key) {
+    return Math.toIntExact(
+        (long) findFileIndex(key) * FILE_ENTRY_COUNT + loadBlock(key).findEntryIndex(key));
   }
 
   /** Starts to read all entries. The cursor deletes each file that it has read. */
@@ -77,12 +81,22 @@ final class VersionRun {
     return new Cursor();
   }
 
+  /** Like {@link #findBlock}, but reuses the block of the previous lookup. */
+  private Blocks loadBlock(VersionEntry key) {
+    if (lastBlock == null || lastBlock.locateKey(key) != 0) {
+      lastBlock = findBlock(key);
+    }
+    return lastBlock;
+  }
+
+  private int findFileIndex(VersionEntry key) {
+    return findFloorIndex(
+        0, files.size(), middle -> files.get(middle).first().compareKeyTo(key) <= 0);
+  }
+
   /** Returns the block that has {@code key}, if any has. */
   private Blocks findBlock(VersionEntry key) {
-    RunFile file =
-        files.get(
-            findFloorIndex(
-                0, files.size(), middle -> files.get(middle).first().compareKeyTo(key) <= 0));
+    RunFile file = files.get(findFileIndex(key));
     double firstHash = (double) file.first().keyHash();
     double fraction =
         ((double) key.keyHash() - firstHash) / ((double) file.lastKeyHash() - firstHash);

@@ -49,6 +49,17 @@ public final class InputLog {
     return values.size();
   }
 
+  /** Returns the values of the records from {@code fromOffset} on. */
+  public List<byte[]> listValues(int fromOffset) {
+    List<byte[]> recordValues = new ArrayList<>();
+    for (byte[] value : values.subList(fromOffset, values.size())) {
+      if (value != null) {
+        recordValues.add(value);
+      }
+    }
+    return recordValues;
+  }
+
   public boolean hasOpenTransaction() {
     return !openTransactionOffsets.isEmpty();
   }
