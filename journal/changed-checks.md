@@ -183,3 +183,6 @@ A second reader (a model), who wrote neither change, compared them.
 | --- | --- |
 | `PlannedMoveTest`, `PlannedMoveScheduleTest` | Weaker for a held source, because that part of the fix was undone. Its assertion remains as an expected failure. Two new cases are stricter. |
 | `KafkaChangeIT` | As strict. Only the broker's directory has moved. |
+
+`reproductions/operator/deleted-source-and-partial-task-lower-hot-key` differs from the tester's script. That required exit code 0 of each repair, but the source's
+repair now exits with 1 when the partial task reports its lost state. The script instead requires that no failure remains after three repairs. Its checks of counts and versions are unchanged.

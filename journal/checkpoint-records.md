@@ -25,6 +25,7 @@ A successor therefore starts with everything that its predecessors have seen sto
 | Component | Reported | What waits for it | A successor that precedes it |
 | --- | --- | --- | --- |
 | Passed gaps | Once both retained checkpoints have passed a gap | Nothing | Stops, and the repair names the gaps |
+| A partial task has checkpoints | Once it has rows and two checkpoints | Nothing | Stops before it crosses a source's gap, and the repair resets it |
 | Horizon | Once all partial tasks have stored it | The horizon | Waits for all partial tasks, and stops if none has it |
 | Released emit limit | Once a checkpoint holds a higher limit | Reading past the old limit | Takes Kafka's end offset as its head |
 

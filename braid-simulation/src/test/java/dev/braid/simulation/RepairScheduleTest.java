@@ -109,6 +109,49 @@ class RepairScheduleTest {
     job.assertConverges();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void partialTaskIsResetIfItsObjectsAreDeletedWhileItsSourceHasNoState(
+      boolean deletesSourceObjects, boolean restartsAfterRepair) {
+    TaskId partial = job.partials.get(0);
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset() - 3);
+    loseState(ScriptedJob.SOURCE, deletesSourceObjects);
+    Damage.loseState(job.simulation, partial, true);
+    job.simulation.runFor(2 * SECOND);
+
+    startRepairing(true);
+    if (restartsAfterRepair) {
+      job.restartTasks(partial);
+    }
+    job.simulation.runFor(5 * SECOND);
+    splitKeyAndCheckpoint();
+
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+    assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isOne();
+  }
+
+  @Test
+  void partialTaskThatNeverHadACheckpointCrossesAGapWithoutAReset() {
+    TaskId partial = job.partials.get(0);
+    var checkpoints = job.holdStoreRequests(partial, "put", "");
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(1);
+    loseState(ScriptedJob.SOURCE, false);
+    assertThat(job.copyObjects(partial)).isEmpty();
+    job.restartTasks(partial);
+    job.simulation.runFor(2 * SECOND);
+
+    startRepairing(true);
+    job.runUntilRunning(ScriptedJob.SOURCE);
+    job.runUntilRunning(partial);
+    checkpoints.releaseItems();
+
+    job.assertConverges();
+    assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isZero();
+  }
+
   @Test
   void sourceThatKafkaCannotRebuildLosesNoCountedEvent() {
     splitKeyAndCheckpoint();

@@ -176,7 +176,10 @@ public final class PartialTask implements Task, Checkpointer.Subject {
 
   @Override
   public CheckpointRecord describeCheckpoints() {
-    return deltas.describeCheckpoints();
+    CheckpointRecord record = deltas.describeCheckpoints();
+    return changes.countKeys() > 0 && deltas.hasRetainedCheckpoint()
+        ? record.mergeRecord(CheckpointRecord.HAS_CHECKPOINTS)
+        : record;
   }
 
   @Override

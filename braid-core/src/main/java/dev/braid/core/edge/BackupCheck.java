@@ -28,6 +28,7 @@ final class BackupCheck {
   private final int group;
   private final boolean hasCheckpoint;
   private final boolean isRestoredFromPredecessor;
+  private final boolean hasLostCheckpoints;
   private boolean mayBeOutdated;
 
   /**
@@ -41,6 +42,9 @@ final class BackupCheck {
     this.group = group;
     this.hasCheckpoint = store.getRestoredCheckpoint().isPresent();
     this.isRestoredFromPredecessor = store.isRestoredFromPredecessor();
+    this.hasLostCheckpoints =
+        !hasCheckpoint
+            && context.getPlacement().getCheckpointRecord(context.getId()).hasCheckpoints();
     Repairs repairs = context.getTopology().repairs();
     boolean hasRebuiltSource =
         IntStream.range(0, context.getTopology().countSources())
@@ -82,6 +86,28 @@ final class BackupCheck {
   void checkAtStart() {
     if (context.getId().kind() == TaskKind.PARTIAL || !hasCheckpoint) {
       checkResets();
+    }
+    checkSourceGaps();
+  }
+
+  /**
+   * Stops a partial task whose checkpoints were deleted, if its replay would cross a gap of a
+   * source. A source that has lost its own state has no trim offset, and refuses no cursor.
+   */
+  void checkSourceGaps() {
+    TaskId task = context.getId();
+    if (!hasLostCheckpoints || mayReplayAcrossGap(task)) {
+      return;
+    }
+    Repairs repairs = context.getTopology().repairs();
+    for (int partition = 0; partition < cursors.size(); partition++) {
+      if (repairs.hasUnacceptedGapAfter(
+          task, TaskId.ofSource(group, partition), cursors.get(partition))) {
+        throw new PermanentFailureException(
+            "the task's checkpoints are missing, and its replay would cross an accepted gap of partition "
+                + partition,
+            Diagnosis.ofKind(Kind.STATE_LOST));
+      }
     }
   }
 

@@ -80,6 +80,10 @@ final class Cursors {
     return captured[partition];
   }
 
+  boolean hasRetainedCheckpoint() {
+    return retained.length > 0;
+  }
+
   long getRetained(int partition) {
     return partition < retained.length ? retained[partition] : 0;
   }

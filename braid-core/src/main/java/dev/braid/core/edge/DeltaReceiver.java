@@ -175,6 +175,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     return backupCheck.mayBeOutdated();
   }
 
+  /** Returns whether the task has two checkpoints, so that a successor finds at least one. */
+  public boolean hasRetainedCheckpoint() {
+    return isRestoreVerified && cursors.hasRetainedCheckpoint();
+  }
+
   public CheckpointRecord describeCheckpoints() {
     return CheckpointRecord.ofPassedGaps(passedGaps.getCount());
   }
@@ -217,6 +222,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       }
     }
     backupCheck.handlePlacement();
+    if (isStarted() && !hasPassedBarrier()) {
+      backupCheck.checkSourceGaps();
+    }
     subscriptions.followPlacement(startOffsets.size());
   }
 

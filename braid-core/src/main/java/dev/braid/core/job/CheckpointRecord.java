@@ -10,7 +10,8 @@ import dev.braid.state.Horizon;
  * coordinator raises it only for the task's current epoch. See journal/checkpoint-records.md.
  *
  * @param hasCheckpoints whether the task has lost its state if its storage prefix has no
- *     checkpoint. It is recorded only for owners of a view with a retention (R13).
+ *     checkpoint. It is recorded only for owners of a view with a retention (R13), and for partial
+ *     tasks with rows.
  * @param passedGapCount both retained checkpoints have passed those of the job's first so many gaps
  *     that concern the task. For a sink task, those gaps no longer permit a lower version (R10).
  * @param horizonMillis all partial tasks of the owner have stored this horizon, and no higher one
@@ -21,6 +22,8 @@ import dev.braid.state.Horizon;
 public record CheckpointRecord(
     boolean hasCheckpoints, int passedGapCount, long horizonMillis, long releasedEmitLimit) {
   public static final CheckpointRecord NONE = new CheckpointRecord(false, 0, Horizon.NO_TIME, 0);
+  public static final CheckpointRecord HAS_CHECKPOINTS =
+      new CheckpointRecord(true, 0, Horizon.NO_TIME, 0);
 
   public static CheckpointRecord ofExpiry(boolean hasCheckpoints, long horizonMillis) {
     return new CheckpointRecord(hasCheckpoints, 0, horizonMillis, 0);

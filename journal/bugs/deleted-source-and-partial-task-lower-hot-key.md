@@ -1,0 +1,23 @@
+# A partial task that lost its objects together with its source lowered a hot key
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** Kafka had deleted old input, and the objects of a source and of a partial task were deleted. Only the source failed. After
+`repair --accept-loss` the hot key was exact. When it was next split to that task, its version fell from 31,029 to 24,723 for good.
+
+**Cause.** A partial task learned of its lost state only from a source's trim offset, and the empty source had none. The source's gap omitted the deleted
+records for all receivers, so the empty task crossed it without a reset. Its lower rows then replaced its owners' slots.
+
+**Fix.** A partial task with rows and two checkpoints has that fact [recorded in the cluster state](../checkpoint-records.md). A successor that finds the record
+and no checkpoint stops with `state_lost` if its replay would cross a source's gap (`BackupCheck.checkSourceGaps`). The next repair resets it.
+
+**Test.** `RepairScheduleTest.partialTaskIsResetIfItsObjectsAreDeletedWhileItsSourceHasNoState`, and
+`reproductions/operator/deleted-source-and-partial-task-lower-hot-key`. `partialTaskThatNeverHadACheckpointCrossesAGapWithoutAReset` checks the opposite case.
+
+**Cost.** One more change of the cluster state for each partial task that gets rows, in the existing format. The task stops only after the source's repair, so the
+operator repairs twice. As with any reset, the task loses its share of the events between its failure and the repair.
+
+**Rejected by reasoning.** Without the record, a deletion looks like a crash before the first checkpoint, after which a reset would lose events needlessly.
+The owners' stamps cannot replace it, because a closed edge sends no status.
+
+**What remains, by the code.** The deletion goes unnoticed if it precedes the record: before the task's second checkpoint, or before it has checkpointed twice since an upgrade.
