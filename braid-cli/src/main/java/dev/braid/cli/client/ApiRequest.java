@@ -1,5 +1,6 @@
 package dev.braid.cli.client;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -61,6 +62,10 @@ record ApiRequest(
     boolean isError = statusCode >= HttpURLConnection.HTTP_BAD_REQUEST;
     try (InputStream input = isError ? connection.getErrorStream() : connection.getInputStream()) {
       byte[] responseBytes = input == null ? new byte[0] : input.readAllBytes();
+      // HttpURLConnection reports no error for a body that ends before its Content-Length.
+      if (input != null && responseBytes.length < connection.getContentLengthLong()) {
+        throw new EOFException("the response ended after " + responseBytes.length + " bytes");
+      }
       return new Response(statusCode, new String(responseBytes, StandardCharsets.UTF_8));
     }
   }

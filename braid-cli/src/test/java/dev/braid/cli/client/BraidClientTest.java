@@ -48,6 +48,25 @@ class BraidClientTest {
   }
 
   @Test
+  void readFailsOverAfterATruncatedResponse() {
+    first.truncateResponses();
+    first.addResponse(200, "{'state':'running'}");
+    second.addResponse(200, "{'state':'running'}");
+
+    assertThat(client.getJob("job").path("state").asText()).isEqualTo("running");
+  }
+
+  @Test
+  void restartWhoseResponseIsTruncatedReportsAnUnknownOutcome() {
+    first.truncateResponses();
+    first.addResponse(202, "{'epoch':3}");
+
+    assertThatThrownBy(() -> client.restartTask("job", "source-0", Duration.ZERO))
+        .hasMessageContaining("may have taken effect");
+    assertThat(second.listRequests()).isEmpty();
+  }
+
+  @Test
   void unavailableNodesAreRetriedAndTheOneThatAnsweredIsPreferred() {
     first.addResponse(503, "{'error':'starting'}");
     first.addResponse(503, "{'error':'starting'}");

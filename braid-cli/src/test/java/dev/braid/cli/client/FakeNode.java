@@ -18,11 +18,12 @@ public final class FakeNode implements AutoCloseable {
   private final HttpServer server;
   private final Queue<ApiRequest.Response> responses = new ConcurrentLinkedQueue<>();
   private final List<String> requests = new CopyOnWriteArrayList<>();
+  private volatile int omittedByteCount;
 
   public FakeNode() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
-        "/healthz", exchange -> sendResponse(exchange, new ApiRequest.Response(200, "ok")));
+        "/healthz", exchange -> sendResponse(exchange, new ApiRequest.Response(200, "ok"), 0));
     server.createContext("/v1", this::handleRequest);
     server.start();
   }
@@ -34,6 +35,11 @@ public final class FakeNode implements AutoCloseable {
   /** Queues a response. Single quotes in {@code body} stand for double quotes. */
   public void addResponse(int statusCode, String body) {
     responses.add(new ApiRequest.Response(statusCode, body.replace('\'', '"')));
+  }
+
+  /** Closes each connection before the last byte of its response, probes excepted. */
+  void truncateResponses() {
+    omittedByteCount = 1;
   }
 
   /** Returns the method, target and body of each request, probes excepted. */
@@ -54,15 +60,17 @@ public final class FakeNode implements AutoCloseable {
     if (response == null) {
       exchange.close();
     } else {
-      sendResponse(exchange, response);
+      sendResponse(exchange, response, omittedByteCount);
     }
   }
 
-  private static void sendResponse(HttpExchange exchange, ApiRequest.Response response)
+  private static void sendResponse(
+      HttpExchange exchange, ApiRequest.Response response, int omittedByteCount)
       throws IOException {
     byte[] body = response.body().getBytes(UTF_8);
     exchange.sendResponseHeaders(response.statusCode(), body.length);
-    exchange.getResponseBody().write(body);
+    exchange.getResponseBody().write(body, 0, body.length - omittedByteCount);
+    exchange.getResponseBody().flush();
     exchange.close();
   }
 }
