@@ -63,7 +63,7 @@ public final class ClientThread implements Executor, AutoCloseable {
         new ProgressSelector(
             ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext), logContext);
     this.resolver = new AddressResolver(nameService, usesKerberos(config));
-    this.network = createNetworkClient(clientSettings, selector, resolver, logContext);
+    this.network = createNetworkClient(config, selector, resolver, logContext);
     this.connections = new ConnectionPool(network, selector, resolver, this);
   }
 
@@ -197,15 +197,13 @@ public final class ClientThread implements Executor, AutoCloseable {
   }
 
   private static NetworkClient createNetworkClient(
-      Map<String, String> clientSettings,
-      Selector selector,
-      HostResolver resolver,
-      LogContext logContext) {
+      AbstractConfig config, Selector selector, HostResolver resolver, LogContext logContext) {
+    String clientId = config.getString(AdminClientConfig.CLIENT_ID_CONFIG);
     return new NetworkClient(
         new ManualMetadataUpdater(),
         /* metadata= */ null,
         selector,
-        clientSettings.getOrDefault(AdminClientConfig.CLIENT_ID_CONFIG, "braid"),
+        clientId.isEmpty() ? "braid" : clientId,
         /* maxInFlightRequestsPerConnection= */ 1,
         /* reconnectBackoffMs= */ 0,
         /* reconnectBackoffMax= */ 0,

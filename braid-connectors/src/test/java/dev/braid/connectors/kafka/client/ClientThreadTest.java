@@ -1,23 +1,31 @@
 package dev.braid.connectors.kafka.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.HostResolver;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ClientThreadTest {
   private ClientThread client;
@@ -85,6 +93,32 @@ class ClientThreadTest {
       server.accept().close();
     } finally {
       lookup.complete(addresses);
+    }
+  }
+
+  @Test
+  void resolvesAVariableInTheClientId(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("values.properties"), "id=braid-7");
+    client.close();
+    client =
+        ClientThread.startThread(
+            Map.of(
+                "config.providers",
+                "file",
+                "config.providers.file.class",
+                FileConfigProvider.class.getName(),
+                "client.id",
+                "${file:" + file + ":id}"));
+    server.setSoTimeout(30_000);
+    Futures.ignoreOutcome(
+        client.submitOperation(
+            () -> Retry.repeatAttempt(client, Duration.ofSeconds(30), this::sendRequest)));
+
+    try (Socket connection = server.accept()) {
+      DataInputStream input = new DataInputStream(connection.getInputStream());
+      ByteBuffer request = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+
+      assertThat(RequestHeader.parse(request).clientId()).isEqualTo("braid-7");
     }
   }
 
