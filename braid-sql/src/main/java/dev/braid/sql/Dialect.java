@@ -1,6 +1,7 @@
 package dev.braid.sql;
 
 import dev.braid.core.plan.TimestampUnit;
+import dev.braid.core.plan.ViewPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ record Dialect(
   static final int INITIAL_VERSION = 0;
   static final int POSTGRES_CONVERSIONS_VERSION = 1;
   static final int MONOTONIC_DISTINCT_VERSION = 2;
-  static final int CURRENT_VERSION = MONOTONIC_DISTINCT_VERSION;
+  static final int CURRENT_VERSION = ViewPlan.V3_RULES_LANGUAGE_VERSION;
 
   /** Returns whether quotients and conversions to and from text follow PostgreSQL. */
   boolean hasPostgresConversions() {
@@ -26,6 +27,10 @@ record Dialect(
 
   boolean hasMonotonicDistinctCounts() {
     return languageVersion >= MONOTONIC_DISTINCT_VERSION;
+  }
+
+  boolean refusesNotAfterConcatenation() {
+    return languageVersion > MONOTONIC_DISTINCT_VERSION;
   }
 
   /** Returns whether a CAST from BIGINT to TIMESTAMP detects the unit, as a column does. */

@@ -18,6 +18,7 @@ import net.sf.jsqlparser.expression.CaseExpression;
 import net.sf.jsqlparser.expression.CastExpression;
 import net.sf.jsqlparser.expression.ExtractExpression;
 import net.sf.jsqlparser.expression.IntervalExpression;
+import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.SignedExpression;
 import net.sf.jsqlparser.expression.WhenClause;
 import net.sf.jsqlparser.expression.operators.arithmetic.Concat;
@@ -99,7 +100,12 @@ final class ExpressionTranslator {
           translateChild(syntax, signed.getExpression()),
           syntax);
     }
-    if (tree instanceof Concat) {
+    if (tree instanceof Concat concat) {
+      // The parser binds this NOT more tightly than SQL does.
+      if (dialect.refusesNotAfterConcatenation()
+          && concat.getRightExpression() instanceof NotExpression) {
+        throw syntax.createError("NOT after || needs parentheses");
+      }
       List<Expression> parts =
           translateValues(syntax.flattenChain()).stream().map(Casts::formatValue).toList();
       return new TypedExpression(new Expression.Call(Operation.CONCAT, parts), VARCHAR, syntax);

@@ -133,6 +133,59 @@ class StoredViewTest {
     assertThat(countDeltasOfCompactDate(current)).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"TIMESTAMP, MAX(t)", "VARCHAR, MAX(CAST(t AS TIMESTAMP))"})
+  void onlyANewViewAcceptsAZoneNameAfterZ(String type, String output) throws Exception {
+    String query = "SELECT %s AS t1 FROM s GROUP BY 'all'".formatted(output);
+    String record = "{\"t\":\"2027-01-06T12:20Z[Europe/London]\"}";
+    LocalView view = new LocalView("t " + type, query);
+    JobPlan stored = compileStoredView(formatJob("t " + type, query), 2);
+
+    assertThat(view.addRecord(record)).isNull();
+    assertThat(view.takeRows()).singleElement().asString().startsWith("{\"t1\":1799238000000,");
+    assertThat(
+            new RecordEvaluator(stored, InputRules.V2)
+                .evaluateRecord(
+                    record.getBytes(UTF_8),
+                    0,
+                    record.length(),
+                    (index, key, offset, length, delta, blobs) -> {}))
+        .isNotNull();
+  }
+
+  @Test
+  void outputOfANewViewAcceptsAZoneNameAfterZ() throws Exception {
+    LocalView view =
+        new LocalView("t VARCHAR", "SELECT CAST(MAX(t) AS TIMESTAMP) AS t1 FROM s GROUP BY 'all'");
+
+    view.addRecord("{\"t\":\"2027-01-06T12:20:00.000Z[Africa/Accra]\"}");
+
+    assertThat(view.takeRows()).singleElement().asString().startsWith("{\"t1\":1799238000000,");
+  }
+
+  @Test
+  void onlyAStoredViewMayHaveNotAfterAConcatenation() throws Exception {
+    String text =
+        formatJob("k VARCHAR, b BOOLEAN", "SELECT MAX(k || NOT b IS NULL) AS m FROM s GROUP BY k");
+
+    JobCompiler.checkJob(text, Map.of());
+    assertThat(compileStoredView(text, 2).views()).hasSize(1);
+    assertThatThrownBy(() -> JobCompiler.compileJob(text, Map.of()))
+        .hasMessageContaining("NOT after || needs parentheses");
+  }
+
+  private static String formatJob(String columns, String query) {
+    return "CREATE SOURCE s (%s) WITH (bootstrap_servers = 'h:1', topic = 't'); CREATE MATERIALIZED VIEW v AS %s"
+        .formatted(columns, query);
+  }
+
+  private static JobPlan compileStoredView(String text, int languageVersion) throws Exception {
+    JobPlan other =
+        JobCompiler.compileJob(formatJob("k VARCHAR", "SELECT k FROM s GROUP BY k"), Map.of());
+    ViewPlan view = other.views().get(0).withLanguageVersion(languageVersion);
+    return compileUpdate(text, new JobPlan(other.source(), List.of(view), List.of()));
+  }
+
   private static int countDeltasOfCompactDate(JobPlan plan) {
     byte[] record = "{\"k\":\"a\",\"t\":\"20270106122000\"}".getBytes(UTF_8);
     List<Integer> views = new ArrayList<>();

@@ -8,11 +8,13 @@ package dev.braid.core.plan;
 public enum InputRules {
   /** The rules of jobs that were stored with versions 1 and 2 of the cluster state. */
   V1,
-  /** The rules of new jobs. */
+  /**
+   * The rules of a source without a switch. New views {@linkplain JobPlan#selectRules raise} them.
+   */
   V2,
   /**
-   * {@link #V2}, except that a compact date takes precedence over a stated timestamp unit also in
-   * the views of earlier language versions.
+   * {@link #V2}, except that any zone's name may follow the offset "Z", and that a compact date
+   * takes precedence over a stated timestamp unit also in the views of earlier language versions.
    */
   V3
 }

@@ -40,6 +40,14 @@ public record JobPlan(
         .allMatch(view -> view.languageVersion() >= ViewPlan.COMPACT_DATE_LANGUAGE_VERSION);
   }
 
+  /** Returns the rules of a record to which the source's switch assigns {@code offsetRules}. */
+  public InputRules selectRules(InputRules offsetRules) {
+    return offsetRules == InputRules.V2
+            && views.stream().allMatch(view -> view.selectOutputRules() == InputRules.V3)
+        ? InputRules.V3
+        : offsetRules;
+  }
+
   /** Lets a plan that was read from JSON load its user-defined functions from {@code library}. */
   public void linkFunctions(FunctionLibrary library) {
     views.forEach(view -> view.linkFunctions(library));

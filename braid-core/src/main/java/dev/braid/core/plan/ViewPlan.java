@@ -34,6 +34,9 @@ public record ViewPlan(
   /** From this language version on, a stated timestamp unit does not apply to a compact date. */
   public static final int COMPACT_DATE_LANGUAGE_VERSION = 2;
 
+  /** From this language version on, a view applies {@link InputRules#V3} to all records. */
+  public static final int V3_RULES_LANGUAGE_VERSION = 3;
+
   public ViewPlan {
     keyColumns = List.copyOf(keyColumns);
     aggregates = List.copyOf(aggregates);
@@ -49,6 +52,9 @@ public record ViewPlan(
    * Returns the rules of conversions in outputs. A switch would change rows without a new version.
    */
   public InputRules selectOutputRules() {
+    if (languageVersion >= V3_RULES_LANGUAGE_VERSION) {
+      return InputRules.V3;
+    }
     return languageVersion == V1_RULES_LANGUAGE_VERSION ? InputRules.V1 : InputRules.V2;
   }
 

@@ -110,7 +110,7 @@ final class ConversionOperator implements Operator {
   private boolean parseTimestamp() {
     return rules == InputRules.V1
         ? TimestampParser.parseTimestamp(result)
-        : TimestampSpellings.parseTimestamp(result);
+        : TimestampSpellings.parseTimestamp(result, rules);
   }
 
   private @Nullable String formatText() {

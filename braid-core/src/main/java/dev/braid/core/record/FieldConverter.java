@@ -12,6 +12,7 @@ final class FieldConverter {
   private static final int COMPACT_DATE_BYTES = "20270106122000".length();
 
   private final boolean strictTypes;
+  private final InputRules rules;
   private final boolean isVersion1;
   private final @Nullable TimestampUnit timestampUnit;
 
@@ -20,6 +21,7 @@ final class FieldConverter {
 
   FieldConverter(SourcePlan source, InputRules rules, boolean prefersCompactDates) {
     strictTypes = source.strictTypes();
+    this.rules = rules;
     isVersion1 = rules == InputRules.V1;
     timestampUnit = source.timestampUnit();
     this.prefersCompactDates =
@@ -116,9 +118,9 @@ final class FieldConverter {
     if (TimestampParser.parseTimestamp(value)
         || (prefersCompactDates
             && value.length >= COMPACT_DATE_BYTES
-            && TimestampSpellings.parseOtherSpelling(value))
+            && TimestampSpellings.parseOtherSpelling(value, rules))
         || (!strictTypes && parseEpochText(value))
-        || TimestampSpellings.parseOtherSpelling(value)) {
+        || TimestampSpellings.parseOtherSpelling(value, rules)) {
       return null;
     }
     return describeFailure(

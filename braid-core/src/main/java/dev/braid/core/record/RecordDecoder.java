@@ -29,10 +29,10 @@ final class RecordDecoder {
   private boolean hasInvalidValue;
   private boolean isUnmatched;
 
-  RecordDecoder(JobPlan plan, InputRules rules) {
+  RecordDecoder(JobPlan plan, InputRules offsetRules) {
+    rules = plan.selectRules(offsetRules);
     SourcePlan source = plan.source();
     boolean isLenient = rules != InputRules.V1 && !source.strictTypes();
-    this.rules = rules;
     rejectsPerView = isLenient;
     fields = source.columns().stream().map(Field::new).toArray(Field[]::new);
     topLevelFields = new FieldIndex(List.of(fields), 0, isLenient);

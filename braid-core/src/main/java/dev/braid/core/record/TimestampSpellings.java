@@ -1,5 +1,6 @@
 package dev.braid.core.record;
 
+import dev.braid.core.plan.InputRules;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -61,12 +62,12 @@ public final class TimestampSpellings {
   public static long parseEpochMillis(String text) {
     Value value = new Value();
     value.setText(text);
-    return parseTimestamp(value) ? value.number : TimestampParser.INVALID;
+    return parseTimestamp(value, InputRules.V3) ? value.number : TimestampParser.INVALID;
   }
 
   /** Sets the number of {@code value} from its text. Returns false if that is no timestamp. */
-  static boolean parseTimestamp(Value value) {
-    return TimestampParser.parseTimestamp(value) || parseOtherSpelling(value);
+  static boolean parseTimestamp(Value value, InputRules rules) {
+    return TimestampParser.parseTimestamp(value) || parseOtherSpelling(value, rules);
   }
 
   /** Returns whether the text starts with a date such as 01/06/2027. */
@@ -76,12 +77,16 @@ public final class TimestampSpellings {
   }
 
   /** Like {@link #parseTimestamp}, for a text that {@link TimestampParser} has refused. */
-  static boolean parseOtherSpelling(Value value) {
+  static boolean parseOtherSpelling(Value value, InputRules rules) {
     if (value.length > MAX_TEXT_BYTES) {
       return false;
     }
     // Newer locale data puts a narrow no-break space before AM and PM.
     String text = value.decodeText().replace('\u202F', ' ').trim().toLowerCase(Locale.ROOT);
+    if (rules == InputRules.V3) {
+      // ZonedDateTime writes an offset of zero as "Z", also before the name of a region.
+      text = text.replace("z[", "+00[");
+    }
     for (Pattern spelling : SPELLINGS) {
       Matcher parts = spelling.matcher(text);
       if (parts.matches() && hasValidHour(parts)) {
