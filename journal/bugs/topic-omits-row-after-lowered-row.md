@@ -9,12 +9,10 @@ stayed at 465, while the job was `running`.
 ends that snapshot, but it did not reflect the sink's own records. That is harmless only while versions rise.
 
 **Fix:** When the sink encodes a record for a key that a scan has, it marks that entry as superseded, and never again leaves out a row because of it.
-The mark stays if the transaction aborts. That can repeat a record only if the owner then returns to the earlier row, which takes a loss of input.
 
 **Test:** `TruncationScheduleTest.topicGetsARowThatEqualsTheOneBeforeALoweredRow`, `WrittenVersionsTest.markSupersedesOnlyItsOwnKey`, and
 `reproductions/operator/topic-omits-row-after-lowered-row`.
 
 **Cost:** About one bit for each key of a scan, outside the memory budget, and a second lookup in the block that was just read.
 
-**Not examined:** A later scan skips settled ranges. If one of those has the lowered record while the earlier record is scanned, the new scan may
-have the same stale entry without a mark. That needs a new subscription before the owner's scan offsets pass the earlier record.
+**Review:** The fix missed [later scans and aborted transactions](scan-finds-superseded-record.md).

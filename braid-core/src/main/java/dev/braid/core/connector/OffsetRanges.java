@@ -82,6 +82,17 @@ public final class OffsetRanges {
     return combineRanges(other, (isInThis, isInOther) -> isInThis && !isInOther);
   }
 
+  /**
+   * Adds the offsets between each partition's first range, if it has one, and {@code toOffsets}.
+   */
+  public OffsetRanges extendFirstRanges(long[] toOffsets) {
+    long[] fromOffsets = new long[toOffsets.length];
+    Arrays.setAll(
+        fromOffsets,
+        index -> getBounds(index).length == 0 ? toOffsets[index] : getBounds(index)[0]);
+    return addRanges(ofRange(fromOffsets, toOffsets));
+  }
+
   /** Returns whether, in each partition, all offsets are higher than those of {@code other}. */
   public boolean followsRanges(OffsetRanges other) {
     return IntStream.range(0, bounds.length)

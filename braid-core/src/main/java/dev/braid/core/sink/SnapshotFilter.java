@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * snapshot's frames back until it has read the part of the topic that may contain those rows: from
  * the first frame's scan offsets to the end of the last earlier transaction with rows of that
  * owner, without the frame's settled ranges.
+ *
+ * <p>A scan that skips offsets can find a record that a skipped one has superseded. That is
+ * harmless only while versions rise. So once a job has accepted a loss of input, each scan covers
+ * all records of its owners from its first offset on.
  */
 final class SnapshotFilter {
   private static final class Edge {
@@ -60,6 +64,10 @@ final class SnapshotFilter {
   private final BitSet waitingEdges = new BitSet();
 
   private final List<TopicScan> openScans = new ArrayList<>();
+
+  /** The highest {@link Edge#lastWriteOffsets}. */
+  private long[] endOffsets = new long[0];
+
   private long lingerEndNanos = Clock.NEVER;
   private long diskRetryNanos = Long.MIN_VALUE;
 
@@ -83,6 +91,7 @@ final class SnapshotFilter {
    * {@code endOffsets}.
    */
   void resetEdges(long[] endOffsets) {
+    this.endOffsets = endOffsets;
     Arrays.stream(edges).forEach(edge -> edge.recentVersions.close());
     Arrays.setAll(edges, edge -> new Edge(endOffsets, edges[edge].scans, resources.memory()));
     waitingEdges.clear();
@@ -92,8 +101,14 @@ final class SnapshotFilter {
     return !openScans.isEmpty();
   }
 
-  /** Continues the scans that Kafka has interrupted. */
+  /**
+   * Continues the scans that Kafka has interrupted. The last transaction may have aborted, so only
+   * the new subscriptions' scans can tell which records are superseded. No encoding may be running.
+   */
   void resumeScans() {
+    openScans.stream()
+        .filter(TopicScan::isComplete)
+        .forEach(scan -> scan.getVersions().clearSupersededMarks());
     openScans.forEach(TopicScan::resumeScan);
   }
 
@@ -106,6 +121,7 @@ final class SnapshotFilter {
   void recordCommit(int edge, long[] startOffsets, long[] endOffsets, byte[] entries) {
     edges[edge].recentVersions.addCommit(startOffsets, endOffsets, entries);
     edges[edge].lastWriteOffsets = endOffsets;
+    this.endOffsets = endOffsets;
   }
 
   /**
@@ -224,15 +240,26 @@ final class SnapshotFilter {
     return null;
   }
 
-  private static OffsetRanges computeSnapshotRanges(Edge edge, RowFrame frame) {
+  private boolean mayHaveLoweredRows() {
+    return context.getTopology().repairs().hasInputGap();
+  }
+
+  /** Returns the offsets that a scan of {@code ranges} has to cover, up to {@code toOffsets}. */
+  private OffsetRanges computeScanRanges(OffsetRanges ranges, long[] toOffsets) {
+    return mayHaveLoweredRows() ? ranges.extendFirstRanges(toOffsets) : ranges;
+  }
+
+  private OffsetRanges computeSnapshotRanges(Edge edge, RowFrame frame) {
     return OffsetRanges.ofRange(frame.scanOffsets(), edge.lastWriteOffsets)
-        .subtractRanges(frame.settledRanges());
+        .subtractRanges(mayHaveLoweredRows() ? OffsetRanges.NONE : frame.settledRanges());
   }
 
   /** Returns false unless the sink remembers all of the owner's records in {@code needed}. */
   private boolean tryLoadRecentVersions(Edge edge, OffsetRanges needed) {
     OffsetRanges known = edge.recentVersions.listKnownRanges(edge.lastWriteOffsets);
-    if (!known.containsRanges(needed) || !edge.scans.canAddScan(known)) {
+    if (!known.containsRanges(needed)
+        || !known.containsRanges(computeScanRanges(known, edge.lastWriteOffsets))
+        || !edge.scans.canAddScan(known)) {
       return false;
     }
     TopicScan scan = new TopicScan(context, resources, known, new BitSet(), List.of(), onFailure);
@@ -270,7 +297,13 @@ final class SnapshotFilter {
             ? List.of()
             : sharingEdges.stream().map(edge -> Objects.requireNonNull(edge.heldFrame)).toList();
     TopicScan scan =
-        new TopicScan(context, resources, ranges, ownerIndexes, selectedFrames, onFailure);
+        new TopicScan(
+            context,
+            resources,
+            computeScanRanges(ranges, endOffsets),
+            ownerIndexes,
+            selectedFrames,
+            onFailure);
     for (Edge edge : sharingEdges) {
       edge.announcement = null;
       edge.scans.addScan(scan);

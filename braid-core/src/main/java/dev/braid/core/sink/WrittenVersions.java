@@ -87,6 +87,10 @@ final class WrittenVersions {
     supersededIndexes.set(findEntryIndex(entry));
   }
 
+  void clearSupersededMarks() {
+    supersededIndexes.clear();
+  }
+
   boolean isSuperseded(VersionEntry entry) {
     return supersededIndexes.get(findEntryIndex(entry));
   }

@@ -46,6 +46,14 @@ class OffsetRangesTest {
     assertThat(createRange(4, 6).followsRanges(createRange(1, 5))).isFalse();
   }
 
+  @Test
+  void extensionCoversSkippedOffsetsButNoEmptyPartition() {
+    OffsetRanges ranges = createRange(2, 3).addRanges(createRange(4, 5));
+
+    assertThat(listOffsets(ranges.extendFirstRanges(new long[] {7, 7})).stream())
+        .containsExactly(2, 3, 4, 5, 6);
+  }
+
   private static OffsetRanges createRange(long fromOffset, long toOffset) {
     return OffsetRanges.ofRange(new long[] {fromOffset}, new long[] {toOffset});
   }
