@@ -46,7 +46,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Sinks
 
-- Unconfirmed: a new scan that skips the settled range with a lowered row [may omit a later row](bugs/topic-omits-row-after-lowered-row.md) that equals the one before the loss.
+- After an accepted loss of input, the scans of a job [skip no settled range](bugs/scan-finds-superseded-record.md) any more.
 - Result records that Kafka lost before an upgrade to checkpoint version 3 are not found ([result truncation](result-truncation.md)).
 - Input is not slowed for a sink. With far more keys than fit in memory, an owner applies deltas faster than their rows can be
   loaded and written, so a result topic falls behind HTTP reads while the cores are saturated ([catching up](sink-catch-up.md)).
@@ -70,7 +70,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - An owner that crashes before or during an added sink's fill answers `unavailable` for its sealed windows, and serves no export, until the
   fill ends. `expired_count` can be null during any fill.
 - Without any crash, an added sink's fill [withholds windows that were about to expire](bugs/added-sink-fill-delays-reads-and-rows.md), and that sink's new rows wait for the object store.
-- Seed 782652 on aa89f3f7 is [unexplained](simulation.md#the-100000-seeds-from-700000): two sinks reported almost no rows for 60 s while their owners had spilled rows. It converges after 77 s.
+- Seed 782652 on aa89f3f7 converges only after 77 s, because its sinks [wait for a download](simulation.md#seed-782652) of segments of 256 bytes.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
   flaps with outages of under 1.6 s, which delays keys by over 5 s or gets a healthy worker revoked. Most others have a worker that is slow, but not slow enough to be relieved.
 - Seeds 1000000137 and 1000000281 were reported as failing, without a commit or a trace. Both pass on eb99b824 and e3753349, so their causes are unknown.

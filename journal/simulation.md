@@ -186,7 +186,24 @@ The times below come from a temporary build with a longer timeout, as a diagnosi
 | 754568 | Probably the same | Only its message. It was analysed separately. |
 | 741525, 744399, 751146, 761061, 788505 | New: [an added sink's rows wait for the store](bugs/added-sink-fill-delays-reads-and-rows.md) | Each has a store fault around an update. In four, a fill is still running at the violation. In 744399 none is, so its cause is less certain. |
 | 704817, 712437, 761637, 769692 | New: [a fill withholds expiring windows](bugs/added-sink-fill-delays-reads-and-rows.md) | Each read follows an update's restart of the owner, and a held sink, a starved worker or a store outage accompanies it. The windows' expiry times were not checked. |
-| 782652 | Unexplained | It has frames of one row, but its sinks reported only three rows in 60 s. It converges exactly after 77 s. Both owners had spilled rows and segments of 256 bytes, so their scans may have [waited for a download](sink-catch-up.md). |
+| 782652 | [Rows wait for a download](#seed-782652) | Its sinks reported only three rows in 60 s. It converges exactly after 77 s. |
+
+### Seed 782652
+
+All disks are erased, and the four owners of two jobs then restore on one worker, each with hundreds of segments of 256 bytes. Each counts as a full segment, which takes
+8 units of the worker's fetch window. Simulated latencies vary tenfold, so the window stays near its minimum (a mean of 8.8), and the worker downloads about one segment at a time.
+The first job's downloads end at 61.5 s, after a move, and at 74.5 s. Each sink resumes at that moment.
+
+The sinks wait because a lookup for a sink is left to the download once 3% of the state has been fetched ahead of it, which keeps a restore within 1.09 times its runs.
+Two temporary builds changed one thing each, from the end of the faults on.
+
+| Build | Commits between 24 and 60 s | Outcome |
+| --- | --- | --- |
+| Unchanged | 2 | Fails |
+| No block's lookup is left to the download | 465 | Fails. The download is as slow as before. |
+| A segment takes one unit | 4,754 | Passes. All downloads end by 34 s. |
+
+So this is the README's known issue that a result topic waits for a restore's download. No code was changed.
 
 ## Cost
 

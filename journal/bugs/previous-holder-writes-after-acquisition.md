@@ -11,6 +11,8 @@ published 200,000 later events, so the copy's rows had lower versions. All four 
 **Fix.** The coordinator takes the generation's lock, fences the producers of all the sink's tasks (`SinkFence`), and only then reads the offsets. The lock denies the
 previous holder new producers. The fence uses the sinks' own initialization, because the admin client would wait for ever for a [stuck id](transaction-log-loss-blocks-sink.md).
 After a permanent failure, such as a deleted topic, the acquisition goes on, so that the sink task can report that cause.
+A later review of the code found no lower version behind that. A deleted, recreated or enlarged topic, a replaced cluster and eight stuck ids all fail the acquirer's sinks too,
+and a repair accepts only an unused new topic. What remains is a denial of the topic for 2 s that only the coordinator gets, while the previous holder still writes. That was not reproduced.
 
 A check of the lock before each commit would also be correct, but would make every transaction depend on a second partition of Kafka's transaction log.
 
