@@ -74,6 +74,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
   flaps with outages of under 1.6 s, which delays keys by over 5 s or gets a healthy worker revoked. Most others have a worker that is slow, but not slow enough to be relieved.
 - Seeds 1000000137 and 1000000281 were reported as failing, without a commit or a trace. Both pass on eb99b824 and e3753349, so their causes are unknown.
+- `complete_through` lags or stays ahead after three histories of clock errors that [no rule can tell from their opposites](wall-clocks.md#what-no-rule-can-tell-apart).
 - Seed 754568 fails `Convergence` with the known issue "`complete_through` lags if all nodes start while most coordinators' clocks are behind". All nodes restart, and the only coordinator's clock
   is set back before any time is confirmed. `SimulatedCluster.computeMinConfirmedMillis` does not excuse that case. With the earlier bound, the coordinators' wall time, the seed passes.
 - Rare seeds with the smallest frames or segments [exceed the limits on time or memory](bugs/smallest-limits-exceed-simulation-checks.md). Seed 11732 did on f8350104, and passes on e3753349.

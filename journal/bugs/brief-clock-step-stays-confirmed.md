@@ -13,3 +13,5 @@ The coordinator adopted it, and its grants made the worker confirm it again.
 **Test.** `CoordinatorClockTest.briefStepOfTheCoordinatorsDoesNotConfirmAWorkerThatStartedAhead`.
 
 **Cost.** If such a coordinator's clock is then set far back, it keeps the confirmed time that it has, but learns no later one in that hour.
+
+**Later change.** [One rule](../wall-clocks.md) has replaced `WallClockSteps` and its period of an hour.

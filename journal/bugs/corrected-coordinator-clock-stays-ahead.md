@@ -35,3 +35,5 @@ A second reader (a model) considered another worker as a witness. That moves the
 looks like one right worker that is ahead of all the others.
 
 Expiry now lags while one of three coordinators is down and another is behind, because the silent one's last reading no longer counts. That loses no data, and has an expected failure too.
+
+**Later change.** [One rule](../wall-clocks.md) has replaced `WallClockSteps` and its period of an hour.

@@ -2,7 +2,6 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.lease.LeaseStatus;
-import dev.braid.core.lease.WallClockSteps;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,20 +21,23 @@ final class ConfirmedClock {
   /** If no worker reaches the confirmed time for this long, their clocks have been corrected. */
   private static final long LAG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** New sessions inherit the previous time for this long after a worker has reported a lead. */
+  private static final long PREVIOUS_TIME_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Clock clock;
-  private final WallClockSteps steps;
 
   /** The confirmed time minus the monotonic clock. */
   private long offsetMillis = NO_OFFSET;
 
   private long lagStartNanos = Clock.NEVER;
+  private long previousOffsetMillis;
+  private long previousOffsetExpiryNanos = Long.MIN_VALUE;
 
   ConfirmedClock(Clock clock) {
     this.clock = clock;
-    steps = new WallClockSteps(clock);
   }
 
-  /** Takes the time of a heartbeat, which is 0 until its session has had a lease. */
+  /** Takes the time of a heartbeat, which is 0 until its session has determined one. */
   void recordConfirmedTime(long confirmedWallMillis) {
     if (confirmedWallMillis == 0) {
       return;
@@ -45,9 +47,12 @@ final class ConfirmedClock {
     long reportedOffsetMillis = confirmedWallMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos);
     boolean isLagging = reportedOffsetMillis + MAX_LAG_MILLIS < offsetMillis;
     lagStartNanos = isLagging ? Math.min(lagStartNanos, nowNanos) : Clock.NEVER;
-    boolean isLeading =
-        !steps.mayResultFromStep(confirmedWallMillis)
-            && reportedOffsetMillis - MIN_LEAD_MILLIS > offsetMillis;
+    boolean isLeading = reportedOffsetMillis - MIN_LEAD_MILLIS > offsetMillis;
+    if (offsetMillis != NO_OFFSET && reportedOffsetMillis - MAX_LAG_MILLIS > offsetMillis) {
+      // The worker may have heard only restarted coordinators, which had no confirmed time.
+      previousOffsetMillis = offsetMillis;
+      previousOffsetExpiryNanos = nowNanos + PREVIOUS_TIME_LIFETIME_NANOS;
+    }
     if (isLeading || (isLagging && nowNanos - lagStartNanos >= LAG_TIMEOUT_NANOS)) {
       offsetMillis = reportedOffsetMillis;
       lagStartNanos = Clock.NEVER;
@@ -61,7 +66,11 @@ final class ConfirmedClock {
     if (offsetMillis == NO_OFFSET) {
       return 0;
     }
-    long millis = TimeUnit.NANOSECONDS.toMillis(clock.getNanos()) + offsetMillis;
+    long nowNanos = clock.getNanos();
+    boolean usesPreviousOffset = lease.hasUnheardSlot() && nowNanos < previousOffsetExpiryNanos;
+    long millis =
+        TimeUnit.NANOSECONDS.toMillis(nowNanos)
+            + (usesPreviousOffset ? previousOffsetMillis : offsetMillis);
     return lease.hasUnheardSlot() || millis - MIN_LEAD_MILLIS > clock.getWallMillis() ? millis : 0;
   }
 }

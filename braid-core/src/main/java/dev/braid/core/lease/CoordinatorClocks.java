@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
  *
  * <p>For {@code complete_through}, a slot counts with at least its confirmed time, and a slot
  * without a reading with the highest confirmed time. For expiry, only recent readings of wall
- * clocks count.
+ * clocks count. See journal/wall-clocks.md.
  *
  * <p>One thread records readings. Any thread may ask for the time.
  */
@@ -27,6 +27,9 @@ final class CoordinatorClocks {
 
   /** A coordinator that has been silent for this long may have had its clock corrected. */
   private static final long READING_LIFETIME_NANOS = 5000 * NANOS_PER_MILLI;
+
+  /** A time that a later reading can raise by more than this is not reported. */
+  private static final long MAX_UNCERTAINTY_MILLIS = 1000;
 
   /** Bounds on a coordinator's wall clock minus the worker's monotonic clock. */
   private record OffsetRange(long minMillis, long maxMillis) {
@@ -44,19 +47,24 @@ final class CoordinatorClocks {
   private final Map<Integer, OffsetRange> confirmedRangesBySlot = new TreeMap<>();
   private final Map<Integer, OffsetRange> rangesBySlot = new TreeMap<>();
   private final Map<Integer, Long> readingNanosBySlot = new TreeMap<>();
-  private final WallClockSteps steps;
   private volatile List<OffsetRange> ranges = List.of();
   private volatile List<OffsetRange> recentWallRanges = List.of();
+
+  /** An upper bound on the confirmed time minus the monotonic clock. It never rises. */
+  private long maxConfirmedOffsetMillis = Long.MAX_VALUE;
 
   CoordinatorClocks(Clock clock, int coordinatorCount) {
     this.clock = clock;
     this.coordinatorCount = coordinatorCount;
-    steps = new WallClockSteps(clock);
     majorityCount = coordinatorCount / 2 + 1;
   }
 
   /** Takes the times that {@code slot} has read between {@code sendNanos} and now. */
   void recordReading(int slot, long wallMillis, long confirmedWallMillis, long sendNanos) {
+    if (confirmedWallMillis != 0 && !rangesBySlot.containsKey(slot)) {
+      // A session inherits the bound of the earlier sessions from each slot's first grant.
+      limitConfirmedOffset(computeRange(confirmedWallMillis, sendNanos).maxMillis);
+    }
     rangesBySlot.merge(slot, computeRange(wallMillis, sendNanos), OffsetRange::narrowTo);
     if (confirmedWallMillis != 0) {
       confirmedRangesBySlot.merge(
@@ -122,14 +130,34 @@ final class CoordinatorClocks {
   }
 
   /**
-   * Returns the {@link LeaseStatus#confirmedWallMillis}. Coordinators adopt it, so it makes no
-   * allowance for a round trip, which a clock that is ahead would gain with every heartbeat.
+   * Returns the {@link LeaseStatus#confirmedWallMillis}, which no forward step of any wall clock
+   * raises. Coordinators adopt it, so it makes no allowance for a round trip, which a clock that is
+   * ahead would gain with every heartbeat.
    */
   long computeLowerBoundMillis() {
-    long wallMillis = clock.getWallMillis() - steps.measureAdvanceMillis();
+    if (ranges.size() < majorityCount) {
+      return 0;
+    }
+    // In this order, a pause between the two readings cannot lower maxConfirmedOffsetMillis.
     long monotonicMillis = Math.floorDiv(clock.getNanos(), NANOS_PER_MILLI);
-    return selectMajorityMillis(
-        ranges, range -> Math.min(wallMillis, monotonicMillis + range.minMillis));
+    limitConfirmedOffset(clock.getWallMillis() - monotonicMillis);
+    // A slot without a range may have any time, so it counts as higher than all others.
+    long[] maxOffsets = ranges.stream().mapToLong(OffsetRange::maxMillis).sorted().toArray();
+    limitConfirmedOffset(maxOffsets[coordinatorCount - majorityCount]);
+
+    long maxMillis = monotonicMillis + maxConfirmedOffsetMillis;
+    long minMillis =
+        selectMajorityMillis(
+            ranges, range -> Math.min(maxMillis, monotonicMillis + range.minMillis));
+    return maxMillis - minMillis > MAX_UNCERTAINTY_MILLIS ? 0 : minMillis;
+  }
+
+  void inheritTimeBound(CoordinatorClocks previous) {
+    limitConfirmedOffset(previous.maxConfirmedOffsetMillis);
+  }
+
+  private void limitConfirmedOffset(long offsetMillis) {
+    maxConfirmedOffsetMillis = Math.min(maxConfirmedOffsetMillis, offsetMillis);
   }
 
   /** Returns the highest time that a majority of all slots, with or without a reading, reaches. */

@@ -82,6 +82,11 @@ public final class MajorityLease implements Lease {
     coordinatorClocks.recordReading(slot, wallMillis, confirmedWallMillis, sendTime.nanos());
   }
 
+  /** Takes the bound on the confirmed time from the {@code previous} session of this process. */
+  public void inheritTimeBound(MajorityLease previous) {
+    coordinatorClocks.inheritTimeBound(previous.coordinatorClocks);
+  }
+
   /**
    * Records that the coordinator in {@code slot} has granted the heartbeat sent at {@code
    * sendTime}. A process that any coordinator knows to be replaced no longer counts.

@@ -73,6 +73,7 @@ public final class WorkerAgent {
   private volatile WorkerRegistration registration;
   private volatile ClusterState state = ClusterState.EMPTY;
   private volatile @Nullable Session session;
+  private @Nullable MajorityLease previousLease;
   private boolean hasNewAssignments;
   private boolean isDrained;
 
@@ -366,6 +367,10 @@ public final class WorkerAgent {
     MajorityLease lease =
         new MajorityLease(
             environment.clock(), registration.leaseNanos(), state.getHeader().coordinatorCount());
+    if (previousLease != null) {
+      lease.inheritTimeBound(previousLease);
+    }
+    previousLease = lease;
     session = new Session(sessionId, lease, new SessionTasks(sessionId));
     sentReportSequence = 0;
     nextHeartbeatNanos = 0;

@@ -115,6 +115,139 @@ class CoordinatorClockTest {
     cluster.runFor(6000);
 
     assertExpiryLimitIsCorrect();
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void coordinatorThatRestartsDuringItsStepConfirmsNoTime() {
+    startCluster(1);
+    restartWorker(HOUR_MILLIS);
+    shiftCoordinatorClocks(HOUR_MILLIS);
+    cluster.runFor(4000);
+    cluster.restartCoordinator(0).wallOffsetMillis = getTrueMillis() + HOUR_MILLIS;
+    cluster.runFor(10_000);
+
+    shiftCoordinatorClocks(-HOUR_MILLIS);
+    cluster.runFor(500);
+
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void workerKeepsTheConfirmedTimeAcrossItsSessions() {
+    startCluster(1);
+    restartWorker(HOUR_MILLIS);
+    TestWorker replacement = cluster.startWorker(1);
+    cluster.workers.get(0).pauseProcess(30_000);
+    cluster.runFor(20_000);
+    cluster.killProcess(replacement);
+    cluster.runFor(100);
+    cluster.restartCoordinator(0).wallOffsetMillis = getTrueMillis() + HOUR_MILLIS;
+    cluster.runFor(20_000);
+
+    shiftCoordinatorClocks(-HOUR_MILLIS);
+    cluster.runFor(500);
+
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void correctCoordinatorConfirmsNoStepOfItsPeers() {
+    startCluster(3);
+    restartWorker(HOUR_MILLIS);
+    cluster.coordinators.subList(1, 3).forEach(peer -> peer.wallOffsetMillis += HOUR_MILLIS);
+    cluster.runFor(4000);
+
+    cluster.killProcess(cluster.coordinators.get(2));
+    cluster.coordinators.get(1).wallOffsetMillis -= HOUR_MILLIS;
+    cluster.runFor(10_000);
+
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void stepThatLastsOverAnHourIsNotConfirmed() {
+    startCluster(1);
+    advanceWorkerAndMajorityClocks();
+    cluster.runFor(HOUR_MILLIS + HOUR_MILLIS / 10);
+
+    shiftCoordinatorClocks(-HOUR_MILLIS);
+    cluster.runFor(500);
+
+    assertThat(getConfirmedMillis() - cluster.coordinators.get(0).getWallMillis())
+        .isBetween(-MAX_ERROR_MILLIS, MAX_ERROR_MILLIS);
+  }
+
+  @Test
+  void oneSurvivingCoordinatorKeepsTheConfirmedTime() {
+    startCluster(3);
+    cluster.killProcess(cluster.workers.get(0));
+    for (int slot = 0; slot < 2; slot++) {
+      cluster.restartCoordinator(slot).wallOffsetMillis = getTrueMillis() + HOUR_MILLIS;
+    }
+    TestProcess survivor = cluster.coordinators.get(2);
+    cluster.network.cutLinks(
+        (sender, receiver) -> sender instanceof TestWorker && receiver.equals(survivor));
+    restartWorker(HOUR_MILLIS);
+    cluster.network.healLinks();
+    cluster.runFor(10_000);
+
+    cluster.coordinators.subList(0, 2).forEach(peer -> peer.wallOffsetMillis -= HOUR_MILLIS);
+    cluster.runFor(500);
+
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void oneClockThatIsBehindAtTheFirstGrantsDoesNotSetTheConfirmedTime() {
+    startCluster(3);
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.killProcess(cluster.coordinators.get(2));
+    cluster.runFor(100);
+    cluster.restartCoordinator(0).wallOffsetMillis = getTrueMillis();
+    cluster.restartCoordinator(1).wallOffsetMillis = getTrueMillis() - HOUR_MILLIS;
+    restartWorker();
+    cluster.restartCoordinator(2).wallOffsetMillis = getTrueMillis();
+    cluster.runFor(10_000);
+
+    cluster.killProcess(cluster.coordinators.get(2));
+    restartWorker();
+
+    assertTimeIsCorrect();
+  }
+
+  @Test
+  void coordinatorThatStartedBehindAndFallsBehindAgainLowersNoTime() {
+    startCluster(1);
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runFor(100);
+    cluster.restartCoordinator(0).wallOffsetMillis = getTrueMillis() - HOUR_MILLIS;
+    restartWorker();
+    shiftCoordinatorClocks(HOUR_MILLIS);
+    cluster.runFor(6000);
+    assertTimeIsCorrect();
+
+    shiftCoordinatorClocks(-HOUR_MILLIS);
+    cluster.runFor(6000);
+
+    expectFailure(
+        "`complete_through` lags if clocks fall behind a second time",
+        "to be between",
+        this::assertTimeIsCorrect);
+  }
+
+  @Test
+  void correctedCoordinatorLowersTheTimeAfterAllNodesStartedAhead() {
+    startCluster(1);
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runFor(100);
+    cluster.restartCoordinator(0).wallOffsetMillis = getTrueMillis() + HOUR_MILLIS;
+    restartWorker(HOUR_MILLIS);
+
+    shiftCoordinatorClocks(-HOUR_MILLIS);
+    cluster.runFor(6000);
+
+    assertExpiryLimitIsCorrect();
     expectFailure(
         "`complete_through` stays ahead until the worker's clock is corrected too",
         "to be between",
