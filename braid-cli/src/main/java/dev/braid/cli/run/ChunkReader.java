@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 
@@ -40,6 +41,10 @@ final class ChunkReader {
   /** What follows the last line feed of the previous chunk. */
   private ByteBuffer remainder = ByteBuffer.allocate(0);
 
+  /** The last bytes of the previous block. The input starts as if after a line feed. */
+  private final byte[] previousBytes =
+      "\n".repeat(RegistryPrefix.LENGTH).getBytes(StandardCharsets.UTF_8);
+
   private long chunkCount;
   private long readByteCount;
   private boolean isFinished;
@@ -71,6 +76,9 @@ final class ChunkReader {
       while (linesEnd > 0 && !isLineEnd(block, linesEnd - 1)) {
         linesEnd--;
       }
+      if (block.limit() == BLOCK_BYTES) {
+        block.get(BLOCK_BYTES - previousBytes.length, previousBytes);
+      }
       if (linesEnd > 0) {
         ByteBuffer tail = block.slice(linesEnd, block.limit() - linesEnd);
         remainder = ByteBuffer.allocate(tail.remaining()).put(tail).flip();
@@ -87,13 +95,19 @@ final class ChunkReader {
   }
 
   /** Returns whether {@code position} has a line feed that cannot be part of a schema id. */
-  private static boolean isLineEnd(ByteBuffer block, int position) {
+  private boolean isLineEnd(ByteBuffer block, int position) {
     boolean isLineEnd = block.get(position) == '\n';
     for (int distance = 1; isLineEnd && distance < RegistryPrefix.LENGTH; distance++) {
       isLineEnd =
-          position >= distance && block.get(position - distance) != RegistryPrefix.MAGIC_BYTE;
+          getByte(block, position - distance) != RegistryPrefix.MAGIC_BYTE
+              || getByte(block, position - distance - 1) != '\n';
     }
     return isLineEnd;
+  }
+
+  /** A negative {@code position} lies in the previous block. */
+  private byte getByte(ByteBuffer block, int position) {
+    return position >= 0 ? block.get(position) : previousBytes[previousBytes.length + position];
   }
 
   private boolean readBlock(ByteBuffer block) throws IOException {

@@ -43,14 +43,37 @@ class LocalRunTest {
             expectedRows.add(
                 "{\"view\":\"v\",\"k\":\"%s\",\"sum\":%s,\"min\":%s,\"max\":\"%s\",\"version\":%s}"
                     .formatted(key, total.getSum(), total.getMin(), key, total.getCount())));
-    StringWriter output = new StringWriter();
 
+    assertThat(evaluateInput(input.toString(), memoryBytes)).isEqualTo(expectedRows);
+  }
+
+  /** In both cases, the bytes before the first line feed resemble a schema registry prefix. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "invalid\0"})
+  void recordLimitAppliesToEachOfTwoLongLines(String firstLineSuffix) throws Exception {
+    String padding = " ".repeat(8 << 20);
+    String input =
+        " ".repeat(10 << 20)
+            + firstLineSuffix
+            + "\n{\"k\":\"a\""
+            + padding
+            + ",\"n\":7"
+            + " ".repeat(1 << 20)
+            + "}\n";
+
+    assertThat(evaluateInput(input, Long.MAX_VALUE))
+        .singleElement()
+        .asString()
+        .contains("\"sum\":7");
+  }
+
+  private static List<String> evaluateInput(String input, long memoryBytes) throws Exception {
+    StringWriter output = new StringWriter();
     try (LocalRun run = new LocalRun(JobCompiler.compileJob(JOB, Map.of()), memoryBytes)) {
-      byte[] bytes = input.toString().getBytes(UTF_8);
+      byte[] bytes = input.getBytes(UTF_8);
       run.evaluateInput(new ChunkReader(new ByteArrayInputStream(bytes), byteCount -> {}), 3);
       run.printResults(new PrintWriter(output), new PrintWriter(new StringWriter()));
     }
-
-    assertThat(output.toString().lines().toList()).isEqualTo(expectedRows);
+    return output.toString().lines().toList();
   }
 }

@@ -61,6 +61,8 @@ final class S3Clients {
         .overrideConfiguration(
             overrides ->
                 overrides
+                    // Interceptors get a response in reverse order, so no body of a 412 is read.
+                    .addExecutionInterceptor(new S3BodyInterceptor())
                     .addExecutionInterceptor(new S3ConflictInterceptor())
                     .addExecutionInterceptor(rangeReader)
                     .apiCallTimeout(timeouts.total())

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The faults that a real server does not produce on demand. */
 @Timeout(60)
@@ -154,6 +155,21 @@ class S3ObjectStoreTest {
         CLOSED_CONNECTION, createPartialReply(CLOSED_CONNECTION), createReply(200, "123456789"));
 
     assertThat(store.get("a").orElseThrow().content()).isEqualTo(CONTENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 500})
+  void listingWhoseReplyEndsAfterItsHeadersIsRetried(int status) throws IOException {
+    server.addReplies(
+        exchange -> {
+          exchange.sendResponseHeaders(status, 2);
+          exchange.getResponseBody().flush();
+          exchange.close();
+        },
+        createReply(200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"));
+
+    assertThat(store.list("a/")).isEmpty();
+    assertThat(server.getRequests()).hasSize(2);
   }
 
   @Test
