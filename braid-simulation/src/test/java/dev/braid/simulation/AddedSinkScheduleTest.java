@@ -5,9 +5,11 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.control.ControlMessage.TaskReports;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -134,6 +136,28 @@ class AddedSinkScheduleTest {
     reports.forEach(hold -> hold.releaseItems());
     job.simulation.runUntil("the update succeeds", isUpdated);
     assertWindowExpiresAfterDelivery();
+  }
+
+  @Test
+  void storedUpdateSucceedsAlthoughACancellationPrecedesItsReply() {
+    var reports = holdTaskReports();
+    BooleanSupplier isUpdated = job.addSink();
+    job.simulation.runFor(SECOND);
+    String name = job.simulation.getTopology().name();
+
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(
+            coordinator ->
+                coordinator.cancelJob(
+                    name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
+    job.simulation.runFor(SECOND);
+    assertThat(isUpdated.getAsBoolean()).isFalse();
+    reports.forEach(hold -> hold.releaseItems());
+
+    job.simulation.runUntil("the update succeeds", isUpdated);
   }
 
   @Test

@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
  * write if the job has them already.
  */
 final class UpdateOperation implements Operation<JobTopology> {
+  private static final long NOT_STORED = -1;
+
   private final JobUpdate update;
   private final PeerTracker peers;
   private final ReportTable reports;
-  private long storedVersion = Long.MAX_VALUE;
+  private long storedVersion = NOT_STORED;
+  private boolean hasEdited;
 
   UpdateOperation(JobUpdate update, PeerTracker peers, ReportTable reports) {
     this.reports = reports;
@@ -33,19 +36,31 @@ final class UpdateOperation implements Operation<JobTopology> {
   @Override
   public @Nullable JobTopology evaluateState(ClusterState state, StateDraft draft) {
     JobState job = state.findJob(update.job().id());
-    if (job == null || !job.isReadingInput()) {
-      throw new OperationException(
-          OperationException.Reason.CONFLICT,
-          "job '" + update.job().name() + "' is cancelled, and only a running job can be updated");
+    if (job == null || (!job.isReadingInput() && !hasEdited && storedVersion == NOT_STORED)) {
+      throw createCancellationError();
     }
+    // Once the update is stored, no later update or cancellation may turn it into a refusal.
+    if (storedVersion == NOT_STORED) {
+      if (draftUpdate(job, state, draft)) {
+        return null;
+      }
+      storedVersion = state.getVersion();
+    }
+    // A worker answers 404 for a view that a majority of the coordinators does not know.
+    return peers.isKnownToMajority(storedVersion, state) && areAddedSinksKnown(job)
+        ? job.getTopology()
+        : null;
+  }
+
+  /** Returns false if {@code job} has the update already. */
+  private boolean draftUpdate(JobState job, ClusterState state, StateDraft draft) {
     PlanChange change = PlanChange.comparePlans(job.getTopology(), update.plan());
     JobTopology moved = KafkaAddresses.adoptAddresses(job.getTopology(), update.plan());
     if (change.isEmpty() && KafkaAddresses.haveSameAddresses(moved, job.getTopology())) {
-      // A worker answers 404 for a view that a majority of the coordinators does not know.
-      storedVersion = Math.min(storedVersion, state.getVersion());
-      return peers.isKnownToMajority(storedVersion, state) && areAddedSinksKnown(job)
-          ? job.getTopology()
-          : null;
+      return false;
+    }
+    if (!job.isReadingInput()) {
+      throw createCancellationError();
     }
     JobTopology updated = change.applyTo(moved, update);
     try {
@@ -56,7 +71,14 @@ final class UpdateOperation implements Operation<JobTopology> {
     }
     SubmitOperation.checkResultTopics(state, updated);
     draft.putJob(SubmitOperation.createDefinition(state, updated));
-    return null;
+    hasEdited = true;
+    return true;
+  }
+
+  private OperationException createCancellationError() {
+    return new OperationException(
+        OperationException.Reason.CONFLICT,
+        "job '" + update.job().name() + "' is cancelled, and only a running job can be updated");
   }
 
   /**
