@@ -281,8 +281,8 @@ public final class TaskHost {
       ReadServer.answerProbe(outbox, message);
     } else if (type == MessageType.READ_PROBE_REPLY) {
       ReadProbe probe = ReadProbe.readFrom(message.payload());
-      reads.handleProbeReply(message.header().sender(), probe);
-      pages.handleProbeReply(probe);
+      reads.handleProbeReply(message.origin(), message.header().sender(), probe);
+      pages.handleProbeReply(message.origin(), probe);
     } else if (type == MessageType.READ_QUERY && (runner == null || !runner.isRestored())) {
       ReadServer.answerQuery(outbox, message, key -> ReadResult.UNAVAILABLE);
     } else if (runner != null) {

@@ -46,6 +46,7 @@ public final class PageRouter {
   private final RandomGenerator random;
   private final Outbox outbox;
   private final IntFunction<@Nullable JobPlacement> jobs;
+  private final AbandonedQueries abandonedQueries = new AbandonedQueries();
 
   /** Ids are random, so that a late reply to an earlier process matches no read. */
   private final Long2ObjectLinkedOpenHashMap<PendingPage> reads =
@@ -67,6 +68,7 @@ public final class PageRouter {
     PendingQueries query =
         new PendingQueries(
             outbox,
+            abandonedQueries,
             new MessageHeader(MessageType.PAGE_QUERY, request.jobId(), request.owner()),
             readId);
     query.addQuery(0, new PageQuery(readId, request.fromHash(), request.maxRowCount()));
@@ -81,7 +83,8 @@ public final class PageRouter {
     }
   }
 
-  public void handleProbeReply(ReadProbe probe) {
+  public void handleProbeReply(Endpoint origin, ReadProbe probe) {
+    abandonedQueries.handleProbeReply(origin, probe);
     PendingPage read = reads.get(probe.readId());
     if (read != null) {
       read.query.handleProbeReply(probe, clock.getNanos());
@@ -98,6 +101,7 @@ public final class PageRouter {
       PendingPage read = reads.get(readId);
       if (nowNanos >= read.endNanos || read.request.isEvicted().getAsBoolean()) {
         reads.remove(readId);
+        read.query.abandonQueries(nowNanos);
         read.onResult.accept(Optional.empty());
         continue;
       }

@@ -16,20 +16,29 @@ import org.jspecify.annotations.Nullable;
  * So a timeout sends only a {@link ReadProbe}, which passes through the same queues in both
  * directions. If it returns first, the queries are repeated: they or their replies were lost, or
  * the owner cannot answer yet. Reordered packets cost only a needless repetition.
+ *
+ * <p>A client repeats a read that has timed out, which would queue such copies too. So while an
+ * endpoint has {@link AbandonedQueries}, a new read starts with a probe.
  */
 final class PendingQueries {
   private final Outbox outbox;
+  private final AbandonedQueries abandonedQueries;
   private final MessageHeader header;
   private final long readId;
   private final Int2ObjectArrayMap<Payload> queriesById = new Int2ObjectArrayMap<>(1);
 
-  /** Null until the queries are sent, and while the owner has no worker. */
+  /** Null until the first message is sent, and while the owner has no worker. */
   private @Nullable Endpoint destination;
 
+  /** Only a probe that was sent after this time causes the queries to be sent. */
   private long sendNanos;
 
+  private boolean hasStartedWithProbe;
+
   /** Creates an empty set of queries, whose owner is the sender in {@code header}. */
-  PendingQueries(Outbox outbox, MessageHeader header, long readId) {
+  PendingQueries(
+      Outbox outbox, AbandonedQueries abandonedQueries, MessageHeader header, long readId) {
+    this.abandonedQueries = abandonedQueries;
     this.outbox = outbox;
     this.header = header;
     this.readId = readId;
@@ -47,15 +56,35 @@ final class PendingQueries {
     return queriesById.isEmpty();
   }
 
-  /** Sends a probe if the queries were last sent to {@code endpoint}, and else the queries. */
+  /**
+   * Sends a probe if these or abandoned queries may be in transit to {@code endpoint}, and else the
+   * queries.
+   */
   void sendQueriesOrProbe(@Nullable Endpoint endpoint, long nowNanos) {
     if (Objects.equals(endpoint, destination)) {
-      sendMessage(
-          new MessageHeader(MessageType.READ_PROBE, header.jobId(), header.sender()),
-          new ReadProbe(readId, nowNanos));
+      sendProbe(nowNanos);
+      return;
+    }
+    destination = endpoint;
+    hasStartedWithProbe = endpoint != null && abandonedQueries.containsEndpoint(endpoint);
+    if (hasStartedWithProbe) {
+      sendNanos = nowNanos - 1;
+      sendProbe(nowNanos);
     } else {
-      destination = endpoint;
       sendQueries(nowNanos);
+    }
+  }
+
+  /**
+   * Records the queries as abandoned, if they were sent by {@code maxSendNanos}. Those that have
+   * waited for a probe do not count, or that round trip could make every later read time out.
+   */
+  void abandonQueries(long maxSendNanos) {
+    if (destination != null
+        && !destination.equals(outbox.getOrigin())
+        && !hasStartedWithProbe
+        && sendNanos <= maxSendNanos) {
+      abandonedQueries.addQuery(destination, sendNanos);
     }
   }
 
@@ -63,6 +92,12 @@ final class PendingQueries {
     if (probe.sendNanos() > sendNanos) {
       sendQueries(nowNanos);
     }
+  }
+
+  private void sendProbe(long nowNanos) {
+    sendMessage(
+        new MessageHeader(MessageType.READ_PROBE, header.jobId(), header.sender()),
+        new ReadProbe(readId, nowNanos));
   }
 
   private void sendQueries(long nowNanos) {

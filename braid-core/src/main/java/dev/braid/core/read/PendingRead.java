@@ -121,6 +121,16 @@ final class PendingRead {
         + Math.max(request.timeoutNanos(), queriesByOwner.isEmpty() ? 0 : REPLY_TIMEOUT_NANOS);
   }
 
+  /**
+   * A read that polls for a version often ends with a recent query, which is no sign of a slow
+   * link.
+   */
+  void abandonQueries(long nowNanos) {
+    queriesByOwner
+        .values()
+        .forEach(queries -> queries.abandonQueries(nowNanos - REPLY_TIMEOUT_NANOS / 2));
+  }
+
   void complete() {
     onResults.accept(Arrays.asList(results));
     if (largeRowBytes > 0) {

@@ -6,6 +6,7 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Outbox;
+import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.routing.KeyRouter;
@@ -42,6 +43,7 @@ public final class ReadRouter {
   private final Consumer<Runnable> inbox;
   private final MemoryPool memory;
   private final IntFunction<@Nullable JobPlacement> jobs;
+  private final AbandonedQueries abandonedQueries = new AbandonedQueries();
   private final Long2ObjectLinkedOpenHashMap<PendingRead> reads =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -93,7 +95,8 @@ public final class ReadRouter {
     }
   }
 
-  public void handleProbeReply(TaskId owner, ReadProbe probe) {
+  public void handleProbeReply(Endpoint origin, TaskId owner, ReadProbe probe) {
+    abandonedQueries.handleProbeReply(origin, probe);
     PendingRead read = reads.get(probe.readId());
     PendingQueries queries = read == null ? null : read.getQueriesByOwner().get(owner);
     if (queries != null) {
@@ -117,6 +120,7 @@ public final class ReadRouter {
         PendingRead read = reads.get(readId);
         if (nowNanos >= read.getEndNanos()) {
           reads.remove(readId);
+          read.abandonQueries(nowNanos);
           read.complete();
           continue;
         }
@@ -195,7 +199,10 @@ public final class ReadRouter {
       long readId, ReadRequest request, TaskId owner, IntList indexes) {
     PendingQueries queries =
         new PendingQueries(
-            outbox, new MessageHeader(MessageType.READ_QUERY, request.jobId(), owner), readId);
+            outbox,
+            abandonedQueries,
+            new MessageHeader(MessageType.READ_QUERY, request.jobId(), owner),
+            readId);
     for (int position = 0; position < indexes.size(); ) {
       ReadQuery query = new ReadQuery(readId, new IntArrayList(), new ArrayList<>());
       int keyBytes = 0;

@@ -89,6 +89,29 @@ class ReadRetryTest {
         .containsExactly(OWNER, placement.endpoint);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"READ_QUERY", "PAGE_QUERY"})
+  void readsThatTimeOutSendAtMostTwoQueriesPerRoundTrip(MessageType type) {
+    linkDelayMillis = 500;
+
+    repeatReadUntil(type, 3_000);
+
+    assertThat(listPackets(type)).hasSizeBetween(2, 6);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"READ_QUERY", "PAGE_QUERY"})
+  void readStartsWithItsQueryOnceAProbeHasReturned(MessageType type) {
+    linkDelayMillis = 500;
+    repeatReadUntil(type, 500);
+    runUntil(2_000);
+
+    startRead(type);
+    runUntil(2_001);
+
+    assertThat(listPackets(type)).extracting(Packet::sendMillis).containsExactly(0L, 2_000L);
+  }
+
   @Test
   void longKeysAreSplitIntoQueriesOfAboutOneMebibyte() {
     List<byte[]> keys = Collections.nCopies(1_000, new byte[16_000]);
@@ -101,12 +124,24 @@ class ReadRetryTest {
         .allSatisfy(packet -> assertThat(packet.bytes().length).isLessThan(1_100_000));
   }
 
+  /** Starts a read with a timeout of 200 ms every 250 ms. */
+  private void repeatReadUntil(MessageType type, long endMillis) {
+    while (clock.millis < endMillis) {
+      startRead(type, MILLISECONDS.toNanos(200));
+      runUntil(clock.millis + 250);
+    }
+  }
+
   private void startRead(MessageType type) {
+    startRead(type, TIMEOUT_NANOS);
+  }
+
+  private void startRead(MessageType type, long timeoutNanos) {
     if (type == MessageType.READ_QUERY) {
-      reader.read(new ReadRequest(JOB.id(), 0, List.of(new byte[1]), 0, TIMEOUT_NANOS), rows -> {});
+      reader.read(new ReadRequest(JOB.id(), 0, List.of(new byte[1]), 0, timeoutNanos), rows -> {});
     } else {
       TaskId task = new TaskId(TaskKind.AGGREGATE, 0, 0);
-      reader.readPage(new PageRequest(JOB.id(), task, RowPage.START, 1, TIMEOUT_NANOS), page -> {});
+      reader.readPage(new PageRequest(JOB.id(), task, RowPage.START, 1, timeoutNanos), page -> {});
     }
   }
 
