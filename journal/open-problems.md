@@ -34,7 +34,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - Nodes that get SIGTERM [while they start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
 - A stop [does not notice deleted records](bugs/cancel-misses-deleted-result-records.md) of a result topic.
 - A stop just after a cancellation can [leave old group offsets](bugs/stop-after-cancel-leaves-old-group-offsets.md).
-- An export whose requests time out can [flood a slow link](bugs/timed-out-exports-flood-link.md).
 - By the code, a coordinator that was never ready and a ready peer can each rely on the other if both get SIGTERM at once. That has not been reproduced.
 - By the code, a copy with a stale topic id can acquire a claim without fencing the previous holder's sinks. That has not been reproduced.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
@@ -73,7 +72,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - Seed 782652 on aa89f3f7 converges only after 77 s, because its sinks [wait for a download](simulation.md#seed-782652) of segments of 256 bytes.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
   flaps with outages of under 1.6 s, which delays keys by over 5 s or gets a healthy worker revoked. Most others have a worker that is slow, but not slow enough to be relieved.
-- Seeds 1000000137 and 1000000281 were reported as failing, without a commit or a trace. Both pass on eb99b824 and e3753349, so their causes are unknown.
 - `complete_through` lags or stays ahead after three histories of clock errors that [no rule can tell from their opposites](wall-clocks.md#what-no-rule-can-tell-apart).
 - Seed 754568 fails `Convergence` with the known issue "`complete_through` lags if all nodes start while most coordinators' clocks are behind". All nodes restart, and the only coordinator's clock
   is set back before any time is confirmed. `SimulatedCluster.computeMinConfirmedMillis` does not excuse that case. With the earlier bound, the coordinators' wall time, the seed passes.

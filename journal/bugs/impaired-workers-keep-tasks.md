@@ -20,4 +20,7 @@ Of the first 2,000 failover seeds, 9 missed a bound on delays. Seeds 48, 315, 12
 and 1978 have a flapping cut. A threshold of 250 ms instead of 500 ms for the threads' lag let 315 and 1637 pass, but not 48. A sink's worker with 20 ms for each action
 then still kept it for 27 s. The lower threshold could also move the tasks of busy, healthy workers, so it was not kept.
 
+Seeds 137 and 281 of that range fail on a753e232 and pass on 89b063e4. In 137, the worker of the late row's sink takes 19 ms for each action and keeps its tasks, so the row
+waits 2.7 s. In 281, a link is down for 1,455 ms and up for 571 ms in turns, nobody is revoked, and an event waits 5.1 s.
+
 **Test.** `ImpairedWorkerTest` and `PublicationDelayTest` have the expected failures.
