@@ -146,36 +146,80 @@ class AcceptedLossTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void ownerKeepsTheEventsOfAPartialTaskThatRestartsDuringItsReplay(boolean restoresBackup) {
-    job = new ScriptedJob(options -> options.backfillRecords = BLOCK_SIZE);
+    interruptReplay(
+        restoresBackup,
+        () -> {
+          job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+          job.restartTasks(job.partials.get(0));
+        });
+
+    assertOwnerKeepsSplitEvents();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownerKeepsTheEventsOfAPartialTaskWhoseReplayBecomesUnreadable(boolean restoresBackup) {
+    interruptReplay(
+        restoresBackup,
+        () -> {
+          job.getInputLog().makeUnreadable(8 * BLOCK_SIZE, 10 * BLOCK_SIZE);
+          job.restartTasks(SOURCE);
+        });
+
+    assertOwnerKeepsSplitEvents();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownerKeepsTheEventsOfAPartialTaskWhoseSourceGetsAGapDuringItsReplay(boolean restoresBackup) {
+    interruptReplay(
+        restoresBackup,
+        () -> {
+          job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+          Damage.loseState(job.simulation, SOURCE, /* deletesObjects= */ false);
+        });
+
+    assertOwnerKeepsSplitEvents();
+  }
+
+  @Test
+  void ownerKeepsTheEventsOfAPartialTaskWhoseBackupIsRestoredWhileItsSourceHasNoState() {
     TaskId partial = job.partials.get(0);
-    job.produceKeyEvents(BLOCK_SIZE);
-    job.simulation.runFor(5 * SECOND);
+    splitKeyAndCheckpoint();
     Map<String, byte[]> backup = job.copyObjects(partial);
     splitKeyAndCheckpoint();
-    Damage.loseState(job.simulation, partial, /* deletesObjects= */ true);
-    job.simulation.runUntil("the task fails", () -> job.getState(partial) == TaskState.FAILED);
-    if (restoresBackup) {
-      backup.forEach(job.simulation.getBucket()::putObject);
-      job.restartTasks(partial);
-    }
-    job.simulation.runFor(2 * SECOND);
-    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
-    int epoch = job.getEpoch(partial);
-    new RepairOperator(job.simulation, job.simulation.getContext().random(), false).repairOnce();
-    job.runUntilEpoch(partial, epoch + 1);
-    // Only the first fetches of the replay complete.
-    job.simulation.runFor(SECOND);
-    var laterFetches = job.holdKafkaRequests(SOURCE, "fetch");
-    fetches.releaseItems();
-    job.runUntilCheckpoint(partial);
-    assertThat(job.getState(partial)).isNotEqualTo(TaskState.RUNNING);
-
     job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    Damage.loseState(job.simulation, SOURCE, /* deletesObjects= */ false);
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
+    job.simulation.runFor(5 * SECOND);
+    job.copyObjects(partial).keySet().forEach(job.simulation.getBucket()::deleteObject);
+    backup.forEach(job.simulation.getBucket()::putObject);
     job.restartTasks(partial);
-    laterFetches.releaseItems();
+    job.simulation.runFor(5 * SECOND);
+
     repairUntilConverged();
 
     assertOwnerKeepsSplitEvents();
+  }
+
+  @Test
+  void partialTaskSkipsAGapWithoutAResetOnceItsRebuildHasEnded() {
+    TaskId partial = job.partials.get(0);
+    splitKeyAndCheckpoint();
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
+    repairUntilConverged();
+    job.faults.restartTask(partial, 8 * SECOND);
+    job.simulation.runFor(SECOND);
+    job.produceColdEvents(0, 4 * BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    job.restartTasks(SOURCE);
+    job.simulation.runFor(15 * SECOND);
+
+    job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of PARTIAL after DELETED")).isOne();
+    assertThat(job.simulation.getTopology().repairs().countResets(partial)).isZero();
   }
 
   /** The partial tasks have stored a horizon, and cannot know that it has not taken effect. */
@@ -263,6 +307,37 @@ class AcceptedLossTest {
     repairUntilConverged();
   }
 
+  /** Injects {@code fault} after a checkpoint in a partial task's replay, and repairs the job. */
+  private void interruptReplay(boolean restoresBackup, Runnable fault) {
+    job = new ScriptedJob(options -> options.backfillRecords = BLOCK_SIZE);
+    TaskId partial = job.partials.get(0);
+    job.produceKeyEvents(BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+    Map<String, byte[]> backup = job.copyObjects(partial);
+    splitKeyAndCheckpoint();
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ true);
+    job.simulation.runUntil("the task fails", () -> job.getState(partial) == TaskState.FAILED);
+    if (restoresBackup) {
+      backup.forEach(job.simulation.getBucket()::putObject);
+      job.restartTasks(partial);
+    }
+    job.simulation.runFor(2 * SECOND);
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    int epoch = job.getEpoch(partial);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), false).repairOnce();
+    job.runUntilEpoch(partial, epoch + 1);
+    // Only the first fetches of the replay complete.
+    job.simulation.runFor(SECOND);
+    var laterFetches = job.holdKafkaRequests(SOURCE, "fetch");
+    fetches.releaseItems();
+    job.runUntilCheckpoint(partial);
+    assertThat(job.getState(partial)).isNotEqualTo(TaskState.RUNNING);
+
+    fault.run();
+    laterFetches.releaseItems();
+    repairUntilConverged();
+  }
+
   private void splitKeyAndCheckpoint() {
     job.produceKeyEvents(10 * BLOCK_SIZE);
     job.simulation.runFor(5 * SECOND);
@@ -273,15 +348,7 @@ class AcceptedLossTest {
   private void assertOwnerKeepsSplitEvents() {
     job.produceKeyEvents(12 * BLOCK_SIZE);
     job.simulation.runFor(5 * SECOND);
-    long version = readVersion();
-    assertThat(version).isGreaterThan(12 * BLOCK_SIZE);
-    expectFailure(
-        "A partial task that skips a gap during a rebuild lowers split keys",
-        "version of the split key",
-        () ->
-            assertThat(version)
-                .as("version of the split key")
-                .isEqualTo(job.key.getEvents().size()));
+    assertThat(readVersion()).as("version of the split key").isEqualTo(job.key.getEvents().size());
   }
 
   private void repairUntilConverged() {

@@ -132,6 +132,28 @@ class RepairScheduleTest {
     assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"AGGREGATE, false", "AGGREGATE, true", "PARTIAL, true"})
+  void taskThatIsDeletedWhileItsSourceHasNoStateFailsAndCanRestoreABackup(
+      TaskKind kind, boolean deletesSourceObjects) {
+    TaskId task = kind == TaskKind.PARTIAL ? job.partials.get(0) : job.owner;
+    splitKeyAndCheckpoint();
+    Map<String, byte[]> backup = job.copyObjects(task);
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset() - 3);
+    loseState(ScriptedJob.SOURCE, deletesSourceObjects);
+    Damage.loseState(job.simulation, task, true);
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(job.getState(task)).isEqualTo(TaskState.FAILED);
+
+    backup.forEach(job.simulation.getBucket()::putObject);
+    job.restartTasks(task);
+    job.simulation.runFor(2 * SECOND);
+    startRepairing(true);
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+  }
+
   @Test
   void partialTaskThatNeverHadACheckpointCrossesAGapWithoutAReset() {
     TaskId partial = job.partials.get(0);

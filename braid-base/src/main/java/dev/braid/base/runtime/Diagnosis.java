@@ -31,7 +31,7 @@ public record Diagnosis(
   public enum Kind {
     /** Nothing is lost. The operator removes the cause, such as a missing jar. */
     EXTERNAL,
-    /** The task's checkpoints are corrupt or missing. */
+    /** The task's checkpoints are corrupt or missing. A range is one that its replay lacks. */
     STATE_LOST,
     /** Retention has deleted the range. */
     DELETED,

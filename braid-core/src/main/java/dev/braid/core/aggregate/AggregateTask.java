@@ -250,7 +250,12 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public CheckpointRecord describeCheckpoints() {
     CheckpointRecord record = deltas.describeCheckpoints();
-    return expiry == null ? record : record.mergeRecord(expiry.describeCheckpoints());
+    if (expiry != null) {
+      return record.mergeRecord(expiry.describeCheckpoints());
+    }
+    return deltas.hasRetainedCheckpoint()
+        ? record.mergeRecord(CheckpointRecord.HAS_CHECKPOINTS)
+        : record;
   }
 
   @Override

@@ -87,6 +87,10 @@ public final class PartialTask implements Task, Checkpointer.Subject {
             context.getServices().random(),
             ResidentRowMigration.selectLazyRowFields(store, metadata),
             Checkpointer.getMetadataVersion(store));
+    // The metadata of earlier releases ends with the change log.
+    if (metadata.filter(ByteReader::hasRemaining).map(ByteReader::readBoolean).orElse(false)) {
+      deltas.resumeReplay();
+    }
     this.output =
         new PartialOutput(context, store, ownerIds, layout, changes, deltas::copyCursors, expiry);
     this.owners = output.getSender();
@@ -203,6 +207,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
       expiry.captureMetadata(metadata);
     }
     changes.captureMetadata(metadata);
+    metadata.writeBoolean(deltas.mayPrecedeLostState());
   }
 
   @Override

@@ -28,8 +28,10 @@ final class BackupCheck {
   private final int group;
   private final boolean hasCheckpoint;
   private final boolean isRestoredFromPredecessor;
-  private final boolean hasLostCheckpoints;
   private boolean mayBeOutdated;
+
+  /** Whether this partial task begins a rebuild, or continues the replay of an earlier epoch. */
+  private boolean isReplayingLostState;
 
   /**
    * For each partition, the {@link Repairs#findResetOffset} of this task. Empty without a reset.
@@ -42,10 +44,11 @@ final class BackupCheck {
     this.group = group;
     this.hasCheckpoint = store.getRestoredCheckpoint().isPresent();
     this.isRestoredFromPredecessor = store.isRestoredFromPredecessor();
-    this.hasLostCheckpoints =
-        !hasCheckpoint
-            && context.getPlacement().getCheckpointRecord(context.getId()).hasCheckpoints();
     Repairs repairs = context.getTopology().repairs();
+    this.isReplayingLostState =
+        !hasCheckpoint
+            && !mayReplayAcrossGap(context.getId())
+            && repairs.countRebuilds(context.getId()) > repairs.countResets(context.getId());
     boolean hasRebuiltSource =
         IntStream.range(0, context.getTopology().countSources())
             .anyMatch(partition -> repairs.countRebuilds(TaskId.ofSource(group, partition)) > 0);
@@ -66,6 +69,20 @@ final class BackupCheck {
     return mayBeOutdated;
   }
 
+  /** Declares that the restored checkpoint was captured while {@link #mayPrecedeLostState}. */
+  void resumeReplay() {
+    isReplayingLostState = true;
+  }
+
+  /**
+   * Returns whether a recovering partial task may lack events that it had once saved. Its owners'
+   * slots count those events, so it must skip no offset before its barrier.
+   */
+  boolean mayPrecedeLostState() {
+    return isReplayingLostState
+        || (mayBePartialBackup() && context.getTopology().repairs().permitsRewind(context.getId()));
+  }
+
   /** Must be called after {@code cursors} has all partitions of the new placement. */
   void handlePlacement() {
     TaskId task = context.getId();
@@ -84,6 +101,12 @@ final class BackupCheck {
 
   /** An owner's newest checkpoint may precede a reset, so {@link PassedGaps} checks its cursors. */
   void checkAtStart() {
+    if (!hasCheckpoint
+        && context.getPlacement().getCheckpointRecord(context.getId()).hasCheckpoints()) {
+      throw new PermanentFailureException(
+          "the task has written checkpoints, but none is left under its storage prefix",
+          Diagnosis.ofKind(Kind.STATE_LOST));
+    }
     if (context.getId().kind() == TaskKind.PARTIAL || !hasCheckpoint) {
       checkResets();
     }
@@ -91,20 +114,20 @@ final class BackupCheck {
   }
 
   /**
-   * Stops a partial task whose checkpoints were deleted, if its replay would cross a gap of a
-   * source. A source that has lost its own state has no trim offset, and refuses no cursor.
+   * Stops a recovering partial task whose replay of lost state would cross a gap of a source. A
+   * source that has lost its own state has no trim offset, and refuses no backup's cursor.
    */
   void checkSourceGaps() {
-    TaskId task = context.getId();
-    if (!hasLostCheckpoints || mayReplayAcrossGap(task)) {
+    if (!isReplayingLostState && !mayBePartialBackup()) {
       return;
     }
     Repairs repairs = context.getTopology().repairs();
     for (int partition = 0; partition < cursors.size(); partition++) {
-      if (repairs.hasUnacceptedGapAfter(
-          task, TaskId.ofSource(group, partition), cursors.get(partition))) {
+      TaskId source = TaskId.ofSource(group, partition);
+      if ((mayPrecedeLostState() || repairs.countRebuilds(source) > 0)
+          && repairs.hasUnacceptedGapAfter(context.getId(), source, cursors.get(partition))) {
         throw new PermanentFailureException(
-            "the task's checkpoints are missing, and its replay would cross an accepted gap of partition "
+            "the task lacks its last checkpoint, and its replay would cross an accepted gap of partition "
                 + partition,
             Diagnosis.ofKind(Kind.STATE_LOST));
       }
@@ -133,12 +156,34 @@ final class BackupCheck {
       return;
     }
     if (!hasCheckpoint || (crossesGap && !mayReplayAcrossGap(context.getId()))) {
-      throw new PermanentFailureException(refusal.cause(), refusal.diagnosis());
+      throw new PermanentFailureException(refusal.cause(), Diagnosis.ofKind(Kind.STATE_LOST));
     }
     checkResets();
     throw new PermanentFailureException(
         refusal.cause(),
         Diagnosis.ofKind(crossesGap ? Kind.STATE_PRECEDES_GAP : Kind.STATE_OUTDATED));
+  }
+
+  /**
+   * Stops a recovering partial task whose replay of lost state lacks the range of {@code refusal}.
+   * The diagnosis names that range, so that the repair resets the task.
+   *
+   * @param isSkipPermitted whether a gap covers the range. The epoch that reported it has failed,
+   *     so the lack of its checkpoint is no sign of a backup.
+   */
+  void checkSkipKeepsSlots(ReplayRefusal refusal, boolean isSkipPermitted) {
+    Diagnosis loss = refusal.diagnosis();
+    if ((loss.kind() == Kind.DELETED || loss.kind() == Kind.UNREADABLE)
+        && (isSkipPermitted ? isReplayingLostState : mayPrecedeLostState())) {
+      throw new PermanentFailureException(
+          "the task lacks its last checkpoint, and its source " + refusal.cause(),
+          new Diagnosis(
+              Kind.STATE_LOST,
+              loss.partition(),
+              loss.fromOffset(),
+              loss.toOffset(),
+              loss.sentOffset()));
+    }
   }
 
   /**
@@ -167,6 +212,10 @@ final class BackupCheck {
           "the task lacks its last checkpoint, and its source " + refusal.cause(),
           Diagnosis.ofKind(Kind.STATE_LOST));
     }
+  }
+
+  private boolean mayBePartialBackup() {
+    return hasCheckpoint && !isRestoredFromPredecessor && !mayReplayAcrossGap(context.getId());
   }
 
   /**

@@ -175,6 +175,16 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     return backupCheck.mayBeOutdated();
   }
 
+  /** Returns whether this partial task may have yet to replay events that it had once saved. */
+  public boolean mayPrecedeLostState() {
+    return !hasPassedBarrier() && backupCheck.mayPrecedeLostState();
+  }
+
+  /** Declares that the restored checkpoint was captured while {@link #mayPrecedeLostState}. */
+  public void resumeReplay() {
+    backupCheck.resumeReplay();
+  }
+
   /** Returns whether the task has two checkpoints, so that a successor finds at least one. */
   public boolean hasRetainedCheckpoint() {
     return isRestoreVerified && cursors.hasRetainedCheckpoint();
@@ -516,8 +526,13 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
       // The next status repeats the subscription, and the source may know of the repair by then.
       return;
     }
-    if (loss.toOffset() <= loss.fromOffset()
-        || !repairs.permitsSkip(context.getId(), partition, loss.fromOffset(), loss.toOffset())) {
+    boolean isSkipPermitted =
+        loss.toOffset() > loss.fromOffset()
+            && repairs.permitsSkip(context.getId(), partition, loss.fromOffset(), loss.toOffset());
+    if (!hasPassedBarrier()) {
+      backupCheck.checkSkipKeepsSlots(refusal, isSkipPermitted);
+    }
+    if (!isSkipPermitted) {
       if (!hasPassedBarrier()) {
         backupCheck.checkReplayReplacesState(refusal);
       }

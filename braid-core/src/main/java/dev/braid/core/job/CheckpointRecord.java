@@ -10,8 +10,7 @@ import dev.braid.state.Horizon;
  * coordinator raises it only for the task's current epoch. See journal/checkpoint-records.md.
  *
  * @param hasCheckpoints whether the task has lost its state if its storage prefix has no
- *     checkpoint. It is recorded only for owners of a view with a retention (R13), and for partial
- *     tasks with rows.
+ *     checkpoint. It is recorded only for owners, and for partial tasks with rows.
  * @param passedGapCount both retained checkpoints have passed those of the job's first so many gaps
  *     that concern the task. For a sink task, those gaps no longer permit a lower version (R10).
  * @param horizonMillis all partial tasks of the owner have stored this horizon, and no higher one

@@ -275,10 +275,16 @@ public final class RepairPlanner {
         IntStream.range(0, job.countSources())
             .mapToObj(partition -> TaskId.ofSource(job.findGroup(group.view()), partition))
             .toList();
+    boolean hasFailedReplay =
+        failures.stream()
+            .map(TaskReport::diagnosis)
+            .anyMatch(loss -> loss.toOffset() > loss.fromOffset());
     boolean isReset =
         group.cause() == Kind.STATE_LOST
             && group.taskKind() == TaskKind.PARTIAL
-            && sources.stream().anyMatch(source -> findLossEnd(source) > getJobStartOffset(source));
+            && (hasFailedReplay
+                || sources.stream()
+                    .anyMatch(source -> findLossEnd(source) > getJobStartOffset(source)));
     for (TaskId source : sources) {
       long fromOffset = getJobStartOffset(source);
       long toOffset =
