@@ -11,6 +11,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.ArrayList;
 import java.util.List;
@@ -300,11 +301,49 @@ class TruncationScheduleTest {
     assertThat(getLastResultVersion(job.key)).isEqualTo(5);
     job.simulation.runFor(10 * SECOND);
 
+    assertThat(getLastResultVersion(job.key)).isEqualTo(5L);
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+    repairOnce(job.sink);
+    assertThat(getLastResultVersion(job.key)).isEqualTo(2);
+  }
+
+  /** The source of partition 1 reports deleted records, and no task the loss in partition 0. */
+  @Test
+  void gapPermitsNoLowerVersionAfterAnotherLossBeforeItsRepair() {
+    losePublishedEvents();
+    job.produceColdEvents(1, 2);
+    job.simulation.getKafka().getInputLogs().get(1).deleteRecordsBefore(2);
+
+    repairOnce(TaskId.ofSource(1));
+
     expectFailure(
-        "A second loss of input goes unreported while an accepted gap is open",
+        "An accepted gap hides another loss of input that precedes its repair",
         "but was: 2L",
         () -> assertThat(getLastResultVersion(job.key)).isEqualTo(5L));
-    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+  }
+
+  @Test
+  void openGapPermitsALowerVersionOnceTheLookupOfLeaderEpochsSucceeds() {
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    job.produceKeyEvents(5);
+    job.simulation.runFor(2 * SECOND);
+    Damage.truncatePartition(job.simulation, 0, 2);
+    repairOnce(SOURCE);
+    job.faults.disturbKafka(
+        "source",
+        "fail all requests for offsets",
+        RemoteService.ServiceFault.ofOutage(request -> request.operation().equals("listOffsets")),
+        10 * SECOND);
+
+    job.restartTasks(job.owner);
+    puts.dropItems();
+    job.simulation.runFor(5 * SECOND);
+    assertThat(getLastResultVersion(job.key)).isEqualTo(5);
+    job.simulation.runFor(20 * SECOND);
+
+    assertThat(getLastResultVersion(job.key)).isEqualTo(2);
+    assertThat(job.getEpoch(job.sink)).isOne();
+    job.assertConverges();
   }
 
   @Test

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param resultLoss with the cause {@code EXPIRED_ROWS_LOST}, what is lost in place of a range
  * @param lastRead after a truncation, the end of the lost records that the job had read, or null.
  *     The election of their replica can restore them.
+ * @param inputLeaderEpochs in the last gap of a repair, the leader epoch of each input partition at
+ *     that repair, or else null. The repair's gaps explain no loss in a later leader change (R10).
  */
 public record AcceptedGap(
     TaskId source,
@@ -35,9 +37,38 @@ public record AcceptedGap(
     @Nullable Integer leaderEpoch,
     @Nullable Integer endLeaderEpoch,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ResultLoss resultLoss,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LogPosition lastRead) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LogPosition lastRead,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> inputLeaderEpochs) {
   /** The offset of a {@link #lastRead} whose source did not know what earlier epochs had read. */
   public static final long UNKNOWN_READ_OFFSET = Long.MAX_VALUE;
+
+  /** Creates a gap without {@link #inputLeaderEpochs}. */
+  public AcceptedGap(
+      TaskId source,
+      List<TaskId> tasks,
+      long fromOffset,
+      long readOffset,
+      long toOffset,
+      Diagnosis.Kind cause,
+      long acceptedWallMillis,
+      @Nullable Integer leaderEpoch,
+      @Nullable Integer endLeaderEpoch,
+      @Nullable ResultLoss resultLoss,
+      @Nullable LogPosition lastRead) {
+    this(
+        source,
+        tasks,
+        fromOffset,
+        readOffset,
+        toOffset,
+        cause,
+        acceptedWallMillis,
+        leaderEpoch,
+        endLeaderEpoch,
+        resultLoss,
+        lastRead,
+        null);
+  }
 
   /** Returns a gap that only {@code receivers} have, and that has no leader epochs to check. */
   public static AcceptedGap ofReceivers(
@@ -59,6 +90,22 @@ public record AcceptedGap(
         null,
         null,
         null);
+  }
+
+  public AcceptedGap withInputLeaderEpochs(List<Integer> epochs) {
+    return new AcceptedGap(
+        source,
+        tasks,
+        fromOffset,
+        readOffset,
+        toOffset,
+        cause,
+        acceptedWallMillis,
+        leaderEpoch,
+        endLeaderEpoch,
+        resultLoss,
+        lastRead,
+        List.copyOf(epochs));
   }
 
   /**

@@ -131,6 +131,10 @@ public final class RepairPlanner {
     receivers.forEach(this::repairReceivers);
     gaps.addAll(ReplayLosses.listLosses(job, failures, gaps, wallMillis));
     gaps.addAll(ExpiryLosses.listLosses(job, failures, gaps, wallMillis));
+    if (gaps.size() > job.repairs().gaps().size()) {
+      int lastIndex = gaps.size() - 1;
+      gaps.set(lastIndex, gaps.get(lastIndex).withInputLeaderEpochs(topics.leaderEpochs()));
+    }
     List<ResultTopic> results = replaceResultTopics();
     return job.withRepairs(
         topics.inputTopicId(),

@@ -11,11 +11,13 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Tracks the accepted gaps that may still lower the rows of a sink task's owners (R10). A gap is
  * open on an edge until no restart of the owner or its partial tasks can lose the gap's events, and
- * the topic has the owner's snapshot. A lower version on any other edge reveals another loss.
+ * the topic has the owner's snapshot. A lower version on any other edge reveals another loss. So
+ * may one that follows a leader change of the input since the gap's repair.
  *
  * <p>The cluster state records how many of the job's gaps are closed on all edges of the task.
  */
@@ -38,6 +40,13 @@ final class OpenGaps {
   /** For each edge, the subscription on which it was closed. Its scans precede the lowered rows. */
   private final long[] closingSubscriptionIds;
 
+  /** For each open edge, the index of the last gap that affects it. */
+  private final int[] lastGapIndexes;
+
+  /** For each edge, when it got its last gap or first frame. Any loss in its rows precedes that. */
+  private final long[] minLookupNanos;
+
+  private final InputLeaderEpochs leaderEpochs;
   private int knownGapCount;
   private int closedGapCount;
 
@@ -47,6 +56,9 @@ final class OpenGaps {
     this.resendingEpochs = new int[owners.getEdgeCount()];
     this.subscriptionIds = new long[owners.getEdgeCount()];
     this.closingSubscriptionIds = new long[owners.getEdgeCount()];
+    this.lastGapIndexes = new int[owners.getEdgeCount()];
+    this.minLookupNanos = new long[owners.getEdgeCount()];
+    this.leaderEpochs = new InputLeaderEpochs(context);
   }
 
   /**
@@ -68,6 +80,8 @@ final class OpenGaps {
         }
         if (gap.isFoundBySink() || affectsEdge(gap, edge)) {
           openEdges.set(edge);
+          lastGapIndexes[edge] = index;
+          minLookupNanos[edge] = context.getNanos();
         }
       }
     }
@@ -79,13 +93,23 @@ final class OpenGaps {
     return openEdges.get(edge);
   }
 
+  /**
+   * Returns whether {@link #permitsLowerVersions} can decide, or starts the lookup that it needs.
+   */
+  boolean pollLeaderEpochs(int edge) {
+    return !isOpen(edge) || leaderEpochs.pollLookup(minLookupNanos[edge]);
+  }
+
+  /** Requires that {@link #pollLeaderEpochs} has returned true. */
   boolean permitsLowerVersions(int edge, RowFrame frame) {
-    return isOpen(edge) || frame.subscription() == closingSubscriptionIds[edge];
+    return (isOpen(edge) && !hasLeaderChangedSinceRepair(edge))
+        || frame.subscription() == closingSubscriptionIds[edge];
   }
 
   /** Returns whether the owner of {@code firstFrame} has yet to be asked for all rows. */
   boolean checkNeedsAllRows(int edge, RowFrame firstFrame) {
     subscriptionIds[edge] = firstFrame.subscription();
+    minLookupNanos[edge] = context.getNanos();
     int epoch = context.getPlacement().getEpoch(owners.getSender(edge));
     if (owners.isRequestingAllRows(edge)) {
       resendingEpochs[edge] = epoch;
@@ -112,6 +136,17 @@ final class OpenGaps {
 
   CheckpointRecord describeCheckpoints() {
     return CheckpointRecord.ofPassedGaps(closedGapCount);
+  }
+
+  /** An earlier release's repair has stored no leader epochs. */
+  private boolean hasLeaderChangedSinceRepair(int edge) {
+    return context.getTopology().repairs().gaps().stream()
+        .skip(lastGapIndexes[edge])
+        .map(AcceptedGap::inputLeaderEpochs)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(leaderEpochs::hasEpochAfter)
+        .orElse(false);
   }
 
   private boolean affectsEdge(AcceptedGap gap, int edge) {

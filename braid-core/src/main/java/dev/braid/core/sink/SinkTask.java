@@ -217,7 +217,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
             this::isInOpenTransaction,
             positionCheckCount > 0 || owners.hasUnansweredEdges());
     deadline = Math.min(deadline, Math.min(owners.step(nowNanos), maybeCheckLeaders(nowNanos)));
-    if (state == SinkState.ENCODED) {
+    if (state == SinkState.ENCODED
+        && Objects.requireNonNull(encoded).loweringEdges().stream()
+            .allMatch(gaps::pollLeaderEpochs)) {
       hasCommittedTombstonesLast = false;
       commitBatch(Objects.requireNonNull(encoded));
     }
@@ -376,7 +378,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private void maybeCommitTombstones() {
     searches.forEach(
         (edge, search) -> {
-          if (state == SinkState.IDLE && search.hasRemovedKeys()) {
+          if (state == SinkState.IDLE && search.hasRemovedKeys() && gaps.pollLeaderEpochs(edge)) {
             hasCommittedTombstonesLast = true;
             openFrames = List.of(new SinkFrame(edge, search.getFirstFrame(), List.of()));
             commitBatch(encoder.encodeTombstones(edge, search.takeRemovedKeys()));
