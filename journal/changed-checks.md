@@ -184,5 +184,5 @@ A second reader (a model), who wrote neither change, compared them.
 | `PlannedMoveTest`, `PlannedMoveScheduleTest` | Weaker for a held source, because that part of the fix was undone. Its assertion remains as an expected failure. Two new cases are stricter. |
 | `KafkaChangeIT` | As strict. Only the broker's directory has moved. |
 
-`reproductions/operator/deleted-source-and-partial-task-lower-hot-key` differs from the tester's script. That required exit code 0 of each repair, but the source's
-repair now exits with 1 when the partial task reports its lost state. The script instead requires that no failure remains after three repairs. Its checks of counts and versions are unchanged.
+`reproductions/operator/deleted-source-and-partial-task-lower-hot-key` was weaker than the tester's script in f861a9f3, because it no longer required exit code 0 of each repair.
+A second reader (a model) restored that check, which passes now that both tasks fail before the first repair. Its checks of counts and versions are unchanged.

@@ -25,6 +25,22 @@ By a reading of the code, that takes one of these:
 the next frame with a scan from before the lowered rows. That stopped a sink without a second loss in 3 of 2,500 damage seeds.
 `rowAfterALoweredOneRevealsNoOtherLoss` is its schedule.
 
-**What remains:** A second loss is not reported if its lower versions reach the sink while the gap is open. That normally lasts seconds, and longer while
-one of the edge's tasks is down or cannot checkpoint. A gap does not name its keys, so the sink cannot tell the two losses apart.
-`TruncationScheduleTest.openGapPermitsNoLowerVersionAfterAnotherLoss` is expected to fail: the topic falls from version 5 to 2. No fix was attempted.
+## Second fix: a loss while the gap is open
+
+**How it showed:** A second loss was not reported if its lower versions reached the sink while the gap was open. That normally lasts seconds, and longer while
+one of the edge's tasks is down or cannot checkpoint.
+
+**Cause:** A gap does not name its keys, so the sink could not tell the two losses apart.
+
+**Fix:** Every truncation raises a leader epoch. A repair therefore stores the leader epochs of all input partitions in its last gap. Before a sink task writes a lower
+version or a tombstone on an open edge, it asks Kafka for them (`InputLeaderEpochs`), at a time after that snapshot's first frame. If one has risen, it fails.
+
+**Test:** `TruncationScheduleTest.openGapPermitsNoLowerVersionAfterAnotherLoss`, and `reproductions/operator/open-gap-hides-later-loss`.
+
+**Cost:** The job's topology grows by one number for each partition and lossy repair. A clean election in those seconds can need another `--accept-loss`.
+While a sink task has such a row, it writes nothing until every input partition has a leader.
+
+**Rejected by reasoning:** A flag in the owner's frames would be lost if the owner restarted again. A source's record in the cluster state could reach the sink after the rows.
+
+**What remains:** A loss that no task notices is hidden if it precedes the repair of another gap on the same edge. Its leader change then precedes the stored epochs, like that of
+an accepted truncation. `TruncationScheduleTest.gapPermitsNoLowerVersionAfterAnotherLossBeforeItsRepair` is expected to fail. By the code, an open gap of an earlier release has no epochs, and still hides a later loss.

@@ -20,13 +20,4 @@ An aggregate task does so only at a partition's start offset and before its firs
 and for one that needs deleted records (`BackupScheduleTest.partialTaskIsResetIfItsBackupCannotBeReplayed`). The latter is recognized as a checkpoint that is not
 from the preceding epoch. So a task that was repaired before is also reset, with a named loss, if Kafka has deleted its next records and the preceding epoch stored nothing.
 
-**What remains.** A partial task still skips a gap without a reset in three cases. The simulation shows each, and none was tried on real processes.
-
-| Case | Version of the split key | Expected failure in `AcceptedLossTest` |
-| --- | --- | --- |
-| Its rebuild finds unreadable records. | 168 of 176 | `ownerKeepsTheEventsOfAPartialTaskWhoseRebuildFindsUnreadableRecords` |
-| It restarts during a rebuild, after Kafka has deleted the next records. | 147 of 184 | `ownerKeepsTheEventsOfAPartialTaskThatRestartsDuringItsReplay` |
-| The same happens during a backup's replay. | 154 of 184 | The same test |
-
-No fix was attempted. In the first case `RepairPlanner` would have to plan a reset, which it derives only from deleted records and the gaps of sources.
-In the others the task has its predecessor's checkpoint, and `BackupCheck` cannot tell that this checkpoint is behind the owners' slots.
+**Later.** A partial task still [skipped gaps during its replay](partial-task-skips-gap-during-replay.md), which is fixed too.

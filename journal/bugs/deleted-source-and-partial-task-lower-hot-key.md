@@ -9,15 +9,17 @@
 records for all receivers, so the empty task crossed it without a reset. Its lower rows then replaced its owners' slots.
 
 **Fix.** A partial task with rows and two checkpoints has that fact [recorded in the cluster state](../checkpoint-records.md). A successor that finds the record
-and no checkpoint stops with `state_lost` if its replay would cross a source's gap (`BackupCheck.checkSourceGaps`). The next repair resets it.
+and no checkpoint stops with `state_lost` (`BackupCheck.checkAtStart`), and the repair resets it. [Owners had the same bug](deleted-source-and-owner-lose-counts.md).
 
 **Test.** `RepairScheduleTest.partialTaskIsResetIfItsObjectsAreDeletedWhileItsSourceHasNoState`, and
 `reproductions/operator/deleted-source-and-partial-task-lower-hot-key`. `partialTaskThatNeverHadACheckpointCrossesAGapWithoutAReset` checks the opposite case.
 
-**Cost.** One more change of the cluster state for each partial task that gets rows, in the existing format. The task stops only after the source's repair, so the
-operator repairs twice. As with any reset, the task loses its share of the events between its failure and the repair.
+**Cost.** One more change of the cluster state for each partial task that gets rows, in the existing format.
+As with any reset, the task loses its share of the events between its failure and the repair.
+
+**First version.** The task stopped only when its replay reached the source's gap, so the operator had to repair twice.
 
 **Rejected by reasoning.** Without the record, a deletion looks like a crash before the first checkpoint, after which a reset would lose events needlessly.
 The owners' stamps cannot replace it, because a closed edge sends no status.
 
-**What remains, by the code.** The deletion goes unnoticed if it precedes the record: before the task's second checkpoint, or before it has checkpointed twice since an upgrade.
+**What remains, by the code.** The deletion goes unnoticed if it precedes the record: before the task's second checkpoint, or before its first one since an upgrade.
