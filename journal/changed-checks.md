@@ -186,3 +186,13 @@ A second reader (a model), who wrote neither change, compared them.
 
 `reproductions/operator/deleted-source-and-partial-task-lower-hot-key` was weaker than the tester's script in f861a9f3, because it no longer required exit code 0 of each repair.
 A second reader (a model) restored that check, which passes now that both tasks fail before the first repair. Its checks of counts and versions are unchanged.
+
+## Tasks that stop at their start without a checkpoint
+
+Such a task [now fails at once](bugs/deleted-source-and-owner-lose-counts.md), so three schedules no longer reached the later check that they test. Their author changed the setups, and kept the assertions.
+
+| Test | Change |
+| --- | --- |
+| `ReplayScheduleTest.ownerThatHasLostItsCheckpointsIsNotReplayedFromZero` | The cluster restarts before the owner's checkpoints are recorded. |
+| `ExpiryScheduleTest.ownerWithoutARecordedHorizonNeedsAnAcceptedLossIfNoPartialTaskHasABackup` | No key is split, so the partial tasks have no record. |
+| `ExpiryScheduleTest.ownerNeedsAnAcceptedLossIfTheObjectsOfAllItsPartialTasksWereDeleted` | The same in two new cases. The two earlier cases now require that the first repair names the loss. |

@@ -401,13 +401,26 @@ class ExpiryScheduleTest {
     assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
   }
 
-  /** The sources lose their objects too, so that none remembers an acknowledgement. */
+  /**
+   * The sources lose their objects too, so that none remembers an acknowledgement. Partial tasks
+   * with rows fail like the owner, so the first repair names the loss.
+   */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
   void ownerNeedsAnAcceptedLossIfTheObjectsOfAllItsPartialTasksWereDeleted(
-      boolean deletesOwnerObjects) {
-    produceHotWindow();
-    runUntilExpired(OLD_MILLIS);
+      boolean deletesOwnerObjects, boolean splitsKey) {
+    if (splitsKey) {
+      produceHotWindow();
+      runUntilExpired(OLD_MILLIS);
+    } else {
+      produceEvents(0, 1, OLD_MILLIS);
+      for (int second = 0; second < 30; second++) {
+        job.produceColdEvents(0, 3);
+        job.produceColdEvents(1, 3);
+        job.simulation.runFor(SECOND);
+      }
+      assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+    }
 
     job.faults.crashCluster();
     job.simulation.runFor(SECOND);
@@ -424,15 +437,17 @@ class ExpiryScheduleTest {
 
     startRepairing(true);
     job.assertConverges();
-    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
+    assertThat(job.simulation.getTopology().repairs().permitsExpiryLoss(job.owner)).isTrue();
+    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST"))
+        .isEqualTo(splitsKey ? 0 : 1);
     assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
   }
 
   /** An earlier release has recorded none of its horizons. */
   @Test
   void ownerWithoutARecordedHorizonNeedsAnAcceptedLossIfNoPartialTaskHasABackup() {
-    // Partition 1 has no event time, so the horizon does not start.
-    produceEvents(0, 3 * ScriptedJob.BLOCK_SIZE, OLD_MILLIS);
+    // Partition 1 has no event time, so the horizon does not start. No partial task gets a row.
+    produceEvents(0, ScriptedJob.BLOCK_SIZE, OLD_MILLIS);
     job.simulation.runFor(13 * SECOND);
     assertThat(job.getMetric(job.owner, TaskMetric.EXPIRY_HORIZON_MILLIS)).isNegative();
 

@@ -336,7 +336,7 @@ class ReplayScheduleTest {
   @ParameterizedTest
   @EnumSource(names = {"HELD", "STUCK_RESTORE"})
   void ownerThatHasLostItsCheckpointsIsNotReplayedFromZero(Outage outage) {
-    startJob(options -> {});
+    startJobWithUnrecordedCheckpoints();
     startOutage(outage);
     Damage.loseState(job.simulation, job.owner, /* deletesObjects= */ true);
     job.simulation.runFor(3 * SECOND);
@@ -421,6 +421,24 @@ class ReplayScheduleTest {
     job.produceKeyEvents(3 * BLOCK_SIZE + 3);
     job.simulation.runFor(5 * SECOND);
     produceUncoveredEvents();
+  }
+
+  /** An owner whose checkpoints are recorded would notice their loss without any source. */
+  private void startJobWithUnrecordedCheckpoints() {
+    job = new ScriptedJob();
+    var reports =
+        job.simulation.getCluster().listCoordinatorMachines().stream()
+            .map(machine -> job.holdControlMessages(ControlMessage.TaskReports.class, machine))
+            .toList();
+    job.produceKeyEvents(3 * BLOCK_SIZE + 3);
+    job.simulation.runFor(5 * SECOND);
+    produceUncoveredEvents();
+    job.faults.crashCluster();
+    job.simulation.runFor(SECOND);
+    reports.forEach(hold -> hold.dropItems());
+    job.faults.healCluster();
+    job.runUntilEpoch(job.owner, 2);
+    job.simulation.runUntilAllTasksRun();
   }
 
   private void startJobAndDeleteCoveredInput() {

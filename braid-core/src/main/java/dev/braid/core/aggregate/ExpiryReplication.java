@@ -76,11 +76,6 @@ final class ExpiryReplication {
         selectBackupFields(store, metadata)
             .map(ByteReader::readBoolean)
             .orElse(metadata.isEmpty() && rebuildCount > 0);
-    if (metadata.isEmpty() && areCheckpointsRecorded()) {
-      throw new PermanentFailureException(
-          "the task has written checkpoints, but none is left under its storage prefix",
-          Diagnosis.ofKind(Diagnosis.Kind.STATE_LOST));
-    }
   }
 
   /** Returns {@code metadata} if its format has the fields for backups. */
@@ -125,10 +120,6 @@ final class ExpiryReplication {
    */
   long getRecordedHorizonMillis() {
     return context.getPlacement().getCheckpointRecord(context.getId()).horizonMillis();
-  }
-
-  private boolean areCheckpointsRecorded() {
-    return context.getPlacement().getCheckpointRecord(context.getId()).hasCheckpoints();
   }
 
   @Nullable ExpiryBackup getBackup() {
