@@ -6,9 +6,15 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.repair.RepairPlan;
+import dev.braid.core.repair.RepairPlanner;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.RemoteService;
@@ -288,6 +294,27 @@ class TruncationScheduleTest {
     repairSink();
   }
 
+  @Test
+  void closedGapWithoutLeaderEpochsPermitsNoLowerVersionAfterAnotherLoss() {
+    job.produceColdEvents(0, 4);
+    job.assertConverges();
+    Damage.truncatePartition(job.simulation, 0, 3);
+    job.simulation.runFor(5 * SECOND);
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(this::repairWithoutLeaderEpochs);
+    job.runUntilEpoch(SOURCE, 2);
+    job.simulation.runFor(10 * SECOND);
+
+    losePublishedEvents();
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+    assertThat(getLastResultVersion(job.key)).isEqualTo(5);
+  }
+
   /** The held checkpoints of the owner keep the gap open. It has no event of {@code job.key}. */
   @Test
   void openGapPermitsNoLowerVersionAfterAnotherLoss() {
@@ -440,6 +467,25 @@ class TruncationScheduleTest {
 
     assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(5);
     assertThat(getLastResultVersion(job.key)).as("last version in the topic").isEqualTo(5);
+  }
+
+  private void repairWithoutLeaderEpochs(Coordinator coordinator) {
+    JobTopology topology = job.simulation.getTopology();
+    var failures = coordinator.listFailures(topology.name());
+    var topics = job.simulation.getKafka().captureTopics(topology, failures);
+    Repairs repairs =
+        RepairPlanner.planRepair(topology, failures, topics, 0).repairedJob().repairs();
+    var gaps = List.of(repairs.gaps().get(0).withInputLeaderEpochs(List.of(-1, -1)));
+    JobTopology repaired =
+        topology.withRepairs(
+            topics.inputTopicId(), topology.results(), new Repairs(gaps, repairs.rebuildCounts()));
+    coordinator.repairJob(
+        new RepairPlan(topology, repaired, failures),
+        Callback.of(
+            result -> {},
+            failure -> {
+              throw new AssertionError(failure);
+            }));
   }
 
   private void repairOnce(TaskId failedTask) {
