@@ -81,9 +81,9 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   upgrade, the deletion of all its objects and all those of its partial tasks can therefore go unnoticed.
 - An owner with over 4,096 live window times that span more than twice the retention, or one that had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
 - An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md).
-- A second loss of input is [not reported while an accepted gap is open](bugs/accepted-gap-hides-later-loss.md).
-- A partial task can [skip a gap without a reset](bugs/deleted-partial-task-lowers-hot-key.md) during a rebuild or a backup's replay, so its owners lose events that they had saved.
-- A partial task's [deletion together with its source's](bugs/deleted-source-and-partial-task-lower-hot-key.md) goes unnoticed until its checkpoints are recorded, also after an upgrade.
+- An accepted gap [hides another loss of input](bugs/accepted-gap-hides-later-loss.md) that precedes its repair.
+- By the code, a partial task can [skip a gap without a reset](bugs/partial-task-skips-gap-during-replay.md) in a replay that an earlier release began, or from a backup of the directly preceding epoch.
+- The deletion of an [owner](bugs/deleted-source-and-owner-lose-counts.md) or a [partial task](bugs/deleted-source-and-partial-task-lower-hot-key.md) together with its source goes unnoticed until its checkpoints are recorded, also after an upgrade.
 - A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
 - A source's backup can [restore an emit limit](bugs/recovery-reads-outside-storage-prefix.md) whose release no coordinator has recorded.
 - An owner that crashes together with an unreadable partial task [loses earlier split events](bugs/owner-crash-after-reset-loses-events.md).
