@@ -31,10 +31,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Jobs and clusters
 
-- Nodes that get SIGTERM [while they start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
-- A stop [does not notice deleted records](bugs/cancel-misses-deleted-result-records.md) of a result topic.
-- A stop just after a cancellation can [leave old group offsets](bugs/stop-after-cancel-leaves-old-group-offsets.md).
-- By the code, a coordinator that was never ready and a ready peer can each rely on the other if both get SIGTERM at once. That has not been reproduced.
+- Nodes that get SIGTERM [while their JVMs start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
 - By the code, a copy with a stale topic id can acquire a claim without fencing the previous holder's sinks. That has not been reproduced.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).

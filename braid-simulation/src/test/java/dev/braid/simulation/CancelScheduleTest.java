@@ -6,21 +6,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.control.ControlMessage;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.placement.JobDefinition;
+import dev.braid.core.repair.RepairPlan;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.fault.ResultPartitionFaults;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.RemoteService;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -301,6 +307,61 @@ class CancelScheduleTest {
     assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
     checks.releaseItems();
     assertResumes();
+  }
+
+  @Test
+  void rowsDoNotCountAsDeliveredIfTheCheckForDeletedRecordsKeepsFailing() {
+    for (CoordinatorProcess process : simulation.getCluster().listCoordinators()) {
+      process.callCoordinator(
+          coordinator ->
+              coordinator.setDeletionChecker(
+                  (topology, callback) -> callback.handleFailure(new IOException("no broker"))));
+    }
+
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(20 * SECOND);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CHECKPOINTING);
+    simulation.runFor(20 * SECOND);
+
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AGGREGATE", "SINK"})
+  void reportsFromBeforeARewriteDoNotEndTheCancellation(TaskKind uninformedKind) {
+    for (CoordinatorProcess process : simulation.getCluster().listCoordinators()) {
+      process.callCoordinator(
+          coordinator ->
+              coordinator.setDeletionChecker(
+                  (topology, callback) -> {
+                    if (topology.repairs().countRebuilds(job.sink) > 0) {
+                      callback.handleSuccess(true);
+                    }
+                  }));
+    }
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(2 * SECOND);
+    String machine = job.getMachine(uninformedKind == TaskKind.SINK ? job.sink : job.owner);
+    var updates = job.holdControlMessages(ControlMessage.StateUpdate.class, machine);
+    JobTopology topology = simulation.getTopology();
+    JobTopology rewritten =
+        topology.withRepairs(
+            topology.input().topicId(),
+            topology.results(),
+            new Repairs(List.of(), Map.of(job.sink.pack(), 1)));
+    expectNewEpochs();
+
+    observer.callCoordinator(
+        coordinator ->
+            coordinator.rewriteResults(
+                new RepairPlan(topology, rewritten, List.of()),
+                Callback.of(stored -> {}, outcomes::add)));
+    simulation.runFor(2 * SECOND);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CHECKPOINTING);
+    updates.releaseItems();
+
+    assertThat(waitForOutcome()).isEqualTo(true);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
   }
 
   /** Returns the hold on the requests with which the sink task would find the loss. */

@@ -63,6 +63,23 @@ class PlannedMoveScheduleTest {
     assertThat(job.getMachine(job.owner)).isNotEqualTo(machine);
   }
 
+  @ParameterizedTest
+  @EnumSource(TaskKind.class)
+  void drainMovesAHeldTaskWithoutWaitingForTheHandoverTimeout(TaskKind kind) {
+    ScriptedJob job = new ScriptedJob();
+    TaskId task = new TaskId(kind, 0, 0);
+    String machine = job.getMachine(task);
+    job.runWithLoad(2 * SECOND);
+    job.faults.restartTask(task, 60 * SECOND);
+    job.runWithLoad(SECOND);
+
+    drainWorker(job, machine);
+    job.runWithLoad(5 * SECOND);
+
+    assertThat(job.getMachine(task)).isNotEqualTo(machine);
+    job.assertConverges();
+  }
+
   @Test
   void delayedOldPlacementDoesNotRestartAMovedTaskOnItsFirstWorker() {
     ScriptedJob job = new ScriptedJob();

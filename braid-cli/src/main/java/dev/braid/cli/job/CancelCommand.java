@@ -66,7 +66,7 @@ public final class CancelCommand implements Runnable {
     } else if (!response.path("has_delivered_rows").asBoolean()) {
       problemMessages.forEach(this::printWarning);
       reportIncompleteStop(
-          "may have rows that its result topics lack. Resuming the job writes them.");
+          "may have rows that its result topics lack. Resuming the job writes them, except those of expired windows.");
     }
   }
 

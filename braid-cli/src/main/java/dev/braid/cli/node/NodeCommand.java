@@ -119,6 +119,7 @@ abstract class NodeCommand implements Callable<Integer> {
       throw new CommandException("cannot start " + id + ": " + e.getMessage(), e);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "node-shutdown"));
+    StartupExitHook.removeHook();
     node.awaitClose();
     return ExitCode.OK;
   }

@@ -372,14 +372,20 @@ public final class TopicAdministrator {
    * Stores the {@code offsets} of the sources of {@code viewGroup}, by partition. The sources of
    * added views run on any worker, so they pass theirs on through a consumer group of their own.
    * The job's group gets the lowest offset of all views.
+   *
+   * @param areViewsAligned all views have stopped at the same offsets, even if the added views have
+   *     not committed them yet
    */
-  public void commitGroupOffsets(JobTopology job, int viewGroup, Map<Integer, Long> offsets)
+  public void commitGroupOffsets(
+      JobTopology job, int viewGroup, Map<Integer, Long> offsets, boolean areViewsAligned)
       throws TopicException {
     SourcePlan source = job.plan().source();
     try (AdminSession session =
         bindToJob(job).openSession(source.bootstrapServers(), source.topic())) {
       if (viewGroup == 0) {
-        session.commitOffsets(formatGroupId(job), limitToAddedViews(session, job, offsets));
+        session.commitOffsets(
+            formatGroupId(job),
+            areViewsAligned ? offsets : limitToAddedViews(session, job, offsets));
       } else {
         session.commitOffsets(formatAddedGroupId(job, viewGroup), offsets);
       }

@@ -11,9 +11,11 @@ import dev.braid.core.placement.StateDraft;
  */
 final class CancelPlanner {
   private final ReportTable reports;
+  private final DeletionChecks deletionChecks;
 
-  CancelPlanner(ReportTable reports) {
+  CancelPlanner(ReportTable reports, DeletionChecks deletionChecks) {
     this.reports = reports;
+    this.deletionChecks = deletionChecks;
   }
 
   void editDraft(StateDraft draft) {
@@ -34,6 +36,7 @@ final class CancelPlanner {
   }
 
   JobStop evaluateStop(JobState job) {
-    return new JobStop(job, reports, StopProgress.CANCELLATION, /* canPlaceTasks= */ true);
+    return new JobStop(
+        job, reports, deletionChecks, StopProgress.CANCELLATION, /* canPlaceTasks= */ true);
   }
 }

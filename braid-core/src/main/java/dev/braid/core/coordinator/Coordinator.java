@@ -84,6 +84,7 @@ public final class Coordinator {
   private final PreloadTable preloads = new PreloadTable();
   private final RecoveryLog recoveries;
   private final ShutdownTracker shutdown;
+  private final DeletionChecks deletionChecks;
   private final Planner planner;
   private final OperationQueue operations;
   private final StatusView statusView;
@@ -150,7 +151,8 @@ public final class Coordinator {
     reportRelay = new ReportRelay(messenger, detector, reports);
     confirmedClock = new ConfirmedClock(clock);
     recoveries = new RecoveryLog(clock, detector, reports);
-    shutdown = new ShutdownTracker(clock, reports);
+    deletionChecks = new DeletionChecks(clock);
+    shutdown = new ShutdownTracker(clock, reports, deletionChecks);
     planner =
         new Planner(
             environment,
@@ -161,6 +163,7 @@ public final class Coordinator {
             reports,
             preloads,
             shutdown,
+            deletionChecks,
             this::requestRound);
     operations = new OperationQueue(clock, replica);
     statusView = new StatusView(detector, peers, reports, preloads, planner::isQuarantined);
@@ -349,7 +352,7 @@ public final class Coordinator {
         new CancelOperation(
             target,
             mode,
-            new CancelPlanner(reports),
+            new CancelPlanner(reports, deletionChecks),
             () -> pauseGuard.hasJobChangedDuringPause(target.jobName(), arrivalNanos)),
         callback);
   }
@@ -361,7 +364,17 @@ public final class Coordinator {
 
   /** Applies a plan that was made for {@link #listFailures}, unless the job has changed since. */
   public void repairJob(RepairPlan plan, Callback<JobTopology> callback) {
-    addOperation(new RepairOperation(plan), callback);
+    addOperation(new RepairOperation(plan, /* permitsCancellingJob= */ false), callback);
+  }
+
+  /** Applies a plan that only rebuilds sink tasks, even while the job is being cancelled. */
+  public void rewriteResults(RepairPlan plan, Callback<JobTopology> callback) {
+    addOperation(new RepairOperation(plan, /* permitsCancellingJob= */ true), callback);
+  }
+
+  /** Makes every stop wait for {@code checker}. Without one, no record counts as deleted. */
+  public void setDeletionChecker(DeletionChecker checker) {
+    deletionChecks.setChecker(checker);
   }
 
   /** Replaces a sink's claim if it equals {@code expected}, and completes with the stored one. */
@@ -745,6 +758,7 @@ public final class Coordinator {
       reports.handleStateChange(previous, current);
       preloads.handleChange(change);
       grants.handleState(current);
+      deletionChecks.handleState(current);
       restoreBudget.handleState(current);
       peers.handleState(current);
       detector.handleStateChange(previous, current, change);

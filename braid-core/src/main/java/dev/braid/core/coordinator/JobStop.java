@@ -14,7 +14,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a job's tasks are with one stop request, at one instant. A failed task has no memory left
@@ -29,10 +31,23 @@ final class JobStop {
   private final boolean canPlaceTasks;
   private final BitSet viewsWithFailedSink = new BitSet();
   private final long[] sourceOffsetSumsByGroup;
+  private final long[] sinkEpochSumsByView;
+
+  /** It is null until the tasks have saved and delivered all rows. */
+  private final DeletionChecks.@Nullable Result deletionCheck;
+
   private boolean hasLostState;
 
-  /** Unless {@code canPlaceTasks}, a task without a worker counts as failed. */
-  JobStop(JobState job, ReportTable reports, long requestId, boolean canPlaceTasks) {
+  /**
+   * Unless {@code canPlaceTasks}, a task without a worker counts as failed. If the tasks are ready
+   * to stop, it starts the job's check in {@code deletionChecks}.
+   */
+  JobStop(
+      JobState job,
+      ReportTable reports,
+      DeletionChecks deletionChecks,
+      long requestId,
+      boolean canPlaceTasks) {
     this.job = job;
     this.tasks = job.listPlacements();
     this.reports = reports;
@@ -50,10 +65,38 @@ final class JobStop {
         viewsWithFailedSink.set(job.getTopology().plan().sinks().get(task.stage()).view());
       }
     }
+    sinkEpochSumsByView = new long[job.getTopology().plan().views().size()];
+    Arrays.setAll(sinkEpochSumsByView, job::sumSinkEpochs);
+    if (computeTaskOutcome() == StopOutcome.COMPLETE) {
+      deletionCheck = deletionChecks.pollResult(job, requestId);
+    } else {
+      deletionCheck = null;
+      deletionChecks.discardCheck(job);
+    }
   }
 
   /** Returns the outcome if the tasks stopped now. */
   StopOutcome computeOutcome() {
+    if (deletionCheck == null) {
+      return computeTaskOutcome();
+    }
+    return deletionCheck == DeletionChecks.Result.HAS_ALL_ROWS && !hasLostExpiredRows()
+        ? StopOutcome.COMPLETE
+        : StopOutcome.UNDELIVERED_ROWS;
+  }
+
+  private boolean hasLostExpiredRows() {
+    return !job.getTopology()
+        .repairs()
+        .listUnacceptedLosses(
+            tasks.stream()
+                .map(reports::findReport)
+                .filter(Objects::nonNull)
+                .flatMap(report -> report.resultLosses().stream()))
+        .isEmpty();
+  }
+
+  private StopOutcome computeTaskOutcome() {
     if (hasLostState || findUnsavedTask().isPresent() || !listTrailingSources().isEmpty()) {
       return StopOutcome.INCOMPLETE_CHECKPOINTS;
     }
@@ -62,6 +105,7 @@ final class JobStop {
             .anyMatch(
                 task ->
                     isOwnerBefore(task, FinalCheckpoint.DELIVERED)
+                        || isSinkBeforeRewrite(task)
                         || (reports.findReport(task) != null && hasFailed(task)))
         ? StopOutcome.UNDELIVERED_ROWS
         : StopOutcome.COMPLETE;
@@ -78,18 +122,27 @@ final class JobStop {
         .or(
             () ->
                 findDeliveringOwner()
-                    .map(task -> "the sinks to write the rows of " + getName(task)));
+                    .map(task -> "the sinks to write the rows of " + getName(task)))
+        .or(
+            () ->
+                findSinkBeforeRewrite().map(task -> getName(task) + " to write deleted rows again"))
+        .or(
+            () ->
+                deletionCheck == DeletionChecks.Result.PENDING
+                    ? Optional.of("the check of the result topics for deleted records")
+                    : Optional.empty());
   }
 
   /** Returns a number that rises whenever a task advances. */
   long measureProgress() {
     return Arrays.stream(FinalCheckpoint.values())
-        .mapToLong(
-            stage ->
-                tasks.stream()
-                    .filter(task -> getProgress(task).checkpoint().compareTo(stage) > 0)
-                    .count())
-        .sum();
+            .mapToLong(
+                stage ->
+                    tasks.stream()
+                        .filter(task -> getProgress(task).checkpoint().compareTo(stage) > 0)
+                        .count())
+            .sum()
+        + (deletionCheck == DeletionChecks.Result.HAS_ALL_ROWS ? 1 : 0);
   }
 
   /**
@@ -145,12 +198,29 @@ final class JobStop {
             .findFirst();
   }
 
-  /** An owner's report can be older than its sources' last deltas, which its offsets reveal. */
+  /** Returns nothing if the stop has another shortfall, which that sink cannot correct. */
+  private Optional<TaskPlacement> findSinkBeforeRewrite() {
+    return hasLostState
+            || !viewsWithFailedSink.isEmpty()
+            || tasks.stream().anyMatch(task -> isOwnerBefore(task, FinalCheckpoint.DELIVERED))
+        ? Optional.empty()
+        : tasks.stream().filter(this::isSinkBeforeRewrite).findFirst();
+  }
+
+  /** A sink task restarts when it learns of a rewrite, and only then do its owners resend rows. */
+  private boolean isSinkBeforeRewrite(TaskPlacement task) {
+    return task.task().kind() == TaskKind.SINK
+        && getProgress(task).sinkVersion() < job.getTopology().repairs().countRebuilds(task.task());
+  }
+
+  /** An owner's report can be older than its sources' last deltas, or than a sink task's epoch. */
   private boolean isOwnerBefore(TaskPlacement task, FinalCheckpoint stage) {
     if (task.task().kind() != TaskKind.AGGREGATE) {
       return false;
     }
-    return getProgress(task).checkpoint().compareTo(stage) < 0 || computeOffsetLead(task) < 0;
+    return getProgress(task).checkpoint().compareTo(stage) < 0
+        || computeOffsetLead(task) < 0
+        || getProgress(task).sinkVersion() < sinkEpochSumsByView[task.task().stage()];
   }
 
   /** Sources read on after a claim's acquisition, which outdates their earlier reports. */

@@ -44,6 +44,7 @@ final class Planner {
       ReportTable reports,
       PreloadTable preloads,
       ShutdownTracker shutdown,
+      DeletionChecks deletionChecks,
       Runnable onProgress) {
     Clock clock = environment.clock();
     ControlSettings settings = environment.settings();
@@ -58,7 +59,7 @@ final class Planner {
     moves =
         new MovePlanner(
             clock, coordinatorSettings, detector, reports, preloads, loads, shutdown::isExiting);
-    cancellations = new CancelPlanner(reports);
+    cancellations = new CancelPlanner(reports, deletionChecks);
     crashes = new CrashPlanner(clock, detector);
     earlySuccessors = new EarlySuccessorPlanner(clock, settings, detector);
     warmUp = new FailoverWarmUp(clock, settings);

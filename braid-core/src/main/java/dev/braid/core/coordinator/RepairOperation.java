@@ -20,10 +20,12 @@ final class RepairOperation implements Operation<JobTopology> {
   private final RepairPlan plan;
   private final String expectedJson;
   private final JobDefinition repaired;
+  private final boolean permitsCancellingJob;
   private boolean hasEdited;
 
-  RepairOperation(RepairPlan plan) {
+  RepairOperation(RepairPlan plan, boolean permitsCancellingJob) {
     this.plan = plan;
+    this.permitsCancellingJob = permitsCancellingJob;
     this.expectedJson = JobDefinition.of(plan.job(), JobDefinition.Phase.RUNNING).topologyJson();
     this.repaired = JobDefinition.of(plan.repairedJob(), JobDefinition.Phase.RUNNING);
   }
@@ -36,7 +38,7 @@ final class RepairOperation implements Operation<JobTopology> {
   @Override
   public @Nullable JobTopology evaluateState(ClusterState state, StateDraft draft) {
     JobState job = state.findJob(plan.job().id());
-    if (job == null || !job.isReadingInput()) {
+    if (job == null || !(permitsCancellingJob ? job.isRunning() : job.isReadingInput())) {
       throw createConflict("is not running");
     }
     long stoppedCount =
@@ -62,7 +64,7 @@ final class RepairOperation implements Operation<JobTopology> {
       SubmitOperation.checkResultTopics(state, plan.repairedJob());
     }
     hasEdited = true;
-    draft.putJob(repaired);
+    draft.putJob(repaired.withPhase(job.getDefinition().phase()));
     plan.claimsBySink().forEach((sinkIndex, claim) -> draft.putClaim(job, sinkIndex, claim));
     boolean isInputReplaced =
         !plan.repairedJob().input().topicId().equals(plan.job().input().topicId());

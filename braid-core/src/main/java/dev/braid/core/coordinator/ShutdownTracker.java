@@ -42,6 +42,7 @@ final class ShutdownTracker {
 
   private final Clock clock;
   private final ReportTable reports;
+  private final DeletionChecks deletionChecks;
   private final Set<Integer> exitingSessionIds = new TreeSet<>();
 
   /** By task key, the last {@link StopProgress#activityCount} in this shutdown. */
@@ -61,9 +62,10 @@ final class ShutdownTracker {
   /** The newest session when {@link #outcome} was determined. Later ones have not learned it. */
   private int lastStoppedSessionId;
 
-  ShutdownTracker(Clock clock, ReportTable reports) {
+  ShutdownTracker(Clock clock, ReportTable reports, DeletionChecks deletionChecks) {
     this.clock = clock;
     this.reports = reports;
+    this.deletionChecks = deletionChecks;
   }
 
   /** Begins or prolongs the shutdown, and returns its outcome so far. */
@@ -154,7 +156,7 @@ final class ShutdownTracker {
     List<JobStop> stops =
         state.getJobs().stream()
             .filter(JobState::isRunning)
-            .map(job -> new JobStop(job, reports, requestId, state.canPlaceTasks()))
+            .map(job -> new JobStop(job, reports, deletionChecks, requestId, state.canPlaceTasks()))
             .toList();
     long progress = stops.stream().mapToLong(JobStop::measureProgress).sum();
     if (progress > highestProgress) {

@@ -170,7 +170,7 @@ final class TaskRunner {
 
   private long stepEpoch(long nowNanos, boolean hasLease) {
     if (state == TaskState.HELD) {
-      if (nowNanos < holdEndNanos) {
+      if (nowNanos < holdEndNanos && !assignment.isHandingOver()) {
         return holdEndNanos;
       }
       setState(TaskState.STOPPED);
@@ -274,7 +274,19 @@ final class TaskRunner {
     long offsetSum = progress.compareTo(FinalCheckpoint.COMPLETE) < 0 ? 0 : task.sumInputOffsets();
     setStopProgress(
         new StopProgress(
-            assignment.stopRequestId(), progress, offsetSum, stopProgress.activityCount()));
+            assignment.stopRequestId(),
+            progress,
+            offsetSum,
+            computeSinkVersion(),
+            stopProgress.activityCount()));
+  }
+
+  private long computeSinkVersion() {
+    return switch (assignment.task().kind()) {
+      case AGGREGATE -> placement.sumSinkEpochs(assignment.task().stage());
+      case SINK -> countRebuilds(placement);
+      case SOURCE, PARTIAL -> 0;
+    };
   }
 
   private void updateStopActivity(LoadedTask current, long nowNanos) {

@@ -18,6 +18,20 @@ public interface JobPlacement {
   /** Returns where the task's current epoch runs, or null while it has no worker. */
   @Nullable Endpoint getEndpoint(TaskId task);
 
+  /** Returns a number that rises with each new epoch of a sink task of {@code view}. */
+  default long sumSinkEpochs(int view) {
+    JobTopology topology = getTopology();
+    long epochSum = 0;
+    for (int sink = 0; sink < topology.results().size(); sink++) {
+      if (topology.plan().sinks().get(sink).view() == view) {
+        for (int index = 0; index < topology.results().get(sink).taskCount(); index++) {
+          epochSum += getEpoch(new TaskId(TaskKind.SINK, sink, index));
+        }
+      }
+    }
+    return epochSum;
+  }
+
   default TopicClaim getClaim(int sinkIndex) {
     return TopicClaim.INITIAL;
   }

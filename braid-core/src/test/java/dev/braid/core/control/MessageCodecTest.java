@@ -152,7 +152,8 @@ class MessageCodecTest {
                     0,
                     null,
                     Diagnosis.EXTERNAL,
-                    new StopProgress(StopProgress.CANCELLATION, FinalCheckpoint.DELIVERED, -7, 5),
+                    new StopProgress(
+                        StopProgress.CANCELLATION, FinalCheckpoint.DELIVERED, -7, 3, 5),
                     2,
                     true,
                     new CheckpointRecord(true, 2, 1L << 41, 7),

@@ -191,7 +191,8 @@ final class TestWorker extends TestProcess {
             cause,
             diagnosis,
             task.needsFinalCheckpoint() && state == TaskState.RUNNING
-                ? new StopProgress(task.stopRequestId(), FinalCheckpoint.DELIVERED, 0, 0)
+                ? new StopProgress(
+                    task.stopRequestId(), FinalCheckpoint.DELIVERED, 0, Long.MAX_VALUE, 0)
                 : StopProgress.NONE,
             0,
             false,

@@ -42,24 +42,34 @@ final class LiveRowCheck {
     String topicId = job.results().get(sinkIndex).topicId();
     long nowMillis = System.currentTimeMillis();
     nextRewriteMillisByTopicId.values().removeIf(millis -> millis <= nowMillis);
-    WindowPlan window =
-        job.plan()
-            .views()
-            .get(job.plan().sinks().get(sinkIndex).view())
-            .findExpiringWindow()
-            .orElseThrow();
     boolean isDue =
         !nextRewriteMillisByTopicId.containsKey(topicId)
             && findOldestLiveRowMillis(job, sinkIndex).orElse(Long.MAX_VALUE)
                 <= computeRewriteThroughMillis(
-                    window.sizeMillis() + window.retentionMillis(),
-                    deletedThroughMillis,
-                    nowMillis);
+                    computeLifetimeMillis(job, sinkIndex), deletedThroughMillis, nowMillis);
     if (isDue) {
       nextRewriteMillisByTopicId.put(
           topicId, nowMillis + (nowMillis - deletedThroughMillis) / REWRITE_INTERVAL_DIVISOR);
     }
     return isDue;
+  }
+
+  /**
+   * Like {@link #isRewriteDue}, for a check that no later one follows. It ignores the interval
+   * between rewrites, and assumes live rows if an owner gives no value.
+   */
+  boolean isRewriteDueAtStop(JobTopology job, int sinkIndex, long deletedThroughMillis) {
+    return findOldestLiveRowMillis(job, sinkIndex).orElse(Long.MIN_VALUE)
+        <= computeRewriteThroughMillis(
+            computeLifetimeMillis(job, sinkIndex),
+            deletedThroughMillis,
+            System.currentTimeMillis());
+  }
+
+  private static long computeLifetimeMillis(JobTopology job, int sinkIndex) {
+    int view = job.plan().sinks().get(sinkIndex).view();
+    WindowPlan window = job.plan().views().get(view).findExpiringWindow().orElseThrow();
+    return window.sizeMillis() + window.retentionMillis();
   }
 
   /**

@@ -1,9 +1,12 @@
 package dev.braid.server.api;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.connectors.kafka.LiveRowOffsets;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
+import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.coordinator.DeletionChecker;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
@@ -29,8 +32,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -55,6 +62,10 @@ public final class ResultTopicMonitor implements AutoCloseable {
   private final LiveRowCheck liveRows;
   private final RetentionKeeper retentions;
   private final PeriodicThread thread;
+
+  /** A stop needs {@link #thread}, which other jobs' Kafka can block, only after a deletion. */
+  private final Executor stopExecutor;
+
   private final Map<String, String> lossesByTopicId = new ConcurrentHashMap<>();
   private final Set<String> adjustedTopicIds = new HashSet<>();
   private final Map<String, LiveRowOffsets> samplesByTopicId = new HashMap<>();
@@ -63,12 +74,18 @@ public final class ResultTopicMonitor implements AutoCloseable {
   /** Kafka has deleted rows, in {@code prematurePartitions} ahead of the topic's retention. */
   private record Deletion(List<Long> logStartOffsets, List<Integer> prematurePartitions) {}
 
+  private interface TopicCheck {
+    boolean computeResult() throws TopicException;
+  }
+
   public ResultTopicMonitor(
       String nodeId,
       CoordinatorAccess access,
       Supplier<ClusterState> clusterState,
       TopicAdministrator topics,
-      NodeClient client) {
+      NodeClient client,
+      Executor stopExecutor) {
+    this.stopExecutor = stopExecutor;
     liveRows = new LiveRowCheck(access, client);
     retentions = new RetentionKeeper(access, topics);
     this.clusterState = clusterState;
@@ -86,6 +103,25 @@ public final class ResultTopicMonitor implements AutoCloseable {
         .or(() -> retentions.findRowLoss(topic.topicId()));
   }
 
+  /** Implements {@link DeletionChecker}, and has deleted rows written again if that is possible. */
+  public void checkStoppingJob(JobTopology job, Callback<Boolean> callback) {
+    Futures.handleOutcome(
+        runCheck(() -> hasDeletedRecords(job), stopExecutor)
+            .thenCompose(
+                hasDeletedRecords ->
+                    hasDeletedRecords
+                        ? runCheck(() -> checkDeletedRecords(job), thread::submitAction)
+                        : CompletableFuture.completedFuture(true)),
+        hasAllRows -> access.loop().execute(() -> callback.handleSuccess(hasAllRows)),
+        failure -> {
+          LOG.info(
+              "The stop of job {} has not confirmed its result topics: {}",
+              job.name(),
+              failure.getMessage());
+          access.loop().execute(() -> callback.handleFailure(new CompletionException(failure)));
+        });
+  }
+
   @Override
   public void close() {
     thread.close();
@@ -94,6 +130,66 @@ public final class ResultTopicMonitor implements AutoCloseable {
   /** Returns whether a job reads {@code topic}, which would stop if the topic were compacted. */
   static boolean isJobInput(ResultTopic topic, List<JobStatus> jobs) {
     return jobs.stream().anyMatch(job -> job.topology().input().topicId().equals(topic.topicId()));
+  }
+
+  private static CompletableFuture<Boolean> runCheck(TopicCheck check, Executor executor) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return check.computeResult();
+          } catch (TopicException failure) {
+            throw new CompletionException(failure);
+          }
+        },
+        executor);
+  }
+
+  /**
+   * Returns whether a topic has lost records since its last rewrite, even those of expired rows.
+   */
+  private boolean hasDeletedRecords(JobTopology job) throws TopicException {
+    for (int sink = 0; sink < job.results().size(); sink++) {
+      if (findDeletedRows(job, sink, millis -> true).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether the topics of a stopping job have all rows. It throws after it has stored a
+   * rewrite, because the stop must then check the changed job.
+   */
+  private boolean checkDeletedRecords(JobTopology job) throws TopicException {
+    List<ResultTopic> results = new ArrayList<>(job.results());
+    Map<Integer, Integer> rebuildCounts = new TreeMap<>(job.repairs().rebuildCounts());
+    boolean hasAllRows = true;
+    for (int sink = 0; sink < results.size(); sink++) {
+      int sinkIndex = sink;
+      LongPredicate hasLiveRowsThrough =
+          millis -> liveRows.isRewriteDueAtStop(job, sinkIndex, millis);
+      Optional<String> message = findSettingsLoss(job, sink);
+      if (message.isEmpty()) {
+        Optional<Deletion> deletion = findDeletion(job, sink, hasLiveRowsThrough);
+        if (deletion.isPresent()) {
+          results.set(sink, planRewrite(results.get(sink), sink, deletion.get(), rebuildCounts));
+        }
+      } else if (findDeletedRows(job, sink, hasLiveRowsThrough).isPresent()) {
+        LOG.warn("Job {} stops without its deleted rows: {}", job.name(), message.get());
+        hasAllRows = false;
+      }
+    }
+    if (results.equals(job.results())) {
+      return hasAllRows;
+    }
+    Repairs repairs = new Repairs(job.repairs().gaps(), rebuildCounts);
+    RepairPlan plan =
+        new RepairPlan(job, job.withRepairs(job.input().topicId(), results, repairs), List.of());
+    access
+        .<JobTopology>runOperation(
+            (coordinator, callback) -> coordinator.rewriteResults(plan, callback))
+        .join();
+    throw new CancellationException("its sinks must first write the deleted rows again");
   }
 
   private void runRound() {
@@ -241,23 +337,41 @@ public final class ResultTopicMonitor implements AutoCloseable {
    * which makes them compare every row with the topic.
    */
   private Optional<Deletion> checkTopic(JobTopology job, int sinkIndex) throws TopicException {
-    SinkPlan sink = job.plan().sinks().get(sinkIndex);
-    WindowPlan window = job.plan().views().get(sink.view()).window();
     String topicId = job.results().get(sinkIndex).topicId();
-    Optional<String> message = topics.bindToJob(job).findRowLoss(sink, window);
+    Optional<String> message = findSettingsLoss(job, sinkIndex);
     if (message.isPresent()) {
       lossesByTopicId.put(topicId, message.get());
       return Optional.empty();
     }
-    Optional<List<Long>> logStartOffsets =
-        topics
-            .bindToJob(job)
-            .findDeletedRows(
-                sink,
-                window,
-                topicId,
-                listCheckedOffsets(job, sinkIndex),
-                millis -> liveRows.isRewriteDue(job, sinkIndex, millis));
+    Optional<Deletion> deletion =
+        findDeletion(job, sinkIndex, millis -> liveRows.isRewriteDue(job, sinkIndex, millis));
+    if (deletion.isEmpty()) {
+      lossesByTopicId.remove(topicId);
+    }
+    return deletion;
+  }
+
+  private Optional<String> findSettingsLoss(JobTopology job, int sinkIndex) throws TopicException {
+    SinkPlan sink = job.plan().sinks().get(sinkIndex);
+    return topics.bindToJob(job).findRowLoss(sink, job.plan().views().get(sink.view()).window());
+  }
+
+  private Optional<List<Long>> findDeletedRows(
+      JobTopology job, int sinkIndex, LongPredicate hasLiveRowsThrough) throws TopicException {
+    SinkPlan sink = job.plan().sinks().get(sinkIndex);
+    return topics
+        .bindToJob(job)
+        .findDeletedRows(
+            sink,
+            job.plan().views().get(sink.view()).window(),
+            job.results().get(sinkIndex).topicId(),
+            listCheckedOffsets(job, sinkIndex),
+            hasLiveRowsThrough);
+  }
+
+  private Optional<Deletion> findDeletion(
+      JobTopology job, int sinkIndex, LongPredicate hasLiveRowsThrough) throws TopicException {
+    Optional<List<Long>> logStartOffsets = findDeletedRows(job, sinkIndex, hasLiveRowsThrough);
     Optional<Deletion> deletion =
         findPrematureDeletion(job, sinkIndex, logStartOffsets.isPresent())
             .or(() -> logStartOffsets.map(offsets -> new Deletion(offsets, List.of())));
@@ -265,9 +379,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
       LOG.info(
           "Job {} will write the rows that Kafka has deleted from topic {} again",
           job.name(),
-          sink.topic());
-    } else {
-      lossesByTopicId.remove(topicId);
+          job.plan().sinks().get(sinkIndex).topic());
     }
     return deletion;
   }

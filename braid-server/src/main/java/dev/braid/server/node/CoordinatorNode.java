@@ -31,6 +31,7 @@ import java.util.Optional;
 /** Runs a {@link Coordinator} and its connections on one loop, and HTTP on another. */
 public final class CoordinatorNode {
   private static final int SUBMISSION_THREAD_COUNT = 4;
+  private static final int STOP_CHECK_THREAD_COUNT = 4;
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -73,6 +74,17 @@ public final class CoordinatorNode {
 
   private Node startServing() {
     runtime.setKnownState(() -> clusterState);
+    CoordinatorAccess access = new CoordinatorAccess(coordinator, loop, runtime.httpExecutor);
+    ResultTopicMonitor resultTopics =
+        runtime.addResource(
+            new ResultTopicMonitor(
+                runtime.info.id(),
+                access,
+                () -> clusterState,
+                runtime.topics,
+                runtime.client,
+                runtime.startPool("stop-check", STOP_CHECK_THREAD_COUNT)));
+    loop.execute(() -> coordinator.setDeletionChecker(resultTopics::checkStoppingJob));
     loop.setStateMachine(this::stepCoordinator);
     MessageSigner signer = runtime.createSigner();
     runtime.nodeAcceptor.setInitializer(
@@ -86,11 +98,6 @@ public final class CoordinatorNode {
             loop.submitQuery(
                 () -> new ClusterMetrics(coordinator.getClusterStatus(), coordinator.listJobs())));
     Router router = new Router();
-    CoordinatorAccess access = new CoordinatorAccess(coordinator, loop, runtime.httpExecutor);
-    ResultTopicMonitor resultTopics =
-        runtime.addResource(
-            new ResultTopicMonitor(
-                runtime.info.id(), access, () -> clusterState, runtime.topics, runtime.client));
     runtime.addResource(
         new TopicClaimKeeper(runtime.info.id(), access, () -> clusterState, runtime.topics));
     runtime.addResource(
@@ -122,13 +129,14 @@ public final class CoordinatorNode {
    */
   private Optional<StopOutcome> prepareExit(Duration timeout) {
     isExiting = true;
+    // Even one that is not ready announces it, because it can become ready before it has exited.
+    announceExit();
     if (!hasBeenReady && !loop.submitQuery(coordinator::isGrantingFromCurrentState).join()) {
       return canExitWithoutOutcome()
           ? Optional.empty()
           : Optional.of(StopOutcome.INCOMPLETE_CHECKPOINTS);
     }
 
-    announceExit();
     ClusterState state = clusterState;
     if (NodeRoutes.countReadyNodes(runtime.client, state.listCoordinatorNodes())
             >= state.getMajorityCount()

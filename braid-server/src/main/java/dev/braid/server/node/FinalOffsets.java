@@ -49,6 +49,10 @@ final class FinalOffsets {
     return offsets;
   }
 
+  boolean hasOffsets() {
+    return !offsetsBySource.isEmpty();
+  }
+
   void removeExpiredOffsets(long nowNanos) {
     offsetsBySource
         .values()

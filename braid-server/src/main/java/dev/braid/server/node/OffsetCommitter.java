@@ -2,6 +2,7 @@ package dev.braid.server.node;
 
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
+import dev.braid.core.control.StopOutcome;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -18,7 +19,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -32,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class OffsetCommitter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetCommitter.class);
   private static final long INTERVAL_SECONDS = 10;
+  private static final long EXIT_TIMEOUT_SECONDS = 3;
 
   private final TopicAdministrator topics;
   private final LocalTasks tasks;
@@ -42,6 +46,9 @@ final class OffsetCommitter implements AutoCloseable {
 
   /** The jobs whose last commit has failed. Only the first failure in a row is logged. */
   private Set<Integer> failingJobIds = Set.of();
+
+  /** Whether the cluster has stopped with all final checkpoints, and this worker is exiting. */
+  private volatile boolean hasClusterSavedJobs;
 
   OffsetCommitter(
       String nodeId,
@@ -63,10 +70,34 @@ final class OffsetCommitter implements AutoCloseable {
     JobState job = clusterState.get().findJob(report.jobId());
     if (job != null) {
       finalOffsets.addReport(report, job.getDefinition().resumeCount(), System.nanoTime());
-      if (!isCommitRequested.getAndSet(true)) {
-        thread.submitAction(this::commitOffsets);
-      }
+      requestCommit();
     }
+  }
+
+  /** Commits again when a cancellation ends, since only then are all views' offsets known. */
+  void handleAssignment() {
+    if (finalOffsets.hasOffsets()) {
+      requestCommit();
+    }
+  }
+
+  /** Makes the last commit. {@code outcome} is that of the cluster's shutdown, if there is one. */
+  void commitBeforeExit(Optional<StopOutcome> outcome) {
+    if (outcome.isEmpty() && !finalOffsets.hasOffsets()) {
+      return;
+    }
+    hasClusterSavedJobs =
+        outcome.orElse(StopOutcome.PENDING).compareTo(StopOutcome.UNDELIVERED_ROWS) >= 0;
+    CompletableFuture.runAsync(this::commitOffsets, thread::submitAction)
+        .orTimeout(EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(
+            failure -> {
+              LOG.warn(
+                  "The last commit of offsets has failed, which affects only lag tools: {}",
+                  failure.toString());
+              return null;
+            })
+        .join();
   }
 
   @Override
@@ -74,9 +105,16 @@ final class OffsetCommitter implements AutoCloseable {
     thread.close();
   }
 
+  private void requestCommit() {
+    if (!isCommitRequested.getAndSet(true)) {
+      thread.submitAction(this::commitOffsets);
+    }
+  }
+
   private void commitOffsets() {
     isCommitRequested.set(false);
     long startNanos = System.nanoTime();
+    boolean areRunningJobsSaved = hasClusterSavedJobs;
     Map<Integer, Map<TaskId, Long>> offsetsByJobId = new HashMap<>();
     for (TaskStatistics task :
         tasks
@@ -97,10 +135,15 @@ final class OffsetCommitter implements AutoCloseable {
           stored.isRunning()
               ? offsetsByJobId.getOrDefault(job.id(), Map.of())
               : finalOffsets.getOffsets(job.id(), stored.getDefinition().resumeCount());
+      JobDefinition.Phase phase = stored.getDefinition().phase();
+      boolean areViewsAligned =
+          (stored.isRunning() && areRunningJobsSaved)
+              || phase == JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT
+              || phase == JobDefinition.Phase.CANCELLED_AFTER_DELIVERY;
       if (!offsets.isEmpty()
-          && stored.getDefinition().phase() != JobDefinition.Phase.DELETING
+          && phase != JobDefinition.Phase.DELETING
           && !mayBeCopy(stored)
-          && !commitJobOffsets(job, offsets)) {
+          && !commitJobOffsets(job, offsets, areViewsAligned)) {
         failedJobIds.add(job.id());
       }
     }
@@ -116,7 +159,8 @@ final class OffsetCommitter implements AutoCloseable {
         || !job.getDefinition().claims().stream().allMatch(TopicClaim::isHeld);
   }
 
-  private boolean commitJobOffsets(JobTopology job, Map<TaskId, Long> offsets) {
+  private boolean commitJobOffsets(
+      JobTopology job, Map<TaskId, Long> offsets, boolean areViewsAligned) {
     Map<Integer, Map<Integer, Long>> offsetsByViewGroup = new HashMap<>();
     offsets.forEach(
         (source, offset) ->
@@ -125,7 +169,7 @@ final class OffsetCommitter implements AutoCloseable {
                 .put(source.index(), offset));
     try {
       for (Map.Entry<Integer, Map<Integer, Long>> group : offsetsByViewGroup.entrySet()) {
-        topics.commitGroupOffsets(job, group.getKey(), group.getValue());
+        topics.commitGroupOffsets(job, group.getKey(), group.getValue(), areViewsAligned);
       }
       return true;
     } catch (TopicException failure) {

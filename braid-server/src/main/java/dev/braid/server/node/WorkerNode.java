@@ -7,6 +7,7 @@ import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.connectors.cache.TimeoutDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
+import dev.braid.core.control.StopOutcome;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
 import dev.braid.core.host.HostListener;
@@ -223,13 +224,15 @@ public final class WorkerNode {
         loops,
         () -> Readiness.of(agent.isReady(), agent.isCutOff()),
         // A drain would preload a faulty source, and so run it, on another worker.
-        timeout ->
-            crashes.reportExitingTask()
-                ? Optional.empty()
-                : NodeExit.waitForWorker(
-                    runtime.info.id(),
-                    () -> heartbeatLoop.submitQuery(agent::prepareExit).join(),
-                    timeout));
+        timeout -> crashes.reportExitingTask() ? Optional.empty() : prepareExit(timeout));
+  }
+
+  private Optional<StopOutcome> prepareExit(Duration timeout) {
+    Optional<StopOutcome> outcome =
+        NodeExit.waitForWorker(
+            runtime.info.id(), () -> heartbeatLoop.submitQuery(agent::prepareExit).join(), timeout);
+    offsetCommitter.commitBeforeExit(outcome);
+    return outcome;
   }
 
   private void applyAssignment(int loopIndex, HostAssignment assignment) {
@@ -244,6 +247,7 @@ public final class WorkerNode {
               .map(function -> function.getDeclaration().sha256())
               .collect(Collectors.toSet()));
       updateExitReport();
+      offsetCommitter.handleAssignment();
       background.execute(() -> assignment.jobs().forEach(job -> kafka.warmUp(job.getTopology())));
     }
   }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +50,42 @@ class NodeStartTest {
     try (Node coordinator = CoordinatorNode.start(options, CoordinatorSettings.DEFAULT)) {
       assertThat(coordinator.prepareExit(Duration.ofSeconds(30)))
           .contains(StopOutcome.INCOMPLETE_CHECKPOINTS);
+    }
+  }
+
+  @Test
+  void coordinatorDoesNotCountOnPeersThatBeganToExitBeforeTheyWereReady() throws IOException {
+    Path storageDirectory = Files.createDirectory(directory.resolve("storage"));
+    Path blockingFile = Files.createFile(storageDirectory.resolve("cluster"));
+    List<String> addresses = TestCluster.allocateAddresses(3);
+    List<Node> nodes = new ArrayList<>();
+    try {
+      for (String address : addresses) {
+        NodeOptions options =
+            createOptions(
+                "c" + nodes.size(),
+                ListenAddress.parse(address, null),
+                addresses,
+                storageDirectory);
+        nodes.add(CoordinatorNode.start(options, CoordinatorSettings.DEFAULT));
+      }
+      nodes.subList(1, 3).forEach(node -> node.prepareExit(Duration.ofSeconds(30)));
+      Files.delete(blockingFile);
+      // Its lease shows that exiting coordinators have begun to grant.
+      nodes.add(
+          WorkerNode.start(
+              new WorkerOptions(
+                  createOptions("w", FREE_PORT, addresses, storageDirectory), "rack", 1)));
+      TestCluster.waitUntilAsserted(
+          () -> {
+            assertThat(nodes.get(3).isReady()).isTrue();
+            assertThat(new TestClient(nodes.get(0)).get("/v1/cluster").text())
+                .contains("\"c0\"", "\"c1\"", "\"c2\"");
+          });
+
+      assertThat(nodes.get(0).prepareExit(Duration.ofSeconds(30))).isPresent();
+    } finally {
+      nodes.forEach(Node::close);
     }
   }
 

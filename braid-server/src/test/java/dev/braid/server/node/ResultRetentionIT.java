@@ -88,6 +88,10 @@ class ResultRetentionIT {
           () ->
               assertThat(new TestClient(cluster.coordinators.get(0)).get("/v1/jobs/job").text())
                   .contains("expired_rows_lost"));
+      TestCluster.waitUntilAsserted(
+          () ->
+              assertThat(new TestClient(cluster.coordinators.get(0)).delete("/v1/jobs/job").text())
+                  .contains("\"has_delivered_rows\":false"));
     }
   }
 

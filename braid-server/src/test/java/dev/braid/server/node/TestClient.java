@@ -36,6 +36,10 @@ record TestClient(Node node, HttpClient http, String token) {
     return sendRequest("POST", path, Json.encodeValue(body));
   }
 
+  Reply put(String path, Object body) {
+    return sendRequest("PUT", path, Json.encodeValue(body));
+  }
+
   private Reply sendRequest(String method, String path, byte[] body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(node.getUrl() + path))

@@ -7,12 +7,15 @@ import dev.braid.cli.Deadline;
 import dev.braid.cli.cluster.LocalCluster;
 import dev.braid.cli.cluster.NodeEntry;
 import dev.braid.cli.cluster.NodeRole;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +98,22 @@ class FinalCheckpointIT {
     assertThat(result.expectFailure()).contains("Not all tasks wrote a final checkpoint");
     assertThat(repeatedResult.expectFailure()).contains("Not all tasks wrote a final checkpoint");
     job.assertExactTotals();
+  }
+
+  @Test
+  @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void coordinatorThatGetsSigtermDuringItsStartFails(@TempDir Path directory) throws Exception {
+    Path pipe = directory.resolve("braid.toml");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    BraidScript.Execution coordinator =
+        new BraidScript(directory).startCommand("coordinator", "--config", pipe.toString());
+
+    // The open returns once the coordinator reads its configuration, and that read then blocks.
+    try (OutputStream unused = Files.newOutputStream(pipe)) {
+      coordinator.process().destroy();
+
+      assertThat(coordinator.waitForResult().exitCode()).isEqualTo(1);
+    }
   }
 
   @Test
