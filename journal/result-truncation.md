@@ -81,5 +81,4 @@ highest horizon that a predecessor can have had, which may name a sealed window 
 - A consumer that had read a lost row gets that version a second time. It never gets a lower one.
 - A topic that a repair has replaced gets no rows of expired windows. That is not reported again, since its sinks have failed before.
 - Changed rows of the affected owners wait for the scan of the whole partition.
-- A checkpoint of version 1 or 2 has no leader epoch. Until the owner's next checkpoint, only a log that is still shorter than its
-  offsets is detected, and a loss from before the upgrade is not.
+- A checkpoint of version 1 or 2 has no leader epoch, so [all its rows are compared](bugs/result-loss-precedes-upgrade.md). That finds no lost row of an expired window.

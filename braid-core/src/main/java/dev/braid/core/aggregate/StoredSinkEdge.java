@@ -38,15 +38,18 @@ record StoredSinkEdge(
     long[] scanOffsets = metadata.readSizedWords();
     boolean hasSpilledRows = metadata.readBoolean();
     if (metadataVersion < POSITION_VERSION) {
+      // Without leader epochs, a partition that has lost records and regrown looks intact. So all
+      // rows are marked, and the sink compares them with its whole partitions.
+      long[] startOffsets = new long[scanOffsets.length];
       return new StoredSinkEdge(
-          scanOffsets,
-          hasSpilledRows,
-          false,
-          JobOffsets.getGeneration(scanOffsets[0]),
+          startOffsets,
+          /* hasSpilledRows= */ true,
+          /* spillIncludesAllRows= */ true,
+          JobOffsets.getGeneration(scanOffsets[0]) + 1,
           ResultPosition.ofOffsets(scanOffsets),
           OffsetRanges.NONE,
           RowPage.START,
-          scanOffsets);
+          startOffsets);
     }
     boolean hasSettledRanges = metadataVersion >= SETTLED_RANGES_VERSION;
     return new StoredSinkEdge(

@@ -1,6 +1,5 @@
 package dev.braid.core.sink;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -20,16 +19,6 @@ class CheckedResultWriterTest {
   void truncationIsFoundWithALeaderEpoch() {
     assertThat(findRetainedOffsets(new ResultPosition(CONFIRMED_OFFSETS, new int[] {0})))
         .containsExactly(5);
-  }
-
-  @Test
-  void truncationIsFoundWithThePositionOfMetadataVersion2() {
-    long[] retainedOffsets = findRetainedOffsets(ResultPosition.ofOffsets(CONFIRMED_OFFSETS));
-
-    expectFailure(
-        "Result records that Kafka lost before an upgrade are not found",
-        "retainedOffsets",
-        () -> assertThat(retainedOffsets).as("retainedOffsets").isNotEmpty());
   }
 
   private static long[] findRetainedOffsets(ResultPosition confirmed) {
