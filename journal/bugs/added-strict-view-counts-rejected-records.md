@@ -12,6 +12,12 @@
 
 **Cost.** Such sources repeat the earlier views' expressions, and a function that stops the earlier sources stops them too. The stored field needs format version 6.
 
-**What remains.** A view that an earlier release added keeps its rule, since a replay must count what was published. Changing it for later records needs a
-[rule switch](../input-rule-switch.md), which was not attempted: such a source can already have used its only one.
+**What remains.** A view that an earlier release added keeps its rule, since a replay must count what was published.
 `reproductions/upgrade/added-strict-view-counts-rejected-records --earlier-release` is expected to fail.
+
+**Failed attempt.** The sources of such a view got a [rule switch](../input-rule-switch.md), from which on they checked the stored plans of the earlier views. The script then passed.
+But where an earlier view cast text to BOOLEAN, the added view counted one of `true`, `yes`, `t` and `1` after the upgrade. Without the switch it counts all four, as a new job does.
+So the attempt dropped valid records from a stored view, and was undone.
+
+An exact check needs the earlier views' plans in the current dialect, and the cluster does not store the SQL text. A stored plan does not determine that plan either:
+under da05373, `CAST(s AS CHAR)` and `s` compile to the same expression. Adding the view again under a new name gives it the rule of a new job.

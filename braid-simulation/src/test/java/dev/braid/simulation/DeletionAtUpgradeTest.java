@@ -8,6 +8,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.CheckpointRecord;
+import dev.braid.core.job.TaskMetric;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateCodec;
 import dev.braid.simulation.fault.Damage;
@@ -44,6 +45,34 @@ class DeletionAtUpgradeTest {
         "A deletion of all objects of a windowed view can go unnoticed at an upgrade",
         "but was: RUNNING",
         () -> assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED));
+  }
+
+  @Test
+  void ownerFailsIfItHasRestoredASealSinceTheUpgrade() {
+    var producer = job.simulation.getProducer();
+    producer.produceEvent(
+        0, List.of(job.key), false, SimulationContext.START_WALL_MILLIS - 7_200_000);
+    for (int round = 0; round < 150; round++) {
+      for (int partition = 0; partition < 2; partition++) {
+        producer.produceEvent(
+            partition, List.of(job.key), false, SimulationContext.START_WALL_MILLIS - 3_600_000);
+      }
+      job.simulation.runFor(SECOND / 5);
+    }
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRY_HORIZON_MILLIS)).isPositive();
+    job.faults.crashCluster();
+    job.simulation.runFor(SECOND);
+    editStoredRecords(unused -> CheckpointRecord.NONE);
+    job.simulation
+        .getTopology()
+        .listTasks()
+        .forEach(task -> job.holdStoreRequests(task, "put", ".checkpoint"));
+    job.faults.healCluster();
+    job.simulation.runFor(10 * SECOND);
+
+    restartWithoutObjects(UnaryOperator.identity());
+
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
   }
 
   private void restartWithoutObjects(UnaryOperator<CheckpointRecord> recordEditor) {

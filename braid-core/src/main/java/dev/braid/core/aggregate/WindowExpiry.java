@@ -169,6 +169,8 @@ final class WindowExpiry {
   }
 
   void start() {
+    // An earlier release may have expired the sealed windows without any CheckpointRecord.
+    hasDurableCheckpoints = restoredSealedMillis != Horizon.NO_TIME;
     replication.start(restoredSealedMillis);
     restoredMaxHorizonMillis =
         Math.max(
