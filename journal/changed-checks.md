@@ -196,3 +196,8 @@ Such a task [now fails at once](bugs/deleted-source-and-owner-lose-counts.md), s
 | `ReplayScheduleTest.ownerThatHasLostItsCheckpointsIsNotReplayedFromZero` | The cluster restarts before the owner's checkpoints are recorded. |
 | `ExpiryScheduleTest.ownerWithoutARecordedHorizonNeedsAnAcceptedLossIfNoPartialTaskHasABackup` | No key is split, so the partial tasks have no record. |
 | `ExpiryScheduleTest.ownerNeedsAnAcceptedLossIfTheObjectsOfAllItsPartialTasksWereDeleted` | The same in two new cases. The two earlier cases now require that the first repair names the loss. |
+
+## A result loss before an upgrade
+
+`CheckedResultWriterTest` had an expected failure that required a sink to find a truncation from offsets alone, which no sink can. [The fix](bugs/result-loss-precedes-upgrade.md) is in the owner.
+`StoredSinkEdgeTest` and `reproductions/upgrade/result-loss-precedes-upgrade` replace that case. The script requires the lost row itself, and both fail without the fix.

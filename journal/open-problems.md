@@ -6,7 +6,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 ## Decoding
 
 - In a view of an earlier release, `APPROX_COUNT_DISTINCT` can [fall while its version rises](bugs/distinct-count-falls.md).
-- A view that an earlier release added under `strict_types` [counts records that fail in older views](bugs/added-strict-view-counts-rejected-records.md).
+- A view that an earlier release added under `strict_types` [counts records that fail in older views](bugs/added-strict-view-counts-rejected-records.md). A rule switch for it dropped valid records.
 - `braid_sink_lag_millis` is [too low during an initial backlog](bugs/sink-lag-omits-input-delay.md#the-initial-backlog), while `lag_ms` is null.
 - Without `timestamp_unit`, [milliseconds of early 1970](bugs/cast-takes-seconds-as-milliseconds.md) are read as seconds.
 - The job's `rejected_count` omits records that only an added view rejected before an upgrade to checkpoint version 3, since the earlier
@@ -74,8 +74,9 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   is set back before any time is confirmed. `SimulatedCluster.computeMinConfirmedMillis` does not excuse that case. With the earlier bound, the coordinators' wall time, the seed passes.
 - Rare seeds with the smallest frames or segments [exceed the limits on time or memory](bugs/smallest-limits-exceed-simulation-checks.md). Seed 11732 did on f8350104, and passes on e3753349.
 - A planned move [stops an owner while a source is paused](bugs/moved-task-waits-for-paused-source.md), and its successor waits for that source. Seed 2000000667 fails P3 for that reason.
-- Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's second checkpoint after the
-  upgrade, the deletion of all its objects and all those of its partial tasks can therefore go unnoticed.
+- Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's first start after the
+  upgrade, the deletion of all its objects and all those of its partial tasks can therefore [go unnoticed](bugs/deletion-at-upgrade-goes-unnoticed.md). Assuming a record stopped intact jobs.
+- A row of an expired window that Kafka lost before release 0.3.0 is [not reported](bugs/result-loss-precedes-upgrade.md).
 - An owner with over 4,096 live window times that span more than twice the retention, or one that had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
 - An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md).
 - An accepted gap [hides another loss of input](bugs/accepted-gap-hides-later-loss.md) that precedes its repair.
