@@ -96,15 +96,23 @@ public final class Braid {
           return ExitCode.USAGE;
         }
       }
-      return new CommandLine(command)
-          .registerConverter(Duration.class, new DurationConverter())
-          // A key may start with '@'.
-          .setExpandAtFiles(false)
-          .setOut(output)
-          .setErr(errors)
-          .setParameterExceptionHandler((failure, unused) -> reportUsageError(failure, errors))
-          .setExecutionExceptionHandler((failure, line, parsed) -> reportFailure(failure, errors))
-          .execute(arguments);
+      int exitCode =
+          new CommandLine(command)
+              .registerConverter(Duration.class, new DurationConverter())
+              // A key may start with '@'.
+              .setExpandAtFiles(false)
+              .setOut(output)
+              .setErr(errors)
+              .setParameterExceptionHandler((failure, unused) -> reportUsageError(failure, errors))
+              .setExecutionExceptionHandler(
+                  (failure, line, parsed) -> reportFailure(failure, errors))
+              .execute(arguments);
+      return exitCode == ExitCode.OK && output.checkError()
+          ? reportFailure(
+              new CommandException(
+                  "the command has succeeded, but cannot write to standard output"),
+              errors)
+          : exitCode;
     } finally {
       output.flush();
       errors.flush();

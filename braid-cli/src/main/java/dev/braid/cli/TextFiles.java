@@ -11,7 +11,7 @@ import java.nio.file.Path;
 
 /** Reads the small files that people write: jobs, configurations and secrets. */
 public final class TextFiles {
-  private static final int MAX_FILE_BYTES = 1 << 20;
+  private static final int MAX_FILE_BYTES = 4 << 20;
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private TextFiles() {}

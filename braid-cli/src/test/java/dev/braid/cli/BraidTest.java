@@ -6,8 +6,11 @@ import dev.braid.cli.client.FakeNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,6 +50,45 @@ class BraidTest {
         .isZero();
 
     assertThat(node.listRequests().get(0)).contains("[[\"a\",1],null]");
+  }
+
+  @Test
+  void jsonKeyWithTrailingTextIsRefused() {
+    assertThat(executeBraid("get job view --json-keys \"a\",\"b\" --url " + node.getUrl())).isOne();
+
+    assertThat(errors.toString()).contains("is not JSON");
+    assertThat(node.listRequests()).isEmpty();
+  }
+
+  @Test
+  void commandFailsIfItsOutputCannotBeWritten() {
+    node.addResponse(200, "{'results':[]}");
+    PrintWriter closedOutput = new PrintWriter(output);
+    closedOutput.close();
+    String[] arguments = ("get job view a --url " + node.getUrl()).split(" ");
+
+    assertThat(Braid.executeBraid(closedOutput, new PrintWriter(errors), arguments)).isOne();
+
+    assertThat(errors.toString()).contains("cannot write to standard output");
+  }
+
+  @Test
+  void tableShowsASmallDecimalWithoutAnExponent() {
+    node.addResponse(200, "{'results':[{'key':'a','status':'ok','row':{'sum':0.00000000}}]}");
+
+    assertThat(executeBraid("get job view a --url " + node.getUrl())).isZero();
+
+    assertThat(output.toString()).contains("0.00000000");
+  }
+
+  @Test
+  void fileWithTheMostCharactersOfAJobIsRead(@TempDir Path directory) throws IOException {
+    String text = "€".repeat(1 << 20);
+
+    String readText =
+        TextFiles.readText(Files.writeString(directory.resolve("job.sql"), text), "job file");
+
+    assertThat(readText).isEqualTo(text);
   }
 
   @Test

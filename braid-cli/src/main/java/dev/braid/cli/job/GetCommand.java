@@ -1,6 +1,7 @@
 package dev.braid.cli.job;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Json;
@@ -132,7 +133,10 @@ public final class GetCommand implements Runnable {
 
   private static JsonNode parseKey(String key) {
     try {
-      return Json.MAPPER.readValue(key, JsonNode.class);
+      return Json.MAPPER
+          .readerFor(JsonNode.class)
+          .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .readValue(key);
     } catch (JsonProcessingException e) {
       throw new CommandException("the key '" + key + "' is not JSON: " + e.getOriginalMessage(), e);
     }

@@ -67,6 +67,9 @@ public final class Table {
   }
 
   private static @Nullable String getScalarText(JsonNode node) {
+    if (node.isBigDecimal()) {
+      return node.decimalValue().toPlainString();
+    }
     return node.isNull() || node.isMissingNode() ? null : node.asText();
   }
 }

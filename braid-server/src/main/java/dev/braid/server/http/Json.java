@@ -24,20 +24,10 @@ public final class Json {
   /** The factory keeps thousands of the field names that its parsers have seen. */
   private static final int MAX_NAME_LENGTH = 1_024;
 
-  private static final ObjectMapper MAPPER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder()
-                          .maxTokenCount(MAX_TOKEN_COUNT)
-                          .maxStringLength(MAX_STRING_LENGTH)
-                          .maxNameLength(MAX_NAME_LENGTH)
-                          .build())
-                  .build())
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .build();
+  private static final ObjectMapper MAPPER = createMapper(MAX_TOKEN_COUNT);
+
+  /** A node's reply grows with its task count. It is limited in bytes, and becomes no tree. */
+  private static final ObjectMapper REPLY_MAPPER = createMapper(Long.MAX_VALUE);
 
   private Json() {}
 
@@ -52,7 +42,7 @@ public final class Json {
   /** Decodes the reply of another node. */
   public static <T> T decodeValue(byte[] json, Class<T> type) {
     try {
-      return MAPPER.readValue(json, type);
+      return REPLY_MAPPER.readValue(json, type);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -83,5 +73,21 @@ public final class Json {
       throw HttpException.ofBadRequest("the request body must be a JSON object");
     }
     return root;
+  }
+
+  private static ObjectMapper createMapper(long maxTokenCount) {
+    return JsonMapper.builder(
+            JsonFactory.builder()
+                .streamReadConstraints(
+                    StreamReadConstraints.builder()
+                        .maxTokenCount(maxTokenCount)
+                        .maxStringLength(MAX_STRING_LENGTH)
+                        .maxNameLength(MAX_NAME_LENGTH)
+                        .build())
+                .build())
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .build();
   }
 }
