@@ -4,9 +4,11 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.StopOutcome;
+import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.worker.ExitProgress;
 import dev.braid.simulation.cluster.CoordinatorProcess;
@@ -20,6 +22,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes that are told to exit, alone or together with the whole cluster. */
 class ShutdownScheduleTest {
@@ -140,6 +144,25 @@ class ShutdownScheduleTest {
     assertInputIsCheckpointed();
   }
 
+  @ParameterizedTest
+  @CsvSource({"FORCE, INCOMPLETE_CHECKPOINTS", "CHECKPOINT, COMPLETE", "DELETE_STATE, COMPLETE"})
+  void shutdownIncludesTheOutcomeOfACancellation(CancelMode mode, StopOutcome expectedOutcome) {
+    cancelJob(mode);
+
+    assertThat(runExits(workers.subList(0, 1))).as("outcomes of one worker's exit").isEmpty();
+    assertThat(runShutdown(coordinators.get(0))).isEqualTo(expectedOutcome);
+  }
+
+  @Test
+  void shutdownReportsTheRowsThatACancelledJobHasNotDelivered() {
+    job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    job.runWithLoad(SECOND);
+    cancelJob(CancelMode.CHECKPOINT);
+    cancelJob(CancelMode.FORCE);
+
+    assertThat(runShutdown(coordinators.get(0))).isEqualTo(StopOutcome.UNDELIVERED_ROWS);
+  }
+
   @Test
   void exitOfOneWorkerMovesItsTasksAndStopsNoJob() {
     WorkerProcess worker = job.getLoop(job.owner).getWorker();
@@ -211,6 +234,13 @@ class ShutdownScheduleTest {
   private void assertInputIsCheckpointed() {
     assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.CHECKPOINTED_OFFSET))
         .isEqualTo(job.getInputLog().getEndOffset());
+  }
+
+  private void cancelJob(CancelMode mode) {
+    String name = simulation.getTopology().name();
+    Callback<Boolean> callback = Callback.of(result -> {}, failure -> {});
+    coordinators.get(1).callCoordinator(coordinator -> coordinator.cancelJob(name, mode, callback));
+    simulation.runFor(5 * SECOND);
   }
 
   private StopOutcome runShutdown(CoordinatorProcess process) {

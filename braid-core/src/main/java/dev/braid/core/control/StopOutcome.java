@@ -1,5 +1,8 @@
 package dev.braid.core.control;
 
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
+
 /** The result of the stop of a job or of the cluster. The order is from worst to best. */
 public enum StopOutcome {
   /** The stop has not ended. */
@@ -9,14 +12,31 @@ public enum StopOutcome {
   UNDELIVERED_ROWS,
   COMPLETE;
 
+  /** Returns the stored outcome of a cancelled job, or {@link #COMPLETE} for any other job. */
+  public static StopOutcome ofCancellation(JobState job) {
+    return switch (job.getDefinition().phase()) {
+      case CANCELLED -> INCOMPLETE_CHECKPOINTS;
+      case CANCELLED_AFTER_CHECKPOINT -> UNDELIVERED_ROWS;
+      case CANCELLED_AFTER_DELIVERY, RUNNING, CHECKPOINTING, DELETING -> COMPLETE;
+    };
+  }
+
+  /** Returns the worst of this outcome of the running jobs and those of the cancelled jobs. */
+  public StopOutcome includeCancelledJobs(ClusterState state) {
+    return state.getJobs().stream()
+        .map(StopOutcome::ofCancellation)
+        .reduce(this, (first, second) -> first.compareTo(second) <= 0 ? first : second);
+  }
+
   /** Returns the message for the operator of a cluster that has stopped with this outcome. */
   public String describeShutdown() {
     return switch (this) {
       case PENDING, INCOMPLETE_CHECKPOINTS ->
           "Not all tasks wrote a final checkpoint. Kafka must keep the records since their last"
-              + " checkpoints until the cluster runs again.";
+              + " checkpoints until their jobs, including cancelled ones, run again.";
       case UNDELIVERED_ROWS ->
-          "All tasks wrote a final checkpoint, but a result topic may lack rows until the cluster runs again.";
+          "All tasks wrote a final checkpoint, but a result topic may lack rows until its job,"
+              + " which may be a cancelled one, runs again.";
       case COMPLETE -> "All published rows are in the checkpoints and in the result topics.";
     };
   }

@@ -428,7 +428,7 @@ public final class Coordinator {
    * until the outcome is not {@link StopOutcome#PENDING}. The jobs continue once the calls end.
    */
   public StopOutcome prepareShutdown() {
-    return shutdown.requestShutdown(getClusterState());
+    return shutdown.prepareShutdown(getClusterState());
   }
 
   public ClusterStatus getClusterStatus() {

@@ -68,8 +68,24 @@ final class ShutdownTracker {
     this.deletionChecks = deletionChecks;
   }
 
-  /** Begins or prolongs the shutdown, and returns its outcome so far. */
-  StopOutcome requestShutdown(ClusterState state) {
+  /** Begins or prolongs the shutdown, and returns its outcome so far for all jobs. */
+  StopOutcome prepareShutdown(ClusterState state) {
+    if (requestShutdown(state) == StopOutcome.PENDING) {
+      return StopOutcome.PENDING;
+    }
+    for (JobState job : state.getJobs()) {
+      if (StopOutcome.ofCancellation(job) != StopOutcome.COMPLETE) {
+        LOG.warn(
+            "The cancelled job {} may lack final checkpoints or rows in its result topics. Resume"
+                + " it and cancel it again, or delete its state",
+            job.getTopology().name());
+      }
+    }
+    return outcome.includeCancelledJobs(state);
+  }
+
+  /** Begins or prolongs the shutdown, and returns its outcome so far for the running jobs. */
+  private StopOutcome requestShutdown(ClusterState state) {
     long nowNanos = clock.getNanos();
     if (!isActive()) {
       requestId = ++highestRequestId;

@@ -84,7 +84,7 @@ final class WorkerShutdown {
               taskCount,
               nowNanos - lastLeaseNanos >= LEASE_TIMEOUT_NANOS,
               StopOutcome.INCOMPLETE_CHECKPOINTS)
-          : new ExitProgress(taskCount, true, outcome);
+          : new ExitProgress(taskCount, true, outcome.includeCancelledJobs(state));
     }
     boolean willBeRecovered = requestId == StopProgress.NO_REQUEST && isDraining;
     return new ExitProgress(

@@ -85,6 +85,20 @@ class FinalCheckpointIT {
     assertResumesWithoutItsInput(job, name);
   }
 
+  /** The workers of the running job report an outcome too. */
+  @Test
+  void clusterDownFailsAfterAForcedCancellation() throws Exception {
+    PaymentJob runningJob = PaymentJob.startJob(CLUSTER, "running");
+    PaymentJob.startJob(CLUSTER, "forced");
+    CLUSTER.getScript().runCommand("cancel", "forced", "--force").expectSuccess();
+
+    BraidScript.Result result = CLUSTER.runClusterCommand("down");
+    assertResumesWithoutItsInput(runningJob, "running");
+    CLUSTER.getScript().runCommand("cancel", "forced", "--delete-state").expectSuccess();
+
+    assertThat(result.expectFailure()).contains("Not all tasks wrote a final checkpoint");
+  }
+
   @Test
   void clusterDownFailsAfterAllWorkersWereKilled() throws Exception {
     PaymentJob job = PaymentJob.startJob(CLUSTER, "killed");

@@ -256,6 +256,7 @@ class RepairIT extends CountingJobFixture {
 
     payments.assertExactTotals();
     braid.runCommand("cancel", "impaired", "--force").expectSuccess();
+    braid.runCommand("cancel", "impaired", "--delete-state").expectSuccess();
   }
 
   private void deleteResultRecords(String topic) throws Exception {
