@@ -11,6 +11,7 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.simulation.workload.WindowShape;
@@ -35,6 +36,30 @@ class AcceptedLossTest {
 
     assertThat(readVersion()).isOne();
     assertThat(getLastResultVersion()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 7", "false, 0", "false, 7"})
+  void resultTopicGetsTheRowThatAPartialTasksGapHasLowered(
+      boolean resetsTask, int ownerHoldSeconds) {
+    TaskId partial = job.partials.get(0);
+    List<Interceptor<?>.Hold> puts = publishUnsavedSplitEvents();
+    job.faults.restartTask(job.owner, ownerHoldSeconds * SECOND);
+    job.faults.restartTask(partial, resetsTask ? SECOND : 15 * SECOND);
+    job.simulation.runFor(SECOND / 2);
+    puts.forEach(hold -> hold.dropItems());
+    if (resetsTask) {
+      job.getInputLog().deleteRecordsBefore(1);
+      Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
+    } else {
+      job.simulation.runFor(12 * SECOND);
+      deleteBufferedInput();
+    }
+    job.simulation.runFor(5 * SECOND);
+
+    repairUntilConverged();
+
+    assertTopicHasLoweredRow();
   }
 
   @Test
@@ -336,6 +361,32 @@ class AcceptedLossTest {
     fault.run();
     laterFetches.releaseItems();
     repairUntilConverged();
+  }
+
+  /**
+   * Returns the held PUTs of the owner and of its first partial task, which gets all new events.
+   */
+  private List<Interceptor<?>.Hold> publishUnsavedSplitEvents() {
+    splitKeyAndCheckpoint();
+    List<Interceptor<?>.Hold> puts =
+        List.of(
+            job.holdStoreRequests(job.owner, "put", ""),
+            job.holdStoreRequests(job.partials.get(0), "put", ""));
+    job.produceKeyEvents(BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+    assertThat(getLastResultVersion()).isEqualTo(job.key.getEvents().size());
+    return puts;
+  }
+
+  private void deleteBufferedInput() {
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    job.restartTasks(SOURCE);
+  }
+
+  private void assertTopicHasLoweredRow() {
+    assertThat(readVersion()).isEqualTo(job.key.getEvents().size() - BLOCK_SIZE);
+    assertThat(getLastResultVersion()).as("last version in the topic").isEqualTo(readVersion());
   }
 
   private void splitKeyAndCheckpoint() {

@@ -72,9 +72,9 @@ final class OpenGaps {
     boolean hasDiverged = false;
     for (int index = Math.max(knownGapCount, recordedCount); index < gaps.size(); index++) {
       AcceptedGap gap = gaps.get(index);
-      hasDiverged |= gap.isFoundBySink();
       for (int edge = 0; edge < owners.getEdgeCount(); edge++) {
-        if (gap.isFoundBySink()) {
+        if (gap.isFoundBySink() || omitsSplitEvents(gap, edge)) {
+          hasDiverged = true;
           divergedEdges.set(edge);
           resendingEpochs[edge] = 0;
         }
@@ -147,6 +147,13 @@ final class OpenGaps {
         .findFirst()
         .map(leaderEpochs::hasEpochAfter)
         .orElse(false);
+  }
+
+  /** A restarted owner may lack published rows of a partial task, and already be publishing. */
+  private boolean omitsSplitEvents(AcceptedGap gap, int edge) {
+    return gap.toOffset() > gap.fromOffset()
+        && !Collections.disjoint(
+            gap.tasks(), context.getRouter().listCandidates(owners.getSender(edge)));
   }
 
   private boolean affectsEdge(AcceptedGap gap, int edge) {
