@@ -77,6 +77,15 @@ public sealed interface Expression {
 
   record In(ColumnType operandType, Expression operand, List<Expression> candidates)
       implements Expression {
+    public In {
+      candidates = new CandidateList(operandType, candidates);
+    }
+
+    /** Returns the same index in every call. */
+    public CandidateIndex indexCandidates() {
+      return ((CandidateList) candidates).getIndex();
+    }
+
     @Override
     public List<Expression> listOperands() {
       return Stream.concat(Stream.of(operand), candidates.stream()).toList();

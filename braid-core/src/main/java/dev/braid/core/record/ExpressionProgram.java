@@ -1,6 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWords;
+import dev.braid.core.plan.CandidateIndex;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.ComparisonOperator;
 import dev.braid.core.plan.Expression;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,13 +92,22 @@ final class ExpressionProgram {
     textOperators.forEach(TextOperator::releaseBuffer);
   }
 
+  /** Returns the operands that get a node. The literals of an IN list stay in the shared plan. */
+  static List<Expression> listCompiledOperands(Expression expression) {
+    return expression instanceof Expression.In in
+        ? Stream.concat(
+                Stream.of(in.operand()), in.indexCandidates().getComputedCandidates().stream())
+            .toList()
+        : expression.listOperands();
+  }
+
   private Node compileExpression(Expression expression) {
     Value input = inputFinder.apply(expression);
     if (input != null) {
       return new Node(expression, input);
     }
     Node[] operands =
-        expression.listOperands().stream().map(this::addExpression).toArray(Node[]::new);
+        listCompiledOperands(expression).stream().map(this::addExpression).toArray(Node[]::new);
     Node node = new Node(expression, new Value(), operands);
     if (expression instanceof Expression.TextLiteral text) {
       node.value.setText(text.value());
@@ -123,7 +134,7 @@ final class ExpressionProgram {
       return compileComparison(comparison, operands[0], operands[1], result);
     }
     if (expression instanceof Expression.In in) {
-      return compileIn(in.operandType(), operands, result);
+      return compileIn(in, operands, result);
     }
     if (expression instanceof Expression.And || expression instanceof Expression.Or) {
       return compileConnective(operands, expression instanceof Expression.Or, result);
@@ -212,9 +223,16 @@ final class ExpressionProgram {
     };
   }
 
-  private static Runnable compileIn(ColumnType type, Value[] operands, Value result) {
+  private static Runnable compileIn(Expression.In in, Value[] operands, Value result) {
+    ColumnType type = in.operandType();
+    CandidateIndex literals = in.indexCandidates();
     return () -> {
+      if (!operands[0].isNull && containsValue(literals, type, operands[0])) {
+        result.setBoolean(true);
+        return;
+      }
       result.setBoolean(false);
+      result.isNull = operands[0].isNull || literals.containsNull();
       for (int index = 1; index < operands.length; index++) {
         if (operands[0].isNull || operands[index].isNull) {
           result.isNull = true;
@@ -224,6 +242,12 @@ final class ExpressionProgram {
         }
       }
     };
+  }
+
+  private static boolean containsValue(CandidateIndex literals, ColumnType type, Value value) {
+    return type == ColumnType.VARCHAR
+        ? literals.containsText(value.bytes, value.offset, value.getEnd())
+        : value.wide == null && literals.containsNumber(value.number);
   }
 
   /** Compiles AND, which one false operand decides, or OR, which one true operand decides. */

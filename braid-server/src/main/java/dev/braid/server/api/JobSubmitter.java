@@ -22,6 +22,7 @@ import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.WindowPlan;
+import dev.braid.core.record.ProgramSizeCheck;
 import dev.braid.server.http.HttpException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -161,6 +162,7 @@ final class JobSubmitter {
       throw HttpException.ofUnavailable("no worker has joined the cluster");
     }
     InputTopic input = topics.describeInputTopic(request.plan().source());
+    ProgramSizeCheck.checkViews(request.plan().views(), input.startOffsets().size(), workerCount);
     List<ResultTopic> results =
         List.copyOf(
             prepareResultTopics(request.plan(), request.plan().sinks(), input, cluster).values());
@@ -199,6 +201,8 @@ final class JobSubmitter {
                 .formatted(change.source().topic(), job.name()));
       }
       startOffsets = input.startOffsets();
+      ProgramSizeCheck.checkViews(
+          change.addedViews(), startOffsets.size(), cluster.status().countActiveWorkers());
       for (JobStatus status : cluster.jobs()) {
         if (status.topology().id() == job.id()) {
           StoredJobChecks.checkAddedViewStart(status, request, startOffsets);
