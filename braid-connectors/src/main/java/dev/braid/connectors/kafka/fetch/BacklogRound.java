@@ -101,8 +101,8 @@ final class BacklogRound {
     void offerFetch(PendingFetch fetch) {
       boolean isNewRequest = requests.size() < broker.countFreeConnections(fetchClass);
       BrokerFetch request =
-          isNewRequest ? new BrokerFetch(fetch.position().leader()) : findRequest(fetch.position());
-      if (request == null || !fetch.tryReserve(partitionBytes, onRelease)) {
+          isNewRequest ? new BrokerFetch(fetch.position().leader()) : findRequest(fetch);
+      if (request == null || !fetch.tryReserve(request, partitionBytes, onRelease)) {
         broker.getPendingFetches(fetchClass).add(fetch);
         return;
       }
@@ -128,10 +128,11 @@ final class BacklogRound {
       return fetchClass == RequestClass.CATCH_UP_FETCH ? 0 : PartitionFetcher.SHORT_POLL_MILLIS;
     }
 
-    private @Nullable BrokerFetch findRequest(FetchPosition position) {
+    private @Nullable BrokerFetch findRequest(PendingFetch fetch) {
       for (BrokerFetch request : requests) {
         if (request.getRequestedBytes() + partitionBytes <= maxRequestBytes
-            && request.canAdd(position)) {
+            && request.canAddReader(fetch.maxReaderCount())
+            && request.canAdd(fetch.position())) {
           return request;
         }
       }

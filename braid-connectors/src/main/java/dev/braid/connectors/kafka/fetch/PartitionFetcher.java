@@ -6,6 +6,7 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.RequestClass;
+import dev.braid.connectors.kafka.client.ResponseRefusedException;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.core.connector.PartitionOffsets;
 import java.util.concurrent.CompletableFuture;
@@ -85,7 +86,8 @@ public final class PartitionFetcher {
               hasFailed =
                   failure != null
                       && !(Futures.unwrapFailure(failure)
-                          instanceof ThrottlingQuotaExceededException);
+                          instanceof ThrottlingQuotaExceededException)
+                      && !(Futures.unwrapFailure(failure) instanceof ResponseRefusedException);
               if (hasFailed) {
                 client.metadata().invalidateLeaders();
               } else if (failure == null && records.toOffset() > nextOffset) {
