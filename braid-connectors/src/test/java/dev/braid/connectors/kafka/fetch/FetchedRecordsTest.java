@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.testsupport.ExpectedFailure;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -202,6 +207,43 @@ class FetchedRecordsTest {
       }
     }
     assertThat(refusalCount).isPositive();
+  }
+
+  @Test
+  void sizeIncludesTheBlockBufferOfLz4() throws IOException {
+    ByteArrayOutputStream frame = new ByteArrayOutputStream();
+    int blockSizeCode = 7;
+    new Lz4BlockOutputStream(frame, blockSizeCode, CompressionType.LZ4.defaultLevel(), false, false)
+        .close();
+    ByteBuffer bytes =
+        MemoryRecords.withRecords(Compression.lz4().build(), new SimpleRecord(new byte[1]))
+            .buffer();
+    int frameHeaderBytes = 7;
+    bytes.put(DefaultRecordBatch.RECORD_BATCH_OVERHEAD, frame.toByteArray(), 0, frameHeaderBytes);
+    int checkedStart = CHECKSUM_POSITION + Integer.BYTES;
+    bytes.putInt(
+        CHECKSUM_POSITION, (int) Crc32C.compute(bytes, checkedStart, bytes.limit() - checkedStart));
+    FetchedRecords records = parseBatches(0, MemoryRecords.readableRecords(bytes));
+    AtomicInteger bufferBytes = new AtomicInteger();
+    BufferSupplier buffers =
+        new BufferSupplier.GrowableBufferSupplier() {
+          @Override
+          public ByteBuffer get(int capacity) {
+            bufferBytes.addAndGet(capacity);
+            return ByteBuffer.allocate(capacity);
+          }
+        };
+
+    assertThat(new RecordCursor(records, buffers).advanceRecord()).isTrue();
+
+    assertThat(bufferBytes.get()).isGreaterThanOrEqualTo(4 << 20);
+    ExpectedFailure.expectFailure(
+        "LZ4 batches with large blocks can fill a heap",
+        "the accounted bytes",
+        () ->
+            assertThat(records.sizeBytes())
+                .as("the accounted bytes")
+                .isGreaterThanOrEqualTo(bufferBytes.get()));
   }
 
   private static byte[] generateBytes(Random random) {
