@@ -196,8 +196,12 @@ public final class CoordinatorNode {
     }
 
     @Override
-    public void handleEarlierRelease(String address) {
-      loop.execute(() -> coordinator.handleEarlierRelease(address));
+    public void handleEarlierRelease(Handshake peer) {
+      if (!hasBeenReady) {
+        runtime.runIfSameStorage(
+            peer.scope(),
+            () -> loop.execute(() -> coordinator.handleEarlierRelease(peer.address())));
+      }
     }
 
     @Override

@@ -160,7 +160,17 @@ final class NodeRuntime {
 
   /** Names the store, so that a node which was given another one cannot join with empty state. */
   String getControlScope() {
-    return "control traffic for the storage " + formatStorage();
+    return ControlScopes.formatScope(formatStorage());
+  }
+
+  /** Runs {@code action} on any thread if {@code peerScope} names this store. It does not block. */
+  void runIfSameStorage(String peerScope, Runnable action) {
+    resolver.execute(
+        () -> {
+          if (ControlScopes.haveSameStorage(getControlScope(), peerScope)) {
+            action.run();
+          }
+        });
   }
 
   /** Returns the store's URI in the spelling that all nodes of the cluster share. */

@@ -121,10 +121,7 @@ final class Connection extends ByteToMessageDecoder {
         Frame.readFrom(input, isEstablished ? PacketSender.MAX_PACKET_BYTES : Handshake.MAX_BYTES);
     if (!isEstablished) {
       if (frame != null) {
-        TransportOwner owner = transport.getOwner();
-        Handshake.decodeEarlierVersion(frame)
-            .filter(peer -> peer.scope().equals(owner.createHandshake().scope()))
-            .ifPresent(peer -> owner.handleEarlierRelease(peer.address()));
+        Handshake.decodeEarlierVersion(frame).ifPresent(transport.getOwner()::handleEarlierRelease);
         handleHandshake(Handshake.decodeFrame(frame));
       }
     } else if (frame != null && frame.stream() == Frame.PING_STREAM) {

@@ -17,9 +17,9 @@ public interface TransportOwner {
   }
 
   /**
-   * The peer at {@code address} has this end's scope, but the wire format of an earlier release.
+   * {@code peer} has the wire format of an earlier release. Its scope can differ from this end's.
    */
-  default void handleEarlierRelease(String address) {}
+  default void handleEarlierRelease(Handshake peer) {}
 
   /** Returns false for a peer that is reached only over connections that it has opened. */
   default boolean canDial(String address) {

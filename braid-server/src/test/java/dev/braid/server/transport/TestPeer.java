@@ -88,8 +88,8 @@ final class TestPeer implements TransportOwner, AutoCloseable {
   }
 
   @Override
-  public void handleEarlierRelease(String peerAddress) {
-    earlierReleasePeers.add(peerAddress);
+  public void handleEarlierRelease(Handshake peer) {
+    earlierReleasePeers.add(peer.address());
   }
 
   @Override

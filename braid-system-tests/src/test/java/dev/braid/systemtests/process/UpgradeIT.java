@@ -37,7 +37,10 @@ class UpgradeIT {
     job.submitJob();
     job.sendEvents(1, 500_000, KafkaEventWriter.Partitioning.ROUND_ROBIN);
     assertCopyOfIdleClusterStops(job);
-    assertSecondClusterIsRefused();
+    Path storage = CLUSTER.getDirectory().resolve("storage");
+    assertSecondClusterIsRefused("second", storage);
+    assertSecondClusterIsRefused(
+        "linked", Files.createSymbolicLink(storage.resolveSibling("linked-storage"), storage));
     try (Load load = job.startSteadyLoad(2);
         VersionMonitor monitor = job.monitorVersions(load)) {
       for (NodeRole role : List.of(NodeRole.COORDINATOR, NodeRole.WORKER)) {
@@ -59,17 +62,17 @@ class UpgradeIT {
     return Path.of(System.getenv(RELEASE_VARIABLE), "bin/braid");
   }
 
-  private static void assertSecondClusterIsRefused() throws Exception {
+  private static void assertSecondClusterIsRefused(String directory, Path storage)
+      throws Exception {
     BraidScript braid = new BraidScript(CLUSTER.getScript().directory());
-    Path storage = CLUSTER.getDirectory().resolve("storage");
     try {
       String command =
-          "cluster up --dir second --workers 1 --worker-memory 256m --kafka %s --storage %s"
-              .formatted(CLUSTER.readManifest().kafka(), storage.toUri());
+          "cluster up --dir %s --workers 1 --worker-memory 256m --kafka %s --storage %s"
+              .formatted(directory, CLUSTER.readManifest().kafka(), storage.toUri());
       assertThat(braid.runCommand(command.split(" ")).expectFailure())
           .contains("another cluster uses this storage");
     } finally {
-      braid.runCommand("cluster", "down", "--dir", "second");
+      braid.runCommand("cluster", "down", "--dir", directory);
     }
   }
 
