@@ -98,13 +98,15 @@ record JobReport(
             .orElse(null),
         delivery.sinks(),
         statistics.sumOverSources(0, TaskMetric.RECORDS_READ),
-        rejections.stream().mapToLong(entry -> entry.count() - entry.sharedCount()).sum(),
+        RejectionLedger.countDistinctRecords(
+            rejections, PartitionRejections::count, PartitionRejections::sharedCount),
         statistics.sumOverSources(TaskMetric.REJECTED_RECORDS) != null,
         listRejections(rejections.stream()),
         ViewRejections.describeViews(job, rejections),
-        rejections.stream()
-            .mapToLong(entry -> entry.unmatchedCount() - entry.sharedUnmatchedCount())
-            .sum(),
+        RejectionLedger.countDistinctRecords(
+            rejections,
+            PartitionRejections::unmatchedCount,
+            PartitionRejections::sharedUnmatchedCount),
         ViewExpiry.sumCounts(expiry),
         expiry,
         IntStream.range(1, job.countGroups())

@@ -4,11 +4,13 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.job.TaskStatistics.RejectedRecord;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * The highest count of rejected records that this coordinator has seen for each partition. A
@@ -44,6 +46,26 @@ final class RejectionLedger {
                     source.values().getOrDefault(TaskMetric.SHARED_UNMATCHED_RECORDS, 0L),
                     source.recentRejections()))
         .toList();
+  }
+
+  /**
+   * Returns the sum of {@code count} without {@code sharedCount}. A group shares at most as many
+   * records as the earlier groups have counted in its partition. That bound matters after an
+   * upgrade, since a checkpoint before version 4 restores all its records as shared.
+   */
+  static long countDistinctRecords(
+      List<PartitionRejections> entries,
+      ToLongFunction<PartitionRejections> count,
+      ToLongFunction<PartitionRejections> sharedCount) {
+    Map<Integer, Long> countsByPartition = new HashMap<>();
+    for (PartitionRejections entry :
+        entries.stream().sorted(Comparator.comparingInt(PartitionRejections::group)).toList()) {
+      long earlierCount = countsByPartition.getOrDefault(entry.partition(), 0L);
+      long overlapCount = Math.min(earlierCount, sharedCount.applyAsLong(entry));
+      countsByPartition.put(
+          entry.partition(), earlierCount + count.applyAsLong(entry) - overlapCount);
+    }
+    return countsByPartition.values().stream().mapToLong(Long::longValue).sum();
   }
 
   synchronized void mergeEntries(int jobId, List<PartitionRejections> entries) {
