@@ -9,7 +9,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A view that an earlier release added under `strict_types` [counts records that fail in older views](bugs/added-strict-view-counts-rejected-records.md). A rule switch for it dropped valid records.
 - `braid_sink_lag_millis` is [too low during an initial backlog](bugs/sink-lag-omits-input-delay.md#the-initial-backlog), while `lag_ms` is null.
 - Without `timestamp_unit`, [milliseconds of early 1970](bugs/cast-takes-seconds-as-milliseconds.md) are read as seconds.
-- The job's `rejected_count` omits records that only an added view rejected before an upgrade to checkpoint version 3, since the earlier
+- The job's `rejected_count` [can omit](bugs/added-view-rejections.md#what-remains) records that only an added view rejected before an upgrade to checkpoint version 4, since the earlier
   checkpoints do not say which of their records other views rejected too. During that upgrade, a record that only one version of the rules
   rejects can be counted twice or not at all, if an added view's source reads it before it learns the earlier views' rule switch.
 - A stored job keeps the rows that the earlier rules misread, such as windows in 1970. Only a new view reads those records again.
@@ -36,7 +36,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
 - A leader change of Kafka's transaction log can hide a simultaneous reservation, or an earlier release's ([details](bugs/leaderless-log-hides-reservation.md)).
-- A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it ([details](bugs/second-cluster-displaces-earlier-release.md)).
+- A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it or resolve its path ([details](bugs/second-cluster-displaces-earlier-release.md)).
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
 - If neither of two crash reports arrives before the second revocation, the task [ends a third worker](bugs/overtaken-crash-report.md) before it fails.
 

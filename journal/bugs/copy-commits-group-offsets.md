@@ -17,3 +17,7 @@ runs it.
 
 **What remains:** For a job without a sink, a copy still commits if it has the same URI, or was made of an earlier release's
 store. Such a job has no claim, because it needs no permission for transactional ids. The script with `--earlier-release` is expected to fail.
+
+While the original is stopped, no fix is possible. This is an argument, and no code was tried. The copy finds the same store, URI and Kafka as a
+restart or an upgrade of the original on new machines, which must commit. A running original commits every 10 s, so a copy could notice it by reading the
+group's offsets before its own first commit. That was not tried.

@@ -15,6 +15,22 @@ each address, so it does not wait.
 
 **Cost:** A cluster that is upgraded onto new addresses starts 3 s later.
 
-**What remains:** The check needs a common network, cluster secret and spelling of the URI, and the handshake of release 0.1 names
-no store. An idle earlier release writes nothing to the store, so the store cannot show that it runs.
-`reproductions/upgrade/second-cluster-displaces-earlier-release` shows that with another spelling, and is expected to fail.
+## Another path to the same store
+
+The check compared the URIs as text, so a symbolic link defeated it. It now ignores the scheme's letter case, and asks the file system whether
+both paths are one directory (`ControlScopes`). Refusing every earlier release at a stored address was rejected, because a trial upgrade on a
+copy of the store finds its original there.
+
+**Test:** `ControlScopesTest`, `UpgradeIT`, and `reproductions/upgrade/second-cluster-displaces-earlier-release`.
+
+**Cost:** A coordinator that is not yet ready makes two `stat` calls for each such handshake, outside its event loop.
+
+This page used to say that the handshake of release 0.1 names no store. That was wrong, and the script's `--first-release` shows that it is protected.
+
+## What remains
+
+The check needs a common network and cluster secret, and the earlier release's path must lead to the store on the new coordinator's machine.
+The script with `--other-secret` is expected to fail.
+
+Without a common network, no fix is possible. An idle earlier release writes nothing to the store, so it looks like one that was stopped for an upgrade onto new machines.
+A failed TLS handshake at a stored address names no store either, so refusing on that would stop every trial on a copy with its own secret.

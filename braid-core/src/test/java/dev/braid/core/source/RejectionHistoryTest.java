@@ -61,7 +61,7 @@ class RejectionHistoryTest {
     assertThat(statistics.recentRejections()).containsExactly(new RejectedRecord(0, 9, "x"));
   }
 
-  /** The job's count omits shared records. Here, only the added view has rejected one record. */
+  /** The job's count omits shared records. No earlier view has rejected this one. */
   @Test
   void recordThatOnlyAnAddedViewRejectedUnderVersion2CountsForTheJob() {
     TaskStatistics statistics = restoreStatistics(HexFormat.of().parseHex("0100"), 2);
