@@ -19,7 +19,7 @@ By a reading of the code, that takes one of these:
 
 - A result partition loses the lowered rows or the tombstones.
 - A slot with lost events falls only at its key's next event, and a snapshot includes that row.
-- An earlier release has left the row of a removed key in the topic, and an owner sends all its rows.
+- An earlier release has left the row of a removed key in the topic, and an owner sends all its rows. This was [fixed later](earlier-gap-gets-no-tombstones.md).
 
 **Failed attempts:** The first version closed an edge for the rest of its subscription too. A snapshot can end with a notice, and the sink then compares
 the next frame with a scan from before the lowered rows. That stopped a sink without a second loss in 3 of 2,500 damage seeds.

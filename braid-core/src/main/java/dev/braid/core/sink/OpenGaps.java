@@ -72,8 +72,11 @@ final class OpenGaps {
     boolean hasDiverged = false;
     for (int index = Math.max(knownGapCount, recordedCount); index < gaps.size(); index++) {
       AcceptedGap gap = gaps.get(index);
+      boolean mayLackTombstones = isFromEarlierRelease(gap, gaps);
       for (int edge = 0; edge < owners.getEdgeCount(); edge++) {
-        if (gap.isFoundBySink() || omitsSplitEvents(gap, edge)) {
+        if (gap.isFoundBySink()
+            || omitsSplitEvents(gap, edge)
+            || (mayLackTombstones && affectsEdge(gap, edge))) {
           hasDiverged = true;
           divergedEdges.set(edge);
           resendingEpochs[edge] = 0;
@@ -136,6 +139,13 @@ final class OpenGaps {
 
   CheckpointRecord describeCheckpoints() {
     return CheckpointRecord.ofPassedGaps(closedGapCount);
+  }
+
+  /** The gaps of one repair share their time, and only the last one has leader epochs. */
+  private static boolean isFromEarlierRelease(AcceptedGap gap, List<AcceptedGap> gaps) {
+    return gaps.stream()
+        .filter(other -> other.acceptedWallMillis() == gap.acceptedWallMillis())
+        .allMatch(other -> other.inputLeaderEpochs() == null);
   }
 
   /** An earlier release's repair has stored no leader epochs. */
