@@ -189,7 +189,7 @@ A second reader (a model) restored that check, which passes now that both tasks 
 
 ## Tasks that stop at their start without a checkpoint
 
-Such a task [now fails at once](bugs/deleted-source-and-owner-lose-counts.md), so three schedules no longer reached the later check that they test. Their author changed the setups, and kept the assertions.
+Such a task [now fails at once](bugs/deleted-source-and-owner-lose-counts.md), so three schedules no longer reached the later check that they test. Their author changed the setups.
 
 | Test | Change |
 | --- | --- |
@@ -197,7 +197,11 @@ Such a task [now fails at once](bugs/deleted-source-and-owner-lose-counts.md), s
 | `ExpiryScheduleTest.ownerWithoutARecordedHorizonNeedsAnAcceptedLossIfNoPartialTaskHasABackup` | No key is split, so the partial tasks have no record. |
 | `ExpiryScheduleTest.ownerNeedsAnAcceptedLossIfTheObjectsOfAllItsPartialTasksWereDeleted` | The same in two new cases. The two earlier cases now require that the first repair names the loss. |
 
+A second reader (a model) found the first and the third as strict as before. The second no longer covers partial tasks that have rows but no record, as after an upgrade.
+The mutation of an owner without objects moved to `BackupCheck` with its code, and `r10-gap-stays-open` needed a new test to stay caught.
+
 ## A result loss before an upgrade
 
 `CheckedResultWriterTest` had an expected failure that required a sink to find a truncation from offsets alone, which no sink can. [The fix](bugs/result-loss-precedes-upgrade.md) is in the owner.
 `StoredSinkEdgeTest` and `reproductions/upgrade/result-loss-precedes-upgrade` replace that case. The script requires the lost row itself, and both fail without the fix.
+A second reader (a model) found that stricter. Only the script checks the topic, and CI does not run it.
