@@ -127,6 +127,32 @@ class AddedViewCancelTest {
     assertThat(outcomes).containsExactly(true);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startOffsetInAnOpenTransactionIsNoStopOffset(boolean commitsDuringCancellation) {
+    EventProducer producer = job.simulation.getProducer();
+    producer.produceInvalidRecord(0, false);
+    long stableOffset = job.getInputLog().getEndOffset();
+    producer.produceInvalidRecord(0, true);
+    List<Long> startOffsets = new ArrayList<>(job.simulation.getTopology().input().startOffsets());
+    startOffsets.set(0, job.getInputLog().getEndOffset());
+    job.simulation.runUntil("the view is added", job.addSink(startOffsets));
+    job.simulation.runFor(SECOND);
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+
+    requestCancellation();
+    job.simulation.runFor(SECOND);
+    if (commitsDuringCancellation) {
+      producer.endTransaction(0, true);
+    }
+    job.simulation.runFor(SECOND);
+
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION)).isEqualTo(stableOffset);
+    puts.releaseItems();
+    job.simulation.runUntil("the job stops", () -> !outcomes.isEmpty());
+    assertThat(outcomes).containsExactly(true);
+  }
+
   private void addView() {
     job.simulation.runUntil("the view is added", job.addSink());
     job.simulation.runFor(SECOND);

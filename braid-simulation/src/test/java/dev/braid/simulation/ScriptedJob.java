@@ -210,12 +210,17 @@ final class ScriptedJob {
 
   /** Requests the update that adds the sink. The result tells whether that has succeeded. */
   BooleanSupplier addSink() {
+    return addSink(simulation.createSubmission(simulation.getPlan()).input().startOffsets());
+  }
+
+  /** The views that the update adds start at {@code startOffsets}. */
+  BooleanSupplier addSink(List<Long> startOffsets) {
     JobSubmission whole = simulation.createSubmission(simulation.getPlan());
     JobUpdate update =
         new JobUpdate(
             simulation.getTopology(),
             whole.plan(),
-            whole.input().startOffsets(),
+            startOffsets,
             Map.of(whole.plan().sinks().get(0).name(), whole.results().get(0)));
     List<JobTopology> replies = new ArrayList<>();
     Callback<JobTopology> callback =

@@ -155,7 +155,9 @@ final class JobStop {
         tasks.stream().filter(task -> task.task().kind() == TaskKind.SOURCE).toList();
     for (TaskPlacement source : sources) {
       int partition = source.task().index();
-      highestOffsets[partition] = Math.max(highestOffsets[partition], getKafkaOffset(source));
+      if (hasReadInput(source)) {
+        highestOffsets[partition] = Math.max(highestOffsets[partition], getKafkaOffset(source));
+      }
     }
     return sources.stream()
         .filter(source -> getKafkaOffset(source) < highestOffsets[source.task().index()])
@@ -169,6 +171,13 @@ final class JobStop {
             .filter(
                 source -> getProgress(source).checkpoint() == FinalCheckpoint.COMPLETE_WITHOUT_LAG)
             .findFirst();
+  }
+
+  /** A start offset can lie in an open transaction, where no other source can reach it. */
+  private boolean hasReadInput(TaskPlacement source) {
+    TaskId task = source.task();
+    return getProgress(source).offsetSum()
+        > job.getTopology().getGroup(task.stage()).startOffsets().get(task.index());
   }
 
   private long getKafkaOffset(TaskPlacement source) {

@@ -89,8 +89,11 @@ final class StopAlignment {
     }
     if (nowNanos >= nextSendNanos) {
       nextSendNanos = nowNanos + context.getSettings().progressIntervalNanos();
+      int partition = context.getId().index();
+      // A source that is at its start offset has read nothing that the others need to read.
+      boolean hasReadInput = position > context.getTopology().input().startOffsets().get(partition);
       for (int group = 0; group < receivedNanos.length; group++) {
-        sendPosition(TaskId.ofSource(group, context.getId().index()), position);
+        sendPosition(TaskId.ofSource(group, partition), hasReadInput ? position : 0);
       }
     }
     return nextSendNanos;
