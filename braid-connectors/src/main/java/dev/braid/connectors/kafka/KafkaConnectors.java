@@ -118,7 +118,9 @@ public final class KafkaConnectors implements AutoCloseable {
 
   /**
    * Runs {@code onAnswer}, on any thread, if one of a few brokers answers a request. Without an
-   * earlier {@link #warmUp} of a job that uses {@code bootstrapServers}, it sends none.
+   * earlier {@link #warmUp} of a job that uses {@code bootstrapServers}, it sends none. A quota can
+   * delay the request by seconds, so a recent throttled response counts too, and {@code onAnswer}
+   * may then run more than once.
    */
   public void probeBrokers(String bootstrapServers, Runnable onAnswer) {
     ClientThread thread = selectThread(bootstrapServers);
@@ -129,7 +131,13 @@ public final class KafkaConnectors implements AutoCloseable {
             Futures.ignoreOutcome(
                 client
                     .metadata()
-                    .queryBrokers(broker -> requestVersions(thread, broker))
+                    .queryBrokers(
+                        broker -> {
+                          if (thread.hasRecentThrottledResponse(broker)) {
+                            onAnswer.run();
+                          }
+                          return requestVersions(thread, broker);
+                        })
                     .thenRun(onAnswer));
           }
         });

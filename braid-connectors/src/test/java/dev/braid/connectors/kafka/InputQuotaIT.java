@@ -9,12 +9,14 @@ import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.fetch.PartitionFetcher;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicReference;
+import dev.braid.core.job.JobTopology;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Uuid;
@@ -42,6 +44,26 @@ class InputQuotaIT extends ProxiedBrokerTestBase {
   void removeQuotas() throws Exception {
     setQuota("producer_byte_rate", null);
     setQuota("consumer_byte_rate", null);
+    setQuota("request_percentage", null);
+  }
+
+  /** At three requests a second, the queued probes outlast the timeout. */
+  @Test
+  void throttledResponsesAnswerAProbeThatIsStillQueued() throws Exception {
+    JobTopology job = fixture.createInputJob(fixture.createTopic(1));
+    String servers = job.plan().source().bootstrapServers();
+    worker.warmUp(job);
+    setQuota("request_percentage", 0.0001);
+    for (int index = 0; index < 1000; index++) {
+      worker.probeBrokers(servers, () -> {});
+    }
+
+    AtomicBoolean isAnswered = new AtomicBoolean();
+    KafkaFixture.waitUntil(
+        () -> {
+          worker.probeBrokers(servers, () -> isAnswered.set(true));
+          return isAnswered.get();
+        });
   }
 
   /** A sink leaves its connection like this when its next request goes to another broker. */

@@ -35,6 +35,9 @@ final class BrokerConnections {
   /** The network client has no timeout for the TLS and SASL handshakes. */
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
+  /** The longest throttle of a request quota, with a broker's default settings. */
+  private static final long RECENT_THROTTLE_MILLIS = 1000;
+
   private record Request(
       RequestClass requestClass,
       AbstractRequest.Builder<?> builder,
@@ -82,6 +85,7 @@ final class BrokerConnections {
   private final Set<InetAddress> failedIpAddresses = new HashSet<>();
   private long reconnectMillis;
   private long lastSubmissionMillis;
+  private long throttledResponseMillis = Long.MIN_VALUE;
 
   /** Why the broker was last unreachable, or null if it has answered since. */
   private @Nullable Exception lastFailure;
@@ -121,6 +125,10 @@ final class BrokerConnections {
 
   boolean isFailing() {
     return lastFailure != null;
+  }
+
+  boolean hasRecentThrottledResponse() {
+    return throttledResponseMillis >= getNowMillis() - RECENT_THROTTLE_MILLIS;
   }
 
   boolean isUnused() {
@@ -320,6 +328,7 @@ final class BrokerConnections {
     state.progressMillis = response.receivedTimeMs();
     int throttleMillis = response.responseBody().throttleTimeMs();
     if (throttleMillis > 0) {
+      throttledResponseMillis = response.receivedTimeMs();
       state.throttleEndMillis =
           Math.max(state.throttleEndMillis, response.receivedTimeMs() + throttleMillis);
       thread.scheduleAction(TimeUnit.MILLISECONDS.toNanos(throttleMillis), this::dispatchRequests);

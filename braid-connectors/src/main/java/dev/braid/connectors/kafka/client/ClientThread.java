@@ -157,6 +157,11 @@ public final class ClientThread implements Executor, AutoCloseable {
     return connections.isFailing(broker);
   }
 
+  /** Returns true if a response of {@code broker} in the last second had a throttle time. */
+  public boolean hasRecentThrottledResponse(Node broker) {
+    return connections.hasRecentThrottledResponse(broker);
+  }
+
   /** Returns {@code HOST:PORT}, which identifies a broker across clusters, unlike its id. */
   public static String formatAddress(Node broker) {
     return broker.host() + ":" + broker.port();

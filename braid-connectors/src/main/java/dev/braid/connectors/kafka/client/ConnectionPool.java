@@ -42,6 +42,11 @@ final class ConnectionPool {
     return connections != null && connections.isFailing();
   }
 
+  boolean hasRecentThrottledResponse(Node broker) {
+    BrokerConnections connections = brokersByAddress.get(ClientThread.formatAddress(broker));
+    return connections != null && connections.hasRecentThrottledResponse();
+  }
+
   void dispatchRequests() {
     brokersByAddress.values().forEach(BrokerConnections::dispatchRequests);
   }
