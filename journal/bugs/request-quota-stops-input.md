@@ -8,6 +8,6 @@
 and markers keep the quota exceeded. `MarkerReader` ignores the throttle, so a sink reports its timeout as `kafka_unreachable`.
 
 **Measured later:** In one run of a build that logged each response, four workers still sent 17 requests a second while every response had the longest throttle, 1 s.
-`Metadata` and `ApiVersions` made up half of all requests. The throttle lifted about every 12 s, so that run kept up. It also had one recovery for a lost worker, whose cause was not examined.
+`Metadata` and `ApiVersions` made up half of all requests. The throttle lifted about every 12 s, so that run kept up. It also had one recovery for a lost worker, probably through [another bug](request-quota-revokes-worker.md).
 
 **Test:** `reproductions/connectors/request-quota-stops-input` is expected to fail. Its threshold depends on the broker's speed.
