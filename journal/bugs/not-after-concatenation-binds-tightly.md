@@ -6,7 +6,8 @@
 
 **Cause.** JSqlParser reads it as `(k || NOT p) IS NULL`. The compiler refused that form only after a comparison operator.
 
-**Fix.** New views need parentheses around that `NOT`. After an arithmetic operator, `LIKE` or `BETWEEN`, it already is a type error.
+**Fix.** New views need parentheses around that `NOT`. The first fix checked only the last operand of a chain, as another tester found.
+After an arithmetic operator, `LIKE` or `BETWEEN`, it already is a type error.
 
 **Test.** `StoredViewTest.onlyAStoredViewMayHaveNotAfterAConcatenation`.
 

@@ -102,8 +102,7 @@ final class ExpressionTranslator {
     }
     if (tree instanceof Concat concat) {
       // The parser binds this NOT more tightly than SQL does.
-      if (dialect.refusesNotAfterConcatenation()
-          && concat.getRightExpression() instanceof NotExpression) {
+      if (dialect.refusesNotAfterConcatenation() && hasNotOperand(concat)) {
         throw syntax.createError("NOT after || needs parentheses");
       }
       List<Expression> parts =
@@ -130,6 +129,17 @@ final class ExpressionTranslator {
             && literal.requireNumber().type() == ColumnType.BIGINT
         ? literal.requireIntegerLiteral()
         : null;
+  }
+
+  private static boolean hasNotOperand(Concat chain) {
+    net.sf.jsqlparser.expression.Expression remainder = chain;
+    while (remainder instanceof Concat link) {
+      if (link.getRightExpression() instanceof NotExpression) {
+        return true;
+      }
+      remainder = link.getLeftExpression();
+    }
+    return false;
   }
 
   private TypedExpression translateCall(Call call) throws JobFileException {

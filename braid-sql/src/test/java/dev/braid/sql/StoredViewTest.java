@@ -163,10 +163,11 @@ class StoredViewTest {
     assertThat(view.takeRows()).singleElement().asString().startsWith("{\"t1\":1799238000000,");
   }
 
-  @Test
-  void onlyAStoredViewMayHaveNotAfterAConcatenation() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"k || NOT b IS NULL", "k || NOT b || k IS NULL"})
+  void onlyAStoredViewMayHaveNotAfterAConcatenation(String expression) throws Exception {
     String text =
-        formatJob("k VARCHAR, b BOOLEAN", "SELECT MAX(k || NOT b IS NULL) AS m FROM s GROUP BY k");
+        formatJob("k VARCHAR, b BOOLEAN", "SELECT MAX(" + expression + ") AS m FROM s GROUP BY k");
 
     JobCompiler.checkJob(text, Map.of());
     assertThat(compileStoredView(text, 2).views()).hasSize(1);
