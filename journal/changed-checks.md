@@ -205,3 +205,6 @@ The mutation of an owner without objects moved to `BackupCheck` with its code, a
 `CheckedResultWriterTest` had an expected failure that required a sink to find a truncation from offsets alone, which no sink can. [The fix](bugs/result-loss-precedes-upgrade.md) is in the owner.
 `StoredSinkEdgeTest` and `reproductions/upgrade/result-loss-precedes-upgrade` replace that case. The script requires the lost row itself, and both fail without the fix.
 A second reader (a model) found that stricter. Only the script checks the topic, and CI does not run it.
+
+`ResultTopicUpgradeIT` read the topic's cleanup policy once, as soon as the deleted rows were back. That fix restores them before the coordinator changes the policy, so the test failed in one run.
+It now waits for both, and checks the rows and the absence of repeats after a cancellation.

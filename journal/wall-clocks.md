@@ -23,7 +23,7 @@ Each worker process keeps its own C as an offset from its monotonic clock (`Coor
 | A worker, or any coordinators, are ahead | Right |
 | A worker and a majority step or restart ahead | Ahead until either is corrected, however long that takes |
 | Any coordinators step or restart behind | Right, or behind by at most C's error |
-| A worker is behind | Behind until it is corrected. C falls only once every worker has been behind. |
+| A worker is behind | Behind until it is corrected. C falls only once every running worker has been behind for 5 s. |
 | All nodes restart | C starts again at min(W, M) |
 
 Three details each have a test in `CoordinatorClockTest`:
@@ -57,3 +57,5 @@ Adding the same amount to every wall clock changes nothing that a node can compa
 
 C stays low after a start with clocks that were behind, or after all workers were behind or frozen, until all nodes restart together. It used to recover after an hour at most.
 That shows only if most coordinators' clocks fall behind later, and the lag is then the smaller of the two errors.
+An independent tester (a model) showed that one worker suffices while the only other one restarts (`reproductions/upgrade/restarted-worker-inherits-slow-clock`).
+The rule stays, because a time that lags is still true, and one that is ahead is not.

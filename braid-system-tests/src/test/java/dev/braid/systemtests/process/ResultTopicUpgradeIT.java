@@ -59,22 +59,30 @@ class ResultTopicUpgradeIT {
       braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
 
       Polling.waitUntilAsserted(() -> assertThat(readLastRows(topics)).isEqualTo(expectedRows));
+      // The owners restore the rows at the upgrade, independently of the coordinator's change.
+      Polling.waitUntilAsserted(() -> assertThat(readCleanupPolicy(admin)).isEqualTo("compact"));
+      // A cancellation waits for the rewrite that the coordinator requests too.
+      braid.runCommand("cancel", "pollenfeed").expectSuccess();
+      assertThat(readLastRows(topics)).isEqualTo(expectedRows);
       assertThat(topics.readRecords(TOPIC))
           .map(record -> removeTime(record.value()))
           .doesNotHaveDuplicates();
-      assertThat(
-              admin
-                  .describeConfigs(List.of(RESOURCE))
-                  .all()
-                  .get()
-                  .get(RESOURCE)
-                  .get("cleanup.policy")
-                  .value())
-          .isEqualTo("compact");
     } finally {
       braid.runCommand("cluster", "down", "--dir", "cluster");
       broker.stop();
     }
+  }
+
+  private static String readCleanupPolicy(Admin admin) {
+    return admin
+        .describeConfigs(List.of(RESOURCE))
+        .all()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .join()
+        .get(RESOURCE)
+        .get("cleanup.policy")
+        .value();
   }
 
   private static Map<String, String> readLastRows(Topics topics) {
