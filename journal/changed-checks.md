@@ -208,3 +208,7 @@ A second reader (a model) found that stricter. Only the script checks the topic,
 
 `ResultTopicUpgradeIT` read the topic's cleanup policy once, as soon as the deleted rows were back. That fix restores them before the coordinator changes the policy, so the test failed in one run.
 It now waits for both, and checks the rows and the absence of repeats after a cancellation.
+
+## A tight request quota
+
+At a quota of 1, `connectors/request-quota-stops-input` showed its open bug in only one of four runs. The known issue now uses a quota of 0.3, which showed it in both of two.
