@@ -2,11 +2,13 @@ package dev.braid.connectors.kafka;
 
 import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.connectors.kafka.claim.MemoryIds;
 import dev.braid.connectors.kafka.claim.ReservationIds;
 import dev.braid.core.job.ResultTopic;
 import java.util.List;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
 class TopicReservationTest {
@@ -43,12 +45,38 @@ class TopicReservationTest {
     assertThat(tryReserveTopic(2)).as("with a complete list").isFalse();
     kafka.isListIncomplete = true;
 
-    boolean isReserved = tryReserveTopic(2);
+    assertReservationIsUnavailable(2);
+    kafka.isListIncomplete = false;
+    assertThat(tryReserveTopic(2)).isFalse();
+  }
 
-    expectFailure(
-        "A second cluster can miss the reservation of an empty result topic",
-        "second reservation",
-        () -> assertThat(isReserved).as("second reservation").isFalse());
+  @Test
+  void simultaneousContendersDoNotSucceedWithAnIncompleteList() {
+    for (ReservationIds contender : List.of(createIds(1), createIds(2))) {
+      kafka.registerIds(List.of(contender.lockId(), contender.holderId()));
+    }
+    kafka.isListIncomplete = true;
+
+    assertReservationIsUnavailable(1);
+    assertReservationIsUnavailable(2);
+  }
+
+  @Test
+  void sentinelIdsCoverEveryPartitionOfTheTransactionLog() {
+    List<String> sentinelIds = createIds(1).listSentinelIds();
+
+    assertThat(sentinelIds).noneMatch(createIds(2)::isOtherHolderId);
+    for (int partitionCount : List.of(1, 50, 961)) {
+      assertThat(
+              sentinelIds.stream().map(id -> Utils.abs(id.hashCode()) % partitionCount).distinct())
+          .hasSize(partitionCount);
+    }
+  }
+
+  private void assertReservationIsUnavailable(long clusterId) {
+    assertThatThrownBy(() -> tryReserveTopic(clusterId))
+        .isInstanceOfSatisfying(
+            TopicException.class, failure -> assertThat(failure.isTransient()).isTrue());
   }
 
   private boolean tryReserveTopic(long clusterId) throws TopicException {

@@ -1,6 +1,8 @@
 package dev.braid.connectors.kafka.claim;
 
 import dev.braid.core.job.ResultTopic;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The transactional ids that reserve a result topic without records for one cluster. See
@@ -10,6 +12,9 @@ import dev.braid.core.job.ResultTopic;
  * @param holderId records the winner. It names the store too, since a copy has the same cluster id.
  */
 public record ReservationIds(String lockId, String holderId, String earlierReleaseHolderId) {
+  /** The multiplier of {@link String#hashCode}. */
+  private static final int HASH_RADIX = 31;
+
   public static ReservationIds ofTopic(ResultTopic topic, long clusterId, String storage) {
     String lockId = "braid-reservation-" + topic.topicId();
     String clusterHolderId = lockId + "-" + Long.toHexString(clusterId);
@@ -23,6 +28,19 @@ public record ReservationIds(String lockId, String holderId, String earlierRelea
    */
   public String formatDecisionId() {
     return lockId + ".decided";
+  }
+
+  /**
+   * Returns this holder's ids with consecutive hash codes. Kafka assigns an id by its hash code, so
+   * they cover a transaction log of up to 961 partitions.
+   */
+  public List<String> listSentinelIds() {
+    return IntStream.range(0, HASH_RADIX * HASH_RADIX)
+        .mapToObj(
+            index ->
+                "braid-sentinel-%s-%c%c"
+                    .formatted(holderId, 'A' + index / HASH_RADIX, 'A' + index % HASH_RADIX))
+        .toList();
   }
 
   /** Returns whether {@code transactionalId} is the holder id of another cluster. */
