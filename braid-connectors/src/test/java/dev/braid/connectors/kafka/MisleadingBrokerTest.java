@@ -219,6 +219,54 @@ class MisleadingBrokerTest {
     }
   }
 
+  @Test
+  void majorityOfBrokersNeedsTheConfirmationOfADedicatedController() throws Exception {
+    try (FakeBroker leader = new FakeBroker(0);
+        FakeBroker silent = new FakeBroker(1);
+        FakeBroker other = new FakeBroker(2)) {
+      leader.liveBrokers.addAll(List.of(silent.node, other.node));
+      silent.liveBrokers.addAll(List.of(leader.node, other.node));
+      other.liveBrokers.addAll(List.of(leader.node, silent.node));
+      setEndOffset(leader, 7);
+      AtomicInteger answerCount = setMetadataLag(leader, 10_000);
+      InputPartition input = openFirstPartition(leader.createClient(thread));
+      waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
+
+      makeUnreachable(silent);
+      waitUntil(() -> !retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
+      assertThat(answerCount).hasPositiveValue();
+
+      leader.followerIds = List.of(1);
+      other.followerIds = List.of(1);
+      assertThatThrownBy(() -> waitForResult(input::requestOffsets))
+          .hasMessageContaining("confirmed by too few replicas");
+
+      setMetadataLag(leader, 400);
+      waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
+    }
+  }
+
+  /** Broker 1 has been elected. The client gets the answers of a controller's failover. */
+  @Test
+  void newClientRejectsALeaderThatIsIsolatedWithMostBrokers() throws Exception {
+    try (FakeBroker deposed = new FakeBroker(0);
+        FakeBroker stale = new FakeBroker(2)) {
+      deposed.liveBrokers.add(stale.node);
+      stale.liveBrokers.add(deposed.node);
+      deposed.followerIds = List.of(1);
+      stale.followerIds = List.of(1);
+      setEndOffset(deposed, 7);
+      InputPartition input = openFirstPartition(deposed.createClient(thread));
+
+      Throwable failure = catchThrowable(() -> waitForResult(input::requestOffsets));
+
+      expectFailure(
+          "A deposed Kafka leader's end offset can be accepted",
+          "rejection of the offset",
+          () -> assertThat(failure).as("rejection of the offset").isNotNull());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void partitionCountIsCurrentWhileBrokersAreSlow(boolean isOtherBrokerSilent) throws Exception {

@@ -64,7 +64,8 @@ final class LeaderConfirmation {
     long unconfirmedCount =
         leaderState.replicaIds().stream().filter(id -> !confirmingIds.contains(id)).count();
     if (unconfirmedCount < commitQuorum) {
-      return true;
+      // Isolated brokers never learn that min.insync.replicas was lowered.
+      return unconfirmedCount == 0 || (!isWaiting && hasCurrentMetadata.getAsBoolean());
     }
     // While the in-sync set has at least commitQuorum members, only they can be elected. The
     // leader's metadata may lack a member that has just joined, so the others get time to object.

@@ -6,6 +6,7 @@ import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -42,6 +43,9 @@ final class MetadataFreshness {
   /** The request needs {@code Describe} on the cluster, which a job does not have to have. */
   private boolean isRequestRefused;
 
+  /** The node ids of Kafka's controllers, or none before the first answer. */
+  private List<Integer> voterIds = List.of();
+
   MetadataFreshness(ClientThread client) {
     this.client = client;
   }
@@ -57,10 +61,20 @@ final class MetadataFreshness {
     return isRequestRefused || (nanos != null && nanos - sinceNanos >= 0);
   }
 
-  /** Requests a confirmation if {@link #checkBroker} has recently needed one for {@code broker}. */
+  boolean isPossibleController(int nodeId) {
+    return voterIds.isEmpty() || voterIds.contains(nodeId);
+  }
+
+  /**
+   * Requests a confirmation if {@link #checkBroker} has recently needed one for {@code broker}, or
+   * if the controllers are unknown.
+   */
   void maybeRenewConfirmation(Node broker) {
     Long nanos = checkNanos.get(broker);
-    if (isRequestRefused || nanos == null || System.nanoTime() - nanos > RENEWAL_PERIOD.toNanos()) {
+    boolean isNeeded =
+        voterIds.isEmpty()
+            || (nanos != null && System.nanoTime() - nanos <= RENEWAL_PERIOD.toNanos());
+    if (isRequestRefused || !isNeeded) {
       return;
     }
     CompletableFuture<Void> renewal =
@@ -90,19 +104,24 @@ final class MetadataFreshness {
             response -> {
               Map<Errors, Integer> errors = response.errorCounts();
               isRequestRefused |= errors.containsKey(Errors.CLUSTER_AUTHORIZATION_FAILED);
-              if (response.data().topics().stream()
+              response.data().topics().stream()
                   .flatMap(topic -> topic.partitions().stream())
-                  .anyMatch(quorum -> hasCaughtUp(quorum, broker.id()))) {
-                confirmationNanos.put(broker, requestNanos);
-              }
+                  .filter(quorum -> quorum.errorCode() == Errors.NONE.code())
+                  .forEach(quorum -> recordQuorum(quorum, broker, requestNanos));
             });
+  }
+
+  private void recordQuorum(PartitionData quorum, Node broker, long requestNanos) {
+    voterIds = quorum.currentVoters().stream().map(ReplicaState::replicaId).toList();
+    if (hasCaughtUp(quorum, broker.id())) {
+      confirmationNanos.put(broker, requestNanos);
+    }
   }
 
   /** The quorum's leader reports its current time for itself. */
   private static boolean hasCaughtUp(PartitionData quorum, int brokerId) {
-    return quorum.errorCode() == Errors.NONE.code()
-        && findCaughtUpMillis(quorum, quorum.leaderId()) - findCaughtUpMillis(quorum, brokerId)
-            <= MAX_LAG_MILLIS;
+    return findCaughtUpMillis(quorum, quorum.leaderId()) - findCaughtUpMillis(quorum, brokerId)
+        <= MAX_LAG_MILLIS;
   }
 
   private static long findCaughtUpMillis(PartitionData quorum, int nodeId) {

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * leader with their replicas. The second step also shows that the topic was not recreated.
  */
 final class OffsetRound {
-  /** How long a silent replica outside the in-sync set can delay the offsets. */
+  /** How long a silent replica, and then a silent controller, can delay the offsets. */
   private static final long REPLICA_WAIT_NANOS = Duration.ofMillis(200).toNanos();
 
   /** Kafka replaces an isolated leader only after a session timeout, of 9 s by default. */
@@ -138,7 +138,15 @@ final class OffsetRound {
             ignored ->
                 nonReplicaReports == null
                     ? CompletableFuture.completedFuture(null)
-                    : nonReplicaReports.thenRun(this::stopWaiting));
+                    : nonReplicaReports
+                        .thenRun(this::stopWaiting)
+                        .thenCompose(unused -> waitForController()));
+  }
+
+  private CompletableFuture<Void> waitForController() {
+    return CompletableFuture.anyOf(
+            metadata.getLastFreshnessRequest(leader), client.startDelay(REPLICA_WAIT_NANOS))
+        .thenRun(this::stopWaiting);
   }
 
   /** If the replicas are not enough, the other brokers can complete a majority. */
@@ -151,6 +159,8 @@ final class OffsetRound {
       nonReplicaReports =
           queryBrokers(
               state -> brokerIds.stream().filter(id -> !state.replicaIds().contains(id)).toList());
+      // A request to a silent replica can still be pending when the controller answers.
+      Futures.ignoreOutcome(metadata.getLastFreshnessRequest(leader).thenRun(this::stopWaiting));
     }
     return false;
   }

@@ -69,8 +69,8 @@ public final class TopicMetadata {
   private final CachedRequest<TopicSettings> settings;
   private int partitionCount;
 
-  /** The number of live brokers and of the topic's offline replicas. */
-  private int brokerCount;
+  /** The ids of the live brokers and of the topic's offline replicas. */
+  private Set<Integer> expectedBrokerIds = Set.of();
 
   public TopicMetadata(ClientThread client, TopicReference topic) {
     this.client = client;
@@ -179,7 +179,9 @@ public final class TopicMetadata {
           queuePartitionCheck(broker)
               .thenAccept(
                   hasAnswered -> {
-                    if (hasAnswered && answeringIds.add(broker.id()) && isMajority(answeringIds)) {
+                    if (hasAnswered
+                        && answeringIds.add(broker.id())
+                        && isSufficientMajority(answeringIds)) {
                       majority.complete(true);
                     }
                   });
@@ -203,16 +205,19 @@ public final class TopicMetadata {
 
   /**
    * Returns whether the brokers with {@code answeringIds}, which include {@code leader}, can answer
-   * for the silent ones. A majority needs no confirmation by the controller, because a broker
-   * forwards no request for 30 s after it has sent one to a controller that was lost.
+   * for the silent ones.
    */
   boolean checkFreshness(Node leader, Set<Integer> answeringIds, long sinceNanos) {
-    return isMajority(answeringIds) || freshness.checkBroker(leader, sinceNanos);
+    return isSufficientMajority(answeringIds) || freshness.checkBroker(leader, sinceNanos);
   }
 
   /** Lets the controller answer during the requests that precede {@link #checkFreshness}. */
   void prepareFreshnessCheck(Node leader) {
     freshness.maybeRenewConfirmation(leader);
+  }
+
+  CompletableFuture<?> getLastFreshnessRequest(Node leader) {
+    return freshness.getLastRenewal(leader);
   }
 
   List<Integer> listKnownBrokerIds() {
@@ -265,8 +270,16 @@ public final class TopicMetadata {
     return answer;
   }
 
-  private boolean isMajority(Set<Integer> brokerIds) {
-    return 2 * brokerIds.size() > brokerCount;
+  /**
+   * A majority replaces the controller's confirmation if no broker is silent, or if a silent one
+   * may have been the active controller. A broker forwards no request for 30 s after it has sent
+   * one to a lost controller.
+   */
+  private boolean isSufficientMajority(Set<Integer> answeringIds) {
+    List<Integer> silentIds =
+        expectedBrokerIds.stream().filter(id -> !answeringIds.contains(id)).toList();
+    return 2 * answeringIds.size() > expectedBrokerIds.size()
+        && (silentIds.isEmpty() || silentIds.stream().anyMatch(freshness::isPossibleController));
   }
 
   private void refreshLeadersInBackground(Duration maxAge) {
@@ -318,7 +331,7 @@ public final class TopicMetadata {
     }
     Set<Integer> brokerIds = new HashSet<>(response.brokersById().keySet());
     partitions.values().forEach(state -> brokerIds.addAll(state.replicaIds()));
-    brokerCount = brokerIds.size();
+    expectedBrokerIds = Set.copyOf(brokerIds);
     brokers.updateBrokers(response.brokersById(), brokerIds);
   }
 

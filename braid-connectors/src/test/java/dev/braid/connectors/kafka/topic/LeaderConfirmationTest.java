@@ -1,6 +1,5 @@
 package dev.braid.connectors.kafka.topic;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -94,10 +93,7 @@ class LeaderConfirmationTest {
     confirmation.addReport(1, new PartitionState(0, EPOCH, REPLICAS, REPLICAS));
     confirmation.stopWaiting();
 
-    expectFailure(
-        "A deposed Kafka leader's end offset can be accepted",
-        "to be false",
-        () -> assertThat(confirmation.isConfirmed()).isFalse());
+    assertThat(confirmation.isConfirmed()).isFalse();
   }
 
   private static LeaderConfirmation collectReports(
