@@ -200,6 +200,11 @@ Such a task [now fails at once](bugs/deleted-source-and-owner-lose-counts.md), s
 A second reader (a model) found the first and the third as strict as before. The second no longer covers partial tasks that have rows but no record, as after an upgrade.
 The mutation of an owner without objects moved to `BackupCheck` with its code, and `r10-gap-stays-open` needed a new test to stay caught.
 
+## A reservation with an incomplete list
+
+`TopicReservationTest.reservationOfAnEarlierReleaseHoldsIfTheListOfIdsOmitsItsHolder` was an expected failure that required a refusal while the list hides the holder.
+[The fix](bugs/leaderless-log-hides-reservation.md) reports Kafka as unavailable instead. The test now requires that, and the refusal once the list is complete.
+
 ## A result loss before an upgrade
 
 `CheckedResultWriterTest` had an expected failure that required a sink to find a truncation from offsets alone, which no sink can. [The fix](bugs/result-loss-precedes-upgrade.md) is in the owner.

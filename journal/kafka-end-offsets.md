@@ -38,7 +38,7 @@ number of replicas. If no replica reports a later epoch, either condition is eno
    of them has taken over.
 
 With three replicas and `m = 2`, the first condition needs the leader and the quicker follower, so one lost broker
-costs nothing. The second exists for Kafka's default of `m = 1`, where the first would need every replica, and one dead
+costs at most the 200 ms of a [later check](bugs/deposed-leader-end-offset.md#second-fix). The second exists for Kafka's default of `m = 1`, where the first would need every replica, and one dead
 broker would block recoveries.
 
 The leader's own description comes after its offsets, and carries the topic id. That excludes offsets of a

@@ -35,7 +35,6 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - By the code, a copy with a stale topic id can acquire a claim without fencing the previous holder's sinks. That has not been reproduced.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
-- A leader change of Kafka's transaction log can hide a simultaneous reservation, or an earlier release's ([details](bugs/leaderless-log-hides-reservation.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it or resolve its path ([details](bugs/second-cluster-displaces-earlier-release.md)).
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
 - If neither of two crash reports arrives before the second revocation, the task [ends a third worker](bugs/overtaken-crash-report.md) before it fails.
@@ -106,7 +105,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
   [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-remains).
 - `complete_through` can pass the events of an added partition while the worker of partition 0 reaches only brokers that have lost Kafka's
-  controller, if they are a majority or it may not ask that controller ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
+  controller, if they are a majority and a silent broker may be a controller, or if it may not ask that controller ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
 - `braid cluster up` starts Kafka 4.4.0, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44). The broker shares
   its jars with Braid's client, which needs 4.4, and 4.4.1 is not released.
 - With two brokers, the loss of one that is also the active controller [stalls `complete_through` and recoveries](bugs/silent-controller-stops-complete-through.md) for 25 to 40 s.

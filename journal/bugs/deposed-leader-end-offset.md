@@ -22,10 +22,29 @@ isolated broker's own process can be one.
 **Cost.** While `min.insync.replicas` or more replicas and half of the brokers are silent, recoveries and `complete_through` also need Kafka's controller, and each worker sends
 that leader a request about every second for each topic.
 
+## Second fix
+
+Any silent replica now requires current metadata, which covers a lowered `min.insync.replicas`. And a majority of the brokers replaces the controller only if
+a silent broker may be a controller. A worker learns the controllers' ids from one `DescribeQuorum` when it first requests a topic's offsets.
+With dedicated controllers, one failure therefore leaves either all brokers or the active controller to answer.
+
+**Test.** `LeaderConfirmationTest.aLeaderWithAnOutdatedMinimumOfInSyncReplicasIsNotConfirmed`, and
+`MisleadingBrokerTest.majorityOfBrokersNeedsTheConfirmationOfADedicatedController`.
+
+**Cost.** Offsets wait up to 200 ms for the slowest replica. If a broker and the dedicated active controller fail together, as on one machine, recoveries and
+`complete_through` wait until the leader forwards requests again, which takes up to 30 s. A job without `Describe` on the cluster causes a denial in Kafka's log for each worker and topic.
+With three brokers and a dedicated controller, `complete_through` was at most 1.0 s old after a follower's pause, and 0.4 s after a follower's kill, after the controller's pause and without a fault.
+
+**Failed attempts.** The first version used the controller's answer only after the request to the silent replica had timed out, and `complete_through` became 3.4 s old.
+A build that asked the controller whenever a broker was silent failed `reproductions/kafka/silent-controller-stops-complete-through`: the loss of one of three combined
+nodes stalled it for 22.2 s after Kafka's failover, instead of 1.0 s.
+
 ## What remains
 
 - The request needs `Describe` on the cluster. A job without that permission confirms leaders as before.
-- A leader that is isolated together with most brokers is confirmed as before.
-- If fewer replicas are silent, the controller is not asked, so a `min.insync.replicas` that was lowered during the isolation goes unnoticed. Asking
-  would make every recovery wait for the controller's failover whenever one of three combined nodes fails.
-  `LeaderConfirmationTest.aLeaderWithAnOutdatedMinimumOfInSyncReplicasIsNotConfirmed` is the expected failure.
+- A leader that is isolated together with most brokers is still confirmed if a silent broker is a controller, or if the worker opened the topic during the isolation.
+  `MisleadingBrokerTest.newClientRejectsALeaderThatIsIsolatedWithMostBrokers` is the expected failure.
+
+In both cases, the brokers answer these requests exactly as after the ordinary loss of one node: in the first case indefinitely, and in the second for 30 s.
+A rule that rejects the isolated leader therefore also stalls recoveries for that long after an ordinary loss. A write with `acks=all` to a result topic or to the transaction log
+is no evidence either, because isolated brokers that hold a whole in-sync set still commit it. A direct connection to the controllers would need a new setting, and was not built.

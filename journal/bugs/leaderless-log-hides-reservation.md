@@ -15,5 +15,12 @@ Braid has no permission to describe the transaction log itself.
 
 **Second fix.** A list can still be incomplete if a partition changes its leader between the two checks. So the winner also registers a decision id
 with a fixed name, and a new contender that finds it gives up without a list (`TopicReservationTest`). Only simultaneous contenders, and
-reservations that an earlier release holds, still depend on the list.
-`TopicReservationTest.reservationOfAnEarlierReleaseHoldsIfTheListOfIdsOmitsItsHolder` shows that, and is expected to fail.
+reservations that an earlier release holds, still depended on the list.
+
+**Third fix.** A contended reservation now proves that its list is complete. After its holder id, it registers 961 sentinel ids that cover every partition of the log.
+A broker that lists a sentinel also lists the earlier ids of that partition. A list that lacks a sentinel fails the submission as unavailable.
+
+**Test.** `TopicReservationTest.reservationOfAnEarlierReleaseHoldsIfTheListOfIdsOmitsItsHolder` and `simultaneousContendersDoNotSucceedWithAnIncompleteList`.
+The leader change itself was never produced on real brokers. `reproductions/kafka/lost-response-refuses-submission` runs the new requests against one.
+
+**Cost.** A contended or repeated reservation that finds no other holder registers those ids once for each topic and cluster. That takes a few seconds, and Kafka keeps them for 7 days.

@@ -14,7 +14,7 @@ are asked for the leader epoch too. If all nodes are combined, that majority ove
 **Test.** `MisleadingBrokerTest.majorityOfBrokersConfirmsOffsetsAndPartitionCountWithoutTheController`, and
 `reproductions/kafka/silent-controller-stops-complete-through`, also with `--recovery`.
 
-**Cost.** Most brokers that lose dedicated controllers together are believed again, as before the earlier fix. The README's known issues say so.
+**Cost.** Most brokers that lose dedicated controllers together are believed again, as before the earlier fix. A [later fix](deposed-leader-end-offset.md#second-fix) narrowed that.
 
 **What remains.** With only two brokers, the loss of one that is also the active controller still causes the delay.
 
