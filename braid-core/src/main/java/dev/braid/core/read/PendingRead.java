@@ -5,9 +5,11 @@ import dev.braid.base.runtime.Clock;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.RowLayout;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -37,6 +39,10 @@ final class PendingRead {
   private final Consumer<List<ReadResult>> onResults;
   private final ReadResult[] results;
   private final Map<TaskId, PendingQueries> queriesByOwner = new LinkedHashMap<>();
+
+  /** The owners that have answered a whole set of this read's queries. */
+  private final Set<TaskId> responsiveOwners = new HashSet<>();
+
   private final long startNanos;
   private long largeRowBytes;
   private boolean endsEarly;
@@ -122,13 +128,16 @@ final class PendingRead {
   }
 
   /**
-   * A read that polls for a version often ends with a recent query, which is no sign of a slow
-   * link.
+   * A read that polls for a version often ends with a recent query, or with one to an owner that
+   * has answered the previous ones. Neither is a sign of a congested link.
    */
   void abandonQueries(long nowNanos) {
-    queriesByOwner
-        .values()
-        .forEach(queries -> queries.abandonQueries(nowNanos - REPLY_TIMEOUT_NANOS / 2));
+    queriesByOwner.forEach(
+        (owner, queries) -> {
+          if (!responsiveOwners.contains(owner)) {
+            queries.abandonQueries(nowNanos - REPLY_TIMEOUT_NANOS / 2);
+          }
+        });
   }
 
   void complete() {
@@ -145,6 +154,9 @@ final class PendingRead {
       return false;
     }
     queries.removeQuery(reply.indexes().getInt(0));
+    if (queries.isEmpty() && unavailableCount > 0) {
+      responsiveOwners.add(owner);
+    }
     return queries.isEmpty() && queriesByOwner.remove(owner) != null;
   }
 

@@ -112,6 +112,23 @@ class ReadRetryTest {
     assertThat(listPackets(type)).extracting(Packet::sendMillis).containsExactly(0L, 2_000L);
   }
 
+  /** The long poll ends while its second query has been in transit for over 50 ms. */
+  @Test
+  void readStartsWithItsQueryAfterALongPollThatGotReplies() {
+    linkDelayMillis = 40;
+    startRead(MessageType.READ_QUERY, MILLISECONDS.toNanos(150));
+    runUntil(1_000);
+    assertThat(listPackets(MessageType.READ_QUERY)).hasSize(2);
+    sentPackets.clear();
+
+    startRead(MessageType.READ_QUERY, 0);
+    runUntil(2_000);
+
+    assertThat(listPackets(MessageType.READ_QUERY))
+        .extracting(Packet::sendMillis)
+        .containsExactly(1_000L);
+  }
+
   @Test
   void longKeysAreSplitIntoQueriesOfAboutOneMebibyte() {
     List<byte[]> keys = Collections.nCopies(1_000, new byte[16_000]);
