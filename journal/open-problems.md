@@ -42,7 +42,9 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 ## Sinks
 
 - After an accepted loss of input, the scans of a job [skip no settled range](bugs/scan-finds-superseded-record.md) any more.
-- Result records that Kafka lost before an upgrade to checkpoint version 3 are not found ([result truncation](result-truncation.md)).
+- Rows of expired windows that Kafka lost before an upgrade to checkpoint version 3 are not found ([result truncation](result-truncation.md)).
+- After an upgrade from the first two releases, exports of a view with a retention [wait for its sinks](bugs/topic-comparison-blocks-exports.md). Each small fix would break R13.
+- A sink task with a lowered row [waits for a leader of every input partition](bugs/accepted-gap-hides-later-loss.md#second-fix-a-loss-while-the-gap-is-open).
 - Input is not slowed for a sink. With far more keys than fit in memory, an owner applies deltas faster than their rows can be
   loaded and written, so a result topic falls behind HTTP reads while the cores are saturated ([catching up](sink-catch-up.md)).
 - A sink whose local disk has failed or is too small repeats its scan for each frame, if that scan exceeds its buffer. The scan no longer grows

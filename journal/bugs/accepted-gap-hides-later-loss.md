@@ -38,7 +38,10 @@ version or a tombstone on an open edge, it asks Kafka for them (`InputLeaderEpoc
 **Test:** `TruncationScheduleTest.openGapPermitsNoLowerVersionAfterAnotherLoss`, and `reproductions/operator/open-gap-hides-later-loss`.
 
 **Cost:** The job's topology grows by one number for each partition and lossy repair. A clean election in those seconds can need another `--accept-loss`.
-While a sink task has such a row, it writes nothing until every input partition has a leader.
+While a sink task has such a row, it writes nothing until every input partition has a leader. An independent tester (a model) pointed out
+that this blocks the rows of other owners too, so `TruncationScheduleTest.sinkWritesRowsOfOtherOwnersWhileAnInputPartitionHasNoLeader` is expected to fail.
+By the code, the partition's source reports `kafka_unreachable` meanwhile, and the sink task names no cause. No fix was tried. The lookup cannot skip that
+partition, which may have been truncated, and the sink learns of a lowered row only after it has encoded the frames of all owners into one transaction.
 
 **Rejected by reasoning:** A flag in the owner's frames would be lost if the owner restarted again. A source's record in the cluster state could reach the sink after the rows.
 

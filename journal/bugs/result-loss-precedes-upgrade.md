@@ -11,6 +11,7 @@
 
 **Test.** `StoredSinkEdgeTest`, and the script. `StoredSampleIT` and `ResultTopicUpgradeIT` run such checkpoints on real processes.
 
-**Cost.** An upgrade from the first two releases reads each result topic once. Changed rows and expiry wait for that, and HTTP reads do not.
+**Cost.** An upgrade from the first two releases reads each result topic once. Changed rows and expiry wait for that. In a view with a retention,
+[exports and reads of sealed windows](topic-comparison-blocks-exports.md) wait too. This entry first claimed that no HTTP read waits.
 
 **What remains.** A lost row whose window has expired is neither written again nor reported, because those releases stored nothing that shows the loss.

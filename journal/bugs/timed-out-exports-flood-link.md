@@ -13,5 +13,9 @@ starts with a probe. A read that has started so does not mark the endpoint again
 
 **Cost:** One round trip for the reads that follow such a timeout. An export whose timeout is below a page's time still discards most of its pages.
 
+**A regression of this fix:** An independent tester (a model) found in the code that a long poll which ended normally marked the endpoint, if its last query was over 50 ms old.
+At a round trip of 50 to 100 ms, the next read with a short timeout then spent it on the probe. A read now marks no owner that has answered its previous queries (`PendingRead`).
+`ReadRetryTest.readStartsWithItsQueryAfterALongPollThatGotReplies` fails without that.
+
 **Left as it is:** An owner drops a loading page whose query has not been repeated for 1 s. By the code, the next probe that returns repeats the query, so no read waits in vain.
 If both the round trip and every load of the page take over 1 s, the request times out.

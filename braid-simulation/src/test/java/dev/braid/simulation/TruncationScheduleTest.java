@@ -7,6 +7,7 @@ import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
@@ -15,12 +16,14 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.core.repair.RepairPlanner;
+import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -373,6 +376,50 @@ class TruncationScheduleTest {
     job.assertConverges();
   }
 
+  /** Partition 1 fails after the restarted owner's barrier, and before the sink's lookup. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sinkWritesRowsOfOtherOwnersWhileAnInputPartitionHasNoLeader(boolean hasLoweredRow) {
+    job =
+        new ScriptedJob(
+            options -> {
+              options.checkpointIntervalNanos = 600 * SECOND;
+              options.sinkTaskCount = 1;
+            });
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    KeyHistory otherKey = findKeyOfOtherOwner();
+    job.produceKeyEvents(5);
+    job.simulation.getProducer().produceEvent(0, List.of(otherKey), false);
+    job.simulation.runFor(2 * SECOND);
+    Damage.truncatePartition(job.simulation, 0, hasLoweredRow ? 2 : 5);
+    repairOnce(SOURCE);
+    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    job.restartTasks(job.owner);
+    puts.dropItems();
+    job.simulation.runFor(2 * SECOND);
+    String sourceName = job.simulation.getTopology().getTaskName(TaskId.ofSource(1));
+    job.faults.disturbKafka(
+        sourceName,
+        "fail all requests for partition 1",
+        RemoteService.ServiceFault.ofOutage(request -> request.target().equals(sourceName)),
+        60 * SECOND);
+    frames.dropItems();
+    job.simulation.runFor(10 * SECOND);
+
+    job.simulation.getProducer().produceEvent(0, List.of(otherKey), false);
+    job.simulation.runFor(20 * SECOND);
+    long versionDuringOutage = getLastResultVersion(otherKey);
+
+    job.assertConverges();
+    if (hasLoweredRow) {
+      expectFailure(
+          "A sink task with a lowered row waits for every input partition",
+          "but was: 1L",
+          () -> assertThat(versionDuringOutage).isEqualTo(2L));
+    }
+    assertThat(versionDuringOutage).isEqualTo(2);
+  }
+
   @Test
   void gapOfASinkPermitsNoLowerVersionAfterAnotherLoss() {
     losePublishedEvents();
@@ -504,6 +551,15 @@ class TruncationScheduleTest {
 
   private long getLastResultVersion(KeyHistory key) {
     return job.simulation.getCheckers().getExactlyOnce().getLastResultVersion(0, key);
+  }
+
+  private KeyHistory findKeyOfOtherOwner() {
+    KeyRouter router = new KeyRouter(job.simulation.getTopology());
+    return IntStream.range(0, 100)
+        .mapToObj(index -> job.simulation.getProducer().getEventKey(0, "k" + index))
+        .filter(key -> !router.getOwner(0, key.encodeKey()).equals(job.owner))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void restartAllTasks() {
