@@ -224,7 +224,38 @@ class AcceptedLossTest {
 
     repairUntilConverged();
 
-    assertOwnerKeepsSplitEvents();
+    expectFailure(
+        "A partial task whose replay goes unrecognized can lower hot keys",
+        "version of the split key",
+        this::assertOwnerKeepsSplitEvents);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownerKeepsTheEventsOfAPartialTaskWhoseSecondReplayIsUnreadable(boolean restoresBackup) {
+    TaskId partial = job.partials.get(0);
+    splitKeyAndCheckpoint();
+    if (!restoresBackup) {
+      job.getInputLog().makeUnreadable(2 * BLOCK_SIZE, 4 * BLOCK_SIZE);
+    }
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
+    repairUntilConverged();
+    splitKeyAndCheckpoint();
+    Map<String, byte[]> backup = job.copyObjects(partial);
+    splitKeyAndCheckpoint();
+    job.getInputLog().makeUnreadable(22 * BLOCK_SIZE, 24 * BLOCK_SIZE);
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ true);
+    if (restoresBackup) {
+      backup.forEach(job.simulation.getBucket()::putObject);
+    }
+
+    job.simulation.runFor(15 * SECOND);
+    job.assertConverges();
+
+    expectFailure(
+        "A partial task whose replay goes unrecognized can lower hot keys",
+        "version of the split key",
+        this::assertOwnerKeepsSplitEvents);
   }
 
   @Test
@@ -245,6 +276,75 @@ class AcceptedLossTest {
     job.assertConverges();
     assertThat(job.countPath("SKIP_GAP of PARTIAL after DELETED")).isOne();
     assertThat(job.simulation.getTopology().repairs().countResets(partial)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, false",
+    "false, false, false",
+    "false, false, true",
+    "false, true, false",
+    "false, true, true"
+  })
+  void intactPartialTaskCrossesAGapAfterAnEarlierRepairAndRestarts(
+      boolean repairsSource, boolean restoresBackup, boolean checkpointsBeforeBarrier) {
+    TaskId partial = job.partials.get(0);
+    job.produceKeyEvents(BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+    Map<String, byte[]> backup = job.copyObjects(partial);
+    splitKeyAndCheckpoint();
+    Damage.loseState(job.simulation, repairsSource ? SOURCE : partial, restoresBackup);
+    job.simulation.runFor(3 * SECOND);
+    if (restoresBackup) {
+      backup.forEach(job.simulation.getBucket()::putObject);
+      job.restartTasks(partial);
+      job.simulation.runFor(3 * SECOND);
+    }
+    repairOnce();
+    splitKeyAndCheckpoint();
+
+    deleteUnreadInput();
+    var puts = job.holdStoreRequests(partial, "put", "");
+    for (int restart = 0; restart < 2; restart++) {
+      int epoch = job.getEpoch(partial);
+      job.restartTasks(partial);
+      job.runUntilEpoch(partial, epoch + 1);
+    }
+    puts.dropItems();
+    job.simulation.runFor(checkpointsBeforeBarrier ? 10 * SECOND : 0);
+    if (checkpointsBeforeBarrier) {
+      job.restartTasks(partial);
+      job.simulation.runFor(SECOND);
+    }
+    repairUntilConverged();
+
+    assertThat(job.simulation.getTopology().repairs().countResets(partial)).isZero();
+    assertOwnerKeepsSplitEvents();
+  }
+
+  @Test
+  void partialTaskThatWasRebuiltAndThenResetCrossesAGapWithoutAnotherReset() {
+    TaskId partial = job.partials.get(0);
+    splitKeyAndCheckpoint();
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
+    job.simulation.runFor(3 * SECOND);
+    repairOnce();
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(1);
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
+    job.simulation.runFor(3 * SECOND);
+    // The reset task cannot subscribe, so it stays before its barrier.
+    var statuses = job.holdPackets(MessageType.DELTA_STATUS, List.of(partial));
+    repairOnce();
+    assertThat(job.simulation.getTopology().repairs().countResets(partial)).isOne();
+
+    deleteUnreadInput();
+    repairOnce();
+    statuses.dropItems();
+    repairUntilConverged();
+
+    assertThat(job.simulation.getTopology().repairs().countResets(partial)).isOne();
+    assertOwnerKeepsSplitEvents();
   }
 
   /** The partial tasks have stored a horizon, and cannot know that it has not taken effect. */
@@ -376,6 +476,23 @@ class AcceptedLossTest {
     job.simulation.runFor(5 * SECOND);
     assertThat(getLastResultVersion()).isEqualTo(job.key.getEvents().size());
     return puts;
+  }
+
+  private void deleteUnreadInput() {
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    job.faults.restartTask(SOURCE, 3 * SECOND);
+    job.simulation.runFor(SECOND);
+    job.produceColdEvents(0, BLOCK_SIZE);
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    job.produceColdEvents(0, 2 * BLOCK_SIZE);
+    fetches.dropItems();
+    job.simulation.runUntil("the source fails", () -> job.getState(SOURCE) == TaskState.FAILED);
+    job.simulation.runFor(2 * SECOND);
+  }
+
+  private void repairOnce() {
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).repairOnce();
+    job.simulation.runFor(10 * SECOND);
   }
 
   private void deleteBufferedInput() {

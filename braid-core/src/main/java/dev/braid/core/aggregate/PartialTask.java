@@ -181,7 +181,10 @@ public final class PartialTask implements Task, Checkpointer.Subject {
   @Override
   public CheckpointRecord describeCheckpoints() {
     CheckpointRecord record = deltas.describeCheckpoints();
-    return changes.countKeys() > 0 && deltas.hasRetainedCheckpoint()
+    boolean needsRecord =
+        changes.countKeys() > 0
+            || context.getTopology().repairs().hasResumedFromBackup(context.getId());
+    return needsRecord && deltas.hasRetainedCheckpoint()
         ? record.mergeRecord(CheckpointRecord.HAS_CHECKPOINTS)
         : record;
   }

@@ -1,11 +1,11 @@
 package dev.braid.core.coordinator;
 
-import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
@@ -76,17 +76,19 @@ final class RepairOperation implements Operation<JobTopology> {
       draft.putTask(
           placement
               .permitAttempt()
-              .withCheckpoints(repairRecord(placement.checkpoints(), failure.diagnosis().kind()))
+              .withCheckpoints(repairRecord(placement.checkpoints(), failure))
               .withSuccessor(null)
               .startNextEpoch(placement.session(), placement.loop()));
     }
     return null;
   }
 
-  private static CheckpointRecord repairRecord(CheckpointRecord record, Diagnosis.Kind cause) {
-    return switch (cause) {
+  private static CheckpointRecord repairRecord(CheckpointRecord record, TaskReport failure) {
+    return switch (failure.diagnosis().kind()) {
       case STATE_LOST -> record.withoutCheckpoints();
       case STATE_PRECEDES_GAP, SPLIT_EVENTS_LOST -> record.withoutPassedGaps();
+      case STATE_OUTDATED ->
+          failure.task().kind() == TaskKind.PARTIAL ? record.withOutdatedCheckpoints() : record;
       default -> record;
     };
   }

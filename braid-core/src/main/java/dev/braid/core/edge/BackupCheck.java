@@ -30,7 +30,7 @@ final class BackupCheck {
   private final boolean isRestoredFromPredecessor;
   private boolean mayBeOutdated;
 
-  /** Whether this partial task begins a rebuild, or continues the replay of an earlier epoch. */
+  /** Whether this partial task begins or continues the replay of a rebuild or a backup. */
   private boolean isReplayingLostState;
 
   /**
@@ -45,10 +45,7 @@ final class BackupCheck {
     this.hasCheckpoint = store.getRestoredCheckpoint().isPresent();
     this.isRestoredFromPredecessor = store.isRestoredFromPredecessor();
     Repairs repairs = context.getTopology().repairs();
-    this.isReplayingLostState =
-        !hasCheckpoint
-            && !mayReplayAcrossGap(context.getId())
-            && repairs.countRebuilds(context.getId()) > repairs.countResets(context.getId());
+    this.isReplayingLostState = beginsReplayOfLostState(context, hasCheckpoint);
     boolean hasRebuiltSource =
         IntStream.range(0, context.getTopology().countSources())
             .anyMatch(partition -> repairs.countRebuilds(TaskId.ofSource(group, partition)) > 0);
@@ -79,8 +76,7 @@ final class BackupCheck {
    * slots count those events, so it must skip no offset before its barrier.
    */
   boolean mayPrecedeLostState() {
-    return isReplayingLostState
-        || (mayBePartialBackup() && context.getTopology().repairs().permitsRewind(context.getId()));
+    return isReplayingLostState;
   }
 
   /** Must be called after {@code cursors} has all partitions of the new placement. */
@@ -113,19 +109,15 @@ final class BackupCheck {
     checkSourceGaps();
   }
 
-  /**
-   * Stops a recovering partial task whose replay of lost state would cross a gap of a source. A
-   * source that has lost its own state has no trim offset, and refuses no backup's cursor.
-   */
+  /** Stops a recovering partial task whose replay of lost state would cross a gap of a source. */
   void checkSourceGaps() {
-    if (!isReplayingLostState && !mayBePartialBackup()) {
+    if (!isReplayingLostState) {
       return;
     }
     Repairs repairs = context.getTopology().repairs();
     for (int partition = 0; partition < cursors.size(); partition++) {
       TaskId source = TaskId.ofSource(group, partition);
-      if ((mayPrecedeLostState() || repairs.countRebuilds(source) > 0)
-          && repairs.hasUnacceptedGapAfter(context.getId(), source, cursors.get(partition))) {
+      if (repairs.hasUnacceptedGapAfter(context.getId(), source, cursors.get(partition))) {
         throw new PermanentFailureException(
             "the task lacks its last checkpoint, and its replay would cross an accepted gap of partition "
                 + partition,
@@ -167,14 +159,10 @@ final class BackupCheck {
   /**
    * Stops a recovering partial task whose replay of lost state lacks the range of {@code refusal}.
    * The diagnosis names that range, so that the repair resets the task.
-   *
-   * @param isSkipPermitted whether a gap covers the range. The epoch that reported it has failed,
-   *     so the lack of its checkpoint is no sign of a backup.
    */
-  void checkSkipKeepsSlots(ReplayRefusal refusal, boolean isSkipPermitted) {
+  void checkSkipKeepsSlots(ReplayRefusal refusal) {
     Diagnosis loss = refusal.diagnosis();
-    if ((loss.kind() == Kind.DELETED || loss.kind() == Kind.UNREADABLE)
-        && (isSkipPermitted ? isReplayingLostState : mayPrecedeLostState())) {
+    if ((loss.kind() == Kind.DELETED || loss.kind() == Kind.UNREADABLE) && isReplayingLostState) {
       throw new PermanentFailureException(
           "the task lacks its last checkpoint, and its source " + refusal.cause(),
           new Diagnosis(
@@ -214,8 +202,21 @@ final class BackupCheck {
     }
   }
 
-  private boolean mayBePartialBackup() {
-    return hasCheckpoint && !isRestoredFromPredecessor && !mayReplayAcrossGap(context.getId());
+  /**
+   * A checkpoint's epoch is no evidence of a backup, since an epoch may end without a checkpoint.
+   * The repair that permits a backup clears {@code CheckpointRecord.hasCheckpoints()} until the
+   * next checkpoint. A reset task replays nothing that it had counted.
+   */
+  private static boolean beginsReplayOfLostState(TaskContext context, boolean hasCheckpoint) {
+    TaskId task = context.getId();
+    Repairs repairs = context.getTopology().repairs();
+    if (mayReplayAcrossGap(task)) {
+      return false;
+    }
+    return hasCheckpoint
+        ? repairs.hasResumedFromBackup(task)
+            && !context.getPlacement().getCheckpointRecord(task).hasCheckpoints()
+        : repairs.permitsRewind(task) && repairs.countResets(task) == 0;
   }
 
   /**

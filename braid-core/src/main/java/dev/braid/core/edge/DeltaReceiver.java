@@ -530,7 +530,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
         loss.toOffset() > loss.fromOffset()
             && repairs.permitsSkip(context.getId(), partition, loss.fromOffset(), loss.toOffset());
     if (!hasPassedBarrier()) {
-      backupCheck.checkSkipKeepsSlots(refusal, isSkipPermitted);
+      backupCheck.checkSkipKeepsSlots(refusal);
     }
     if (!isSkipPermitted) {
       if (!hasPassedBarrier()) {

@@ -10,7 +10,8 @@ import dev.braid.state.Horizon;
  * coordinator raises it only for the task's current epoch. See journal/checkpoint-records.md.
  *
  * @param hasCheckpoints whether the task has lost its state if its storage prefix has no
- *     checkpoint. It is recorded only for owners, and for partial tasks with rows.
+ *     checkpoint. It is recorded only for owners, and for partial tasks that have rows or have
+ *     resumed from a backup.
  * @param passedGapCount both retained checkpoints have passed those of the job's first so many gaps
  *     that concern the task. For a sink task, those gaps no longer permit a lower version (R10).
  * @param horizonMillis all partial tasks of the owner have stored this horizon, and no higher one
@@ -71,6 +72,11 @@ public record CheckpointRecord(
   /** Returns the record of a task that a repair lets replay across the gaps that it had passed. */
   public CheckpointRecord withoutPassedGaps() {
     return new CheckpointRecord(hasCheckpoints, 0, horizonMillis, releasedEmitLimit);
+  }
+
+  /** Returns the record of a partial task that a repair resumes from a backup. */
+  public CheckpointRecord withOutdatedCheckpoints() {
+    return new CheckpointRecord(false, passedGapCount, horizonMillis, releasedEmitLimit);
   }
 
   /** Returns the record of a task that a repair rebuilds. */

@@ -25,6 +25,11 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
     return rebuildCounts.containsKey(receiver.pack());
   }
 
+  /** Returns whether a repair has permitted a backup of {@code task}, and none has rebuilt it. */
+  public boolean hasResumedFromBackup(TaskId task) {
+    return permitsRewind(task) && countRebuilds(task) == 0;
+  }
+
   /**
    * Returns the ranges that {@code source} omits, and that no gap names for {@code receiver}. The
    * operator accepted them while that task's checkpoints may have covered them.
