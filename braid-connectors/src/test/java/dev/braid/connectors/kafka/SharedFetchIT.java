@@ -25,7 +25,6 @@ import java.util.concurrent.atomic.LongAccumulator;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
@@ -160,47 +159,6 @@ class SharedFetchIT extends ProxiedBrokerTestBase {
         assertThat(fetchMemory.getUsedBytes()).isLessThan(KafkaFixture.FETCH_BUDGET_BYTES);
       }
     }
-  }
-
-  /** Readers that are not polled retain each response that the worker has accepted. */
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void jobAcceptsOneLargeResponseAtATimeAndBlocksNoOtherReader(boolean isLive) throws Exception {
-    int partitionCount = 6;
-    String largeValue = "x".repeat(12_000_000);
-    String topic = KafkaFixture.generateTopicName();
-    NewTopic newTopic =
-        new NewTopic(topic, partitionCount, (short) 1)
-            .configs(Map.of("max.message.bytes", "13000000"));
-    fixture.admin.createTopics(List.of(newTopic)).all().get();
-    Backlog large = new Backlog(topic, partitionCount, 0);
-    Backlog small = produceBacklog(fixture, 1, 0, Map.of());
-    CheckedReader smallReader = openReaders(small).get(0);
-    List<CheckedReader> readers = new ArrayList<>(isLive ? openReaders(large) : List.of());
-
-    try (KafkaProducer<String, String> producer =
-        fixture.createProducer(Map.of("max.request.size", "13000000"))) {
-      for (int index = 0; index < 2 * partitionCount; index++) {
-        producer.send(new ProducerRecord<>(topic, index % partitionCount, null, largeValue)).get();
-      }
-      if (!isLive) {
-        readers.addAll(openReaders(large));
-      }
-      waitUntil(() -> fetchMemory.getUsedBytes() >= largeValue.length());
-      for (int count = 1; count <= 100; count++) {
-        sendValues(producer, small.topic(), List.of("live"));
-        assertThat(smallReader.readThrough(count)).hasSize(count);
-        assertThat(fetchMemory.getUsedBytes()).isLessThan(2L * largeValue.length());
-      }
-    }
-
-    for (CheckedReader reader : readers) {
-      assertThat(reader.readThrough(2)).map(largeValue::equals).containsExactly(true, true);
-      reader.getValues().clear();
-      reader.close();
-    }
-    smallReader.close();
-    waitUntil(() -> fetchMemory.getUsedBytes() == 0);
   }
 
   @Test

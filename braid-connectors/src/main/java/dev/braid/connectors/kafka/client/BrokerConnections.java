@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.NetworkClient;
@@ -42,7 +41,6 @@ final class BrokerConnections {
       RequestClass requestClass,
       AbstractRequest.Builder<?> builder,
       int timeoutMillis,
-      IntPredicate sizeCheck,
       long submissionMillis,
       CompletableFuture<AbstractResponse> response) {}
 
@@ -63,7 +61,6 @@ final class BrokerConnections {
     boolean isEstablished;
     @Nullable Request request;
     boolean hasStartedTransfer;
-    boolean hasRefusedResponse;
     long transferredBytes;
     long progressMillis = getNowMillis();
 
@@ -106,19 +103,11 @@ final class BrokerConnections {
   }
 
   CompletableFuture<AbstractResponse> enqueueRequest(
-      RequestClass requestClass,
-      AbstractRequest.Builder<?> builder,
-      int timeoutMillis,
-      IntPredicate sizeCheck) {
+      RequestClass requestClass, AbstractRequest.Builder<?> builder, int timeoutMillis) {
     lastSubmissionMillis = getNowMillis();
     Request request =
         new Request(
-            requestClass,
-            builder,
-            timeoutMillis,
-            sizeCheck,
-            lastSubmissionMillis,
-            new CompletableFuture<>());
+            requestClass, builder, timeoutMillis, lastSubmissionMillis, new CompletableFuture<>());
     queuedRequests.add(request);
     return request.response();
   }
@@ -254,7 +243,6 @@ final class BrokerConnections {
     Node node = nodeFactory.get();
     Connection connection = new Connection(node, resolver.lookUpHost(node.host()));
     connections.add(connection);
-    selector.setSizeCheck(node.idString(), sizeBytes -> admitResponse(connection, sizeBytes));
     Futures.ignoreOutcome(
         connection.lookup.thenRunAsync(() -> pollConnections(getNowMillis()), thread));
   }
@@ -297,17 +285,6 @@ final class BrokerConnections {
     }
   }
 
-  /** Runs inside a poll, so it defers the closing of a connection whose response is refused. */
-  private boolean admitResponse(Connection connection, int sizeBytes) {
-    Request request = connection.request;
-    if (request != null && !connection.hasRefusedResponse && !request.sizeCheck().test(sizeBytes)) {
-      connection.hasRefusedResponse = true;
-      getClassState(request).progressMillis = getNowMillis();
-      thread.execute(() -> cancelRequest(connection, new ResponseRefusedException(sizeBytes)));
-    }
-    return !connection.hasRefusedResponse;
-  }
-
   private void handleResponse(Connection connection, ClientResponse response) {
     Request request = connection.request;
     if (request == null) {
@@ -341,11 +318,6 @@ final class BrokerConnections {
     if (connection.ipAddress != null) {
       failedIpAddresses.add(connection.ipAddress);
     }
-    cancelRequest(connection, failure);
-  }
-
-  /** Closes {@code connection} and fails its request, without marking the broker as failing. */
-  private void cancelRequest(Connection connection, Exception failure) {
     closeConnection(connection);
     Request request = connection.request;
     if (request != null) {

@@ -10,7 +10,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
@@ -131,24 +130,9 @@ public final class ClientThread implements Executor, AutoCloseable {
       AbstractRequest.Builder<?> request,
       Class<R> responseType,
       int timeoutMillis) {
-    return sendRequest(
-        broker, requestClass, request, responseType, timeoutMillis, sizeBytes -> true);
-  }
-
-  /**
-   * Sends a request that fails with {@link ResponseRefusedException} if {@code sizeCheck} refuses
-   * the size of its response in bytes. The check precedes the allocation of the response.
-   */
-  public <R extends AbstractResponse> CompletableFuture<R> sendRequest(
-      Node broker,
-      RequestClass requestClass,
-      AbstractRequest.Builder<?> request,
-      Class<R> responseType,
-      int timeoutMillis,
-      IntPredicate sizeCheck) {
     return connections
         .getConnections(broker)
-        .enqueueRequest(requestClass, request, timeoutMillis, sizeCheck)
+        .enqueueRequest(requestClass, request, timeoutMillis)
         .thenApply(responseType::cast);
   }
 

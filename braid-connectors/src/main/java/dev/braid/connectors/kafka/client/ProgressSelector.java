@@ -3,7 +3,6 @@ package dev.braid.connectors.kafka.client;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.KafkaChannel;
@@ -18,14 +17,8 @@ final class ProgressSelector extends Selector {
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
 
   private final Map<String, Long> sentBytesByConnection = new HashMap<>();
-  private final Map<String, IntPredicate> sizeChecksByConnection;
 
   ProgressSelector(ChannelBuilder channelBuilder, LogContext logContext) {
-    this(channelBuilder, logContext, new HashMap<>());
-  }
-
-  private ProgressSelector(
-      ChannelBuilder channelBuilder, LogContext logContext, Map<String, IntPredicate> sizeChecks) {
     super(
         MAX_RESPONSE_BYTES,
         BrokerConnections.MAX_IDLE_MILLIS,
@@ -34,14 +27,8 @@ final class ProgressSelector extends Selector {
         "braid",
         /* metricTags= */ Map.of(),
         /* metricsPerConnection= */ false,
-        new AdmissionChannelBuilder(channelBuilder, sizeChecks),
+        channelBuilder,
         logContext);
-    this.sizeChecksByConnection = sizeChecks;
-  }
-
-  /** Leaves a response unread if {@code sizeCheck} refuses its size in bytes. */
-  void setSizeCheck(String connectionId, IntPredicate sizeCheck) {
-    sizeChecksByConnection.put(connectionId, sizeCheck);
   }
 
   @Override
@@ -60,7 +47,6 @@ final class ProgressSelector extends Selector {
   @Override
   public void close(String connectionId) {
     sentBytesByConnection.remove(connectionId);
-    sizeChecksByConnection.remove(connectionId);
     super.close(connectionId);
   }
 

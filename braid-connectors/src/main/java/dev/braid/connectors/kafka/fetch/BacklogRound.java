@@ -101,8 +101,8 @@ final class BacklogRound {
     void offerFetch(PendingFetch fetch) {
       boolean isNewRequest = requests.size() < broker.countFreeConnections(fetchClass);
       BrokerFetch request =
-          isNewRequest ? new BrokerFetch(fetch.position().leader()) : findRequest(fetch);
-      if (request == null || !fetch.tryReserve(request, partitionBytes, onRelease)) {
+          isNewRequest ? new BrokerFetch(fetch.position().leader()) : findRequest(fetch.position());
+      if (request == null || !fetch.tryReserve(partitionBytes, onRelease)) {
         broker.getPendingFetches(fetchClass).add(fetch);
         return;
       }
@@ -128,11 +128,10 @@ final class BacklogRound {
       return fetchClass == RequestClass.CATCH_UP_FETCH ? 0 : PartitionFetcher.SHORT_POLL_MILLIS;
     }
 
-    private @Nullable BrokerFetch findRequest(PendingFetch fetch) {
+    private @Nullable BrokerFetch findRequest(FetchPosition position) {
       for (BrokerFetch request : requests) {
         if (request.getRequestedBytes() + partitionBytes <= maxRequestBytes
-            && request.canAddReader(fetch.maxReaderCount())
-            && request.canAdd(fetch.position())) {
+            && request.canAdd(position)) {
           return request;
         }
       }

@@ -3,10 +3,8 @@ package dev.braid.connectors.kafka.fetch;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.RequestClass;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +19,6 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One fetch request, for any partitions of one leader. The broker fills the response in the order
@@ -33,17 +30,11 @@ final class BrokerFetch {
 
   private static final int TIMEOUT_MILLIS = 5000;
 
-  /** A response may exceed its admitted size by this much, as its headers do. */
-  private static final int TOLERANCE_BYTES = 1 << 20;
-
   private final Node leader;
   private final Map<TopicPartition, FetchPosition> positions = new HashMap<>();
   private final Map<TopicPartition, FetchRequest.PartitionData> ranges = new LinkedHashMap<>();
   private final CompletableFuture<Map<TopicPartition, PartitionData>> results =
       new CompletableFuture<>();
-  private final List<FetchBudget.Share> shares = new ArrayList<>();
-  private int maxReaderCount = Integer.MAX_VALUE;
-  private FetchBudget.@Nullable LargeTransfer transfer;
   private long requestedBytes;
 
   BrokerFetch(Node leader) {
@@ -83,32 +74,6 @@ final class BrokerFetch {
         });
   }
 
-  /** Returns whether a reader that permits {@code readerLimit} readers in its request can join. */
-  boolean canAddReader(int readerLimit) {
-    return shares.size() < Math.min(maxReaderCount, readerLimit);
-  }
-
-  int getReaderCount() {
-    return shares.size();
-  }
-
-  void addReader(FetchBudget.Share share, int readerLimit) {
-    shares.add(share);
-    maxReaderCount = Math.min(maxReaderCount, readerLimit);
-  }
-
-  /** Admits a response of {@code sizeBytes} for {@code readers}, until this request ends. */
-  boolean tryStartTransfer(List<FetchBudget.Share> readers, int sizeBytes) {
-    releaseTransfer();
-    transfer =
-        readers
-            .get(0)
-            .getBudget()
-            .tryStartTransfer(
-                readers, ClientThread.formatAddress(leader), sizeBytes, System.nanoTime());
-    return transfer != null;
-  }
-
   /** Returns the sum of the partitions' size limits. */
   long getRequestedBytes() {
     return requestedBytes;
@@ -130,34 +95,11 @@ final class BrokerFetch {
             .isolationLevel(IsolationLevel.READ_COMMITTED);
     CompletableFuture<Map<TopicPartition, PartitionData>> response =
         thread
-            .sendRequest(
-                leader,
-                fetchClass,
-                request,
-                FetchResponse.class,
-                TIMEOUT_MILLIS,
-                sizeBytes -> admitResponse(sizeBytes, maxBytes))
-            .whenComplete((result, failure) -> releaseTransfer())
+            .sendRequest(leader, fetchClass, request, FetchResponse.class, TIMEOUT_MILLIS)
             .thenApply(this::indexPartitions);
     Futures.handleOutcome(response, results::complete, results::completeExceptionally);
     return response.thenApply(
         partitions -> partitions.values().stream().mapToLong(FetchResponse::recordsSize).sum());
-  }
-
-  /** A request without readers is for a result topic, and has a {@link ScanBudget}. */
-  private boolean admitResponse(int sizeBytes, int maxBytes) {
-    int admittedBytes = transfer == null ? maxBytes : transfer.getSizeBytes();
-    return sizeBytes <= FetchBudget.LARGE_RESPONSE_BYTES
-        || sizeBytes - TOLERANCE_BYTES <= admittedBytes
-        || shares.isEmpty()
-        || tryStartTransfer(shares, sizeBytes);
-  }
-
-  private void releaseTransfer() {
-    if (transfer != null) {
-      transfer.release();
-      transfer = null;
-    }
   }
 
   private Map<TopicPartition, PartitionData> indexPartitions(FetchResponse response) {

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.RequestClass;
-import dev.braid.connectors.kafka.client.ResponseRefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -94,9 +93,6 @@ final class BrokerFetcher {
   private void handleFailure(RequestClass fetchClass, Exception failure) {
     if (failure instanceof ThrottlingQuotaExceededException) {
       pacer.recordThrottle(getNowMillis());
-      return;
-    }
-    if (failure instanceof ResponseRefusedException) {
       return;
     }
     // The waiting readers look up their leaders again, instead of timing out here one after

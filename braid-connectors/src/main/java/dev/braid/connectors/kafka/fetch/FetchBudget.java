@@ -4,7 +4,6 @@ import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.memory.PoolAccount;
 import dev.braid.connectors.kafka.client.RequestClass;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * bytes that are still free. So a single backlog can use two thirds, competing accounts converge to
  * equal sizes, and some memory is always left for a newcomer. An empty account may always fetch,
  * since Kafka sends whole batches of any size.
- *
- * <p>A response that exceeds the size limit of its request needs a {@link LargeTransfer}.
  */
 public final class FetchBudget {
   /** How long a reader may leave its responses unread while another reader needs the memory. */
@@ -31,10 +28,6 @@ public final class FetchBudget {
 
   static final int MAX_REQUEST_BYTES = 4 * PartitionFetcher.MAX_FETCH_BYTES;
   static final int MIN_REQUEST_BYTES = 16 << 10;
-
-  /** Kafka's default limit on a batch keeps the response for one partition below this size. */
-  static final int LARGE_RESPONSE_BYTES = 2 << 20;
-
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MIN_BATCH_BYTES = 4 << 10;
 
@@ -43,39 +36,15 @@ public final class FetchBudget {
   private final Map<Integer, Job> jobsById = new HashMap<>();
   private final Account batchAccount = new Account();
   private long turnCount;
-  private long largeTransferBytes;
 
   private static final class Job {
     final Set<Share> shares = new HashSet<>();
     final Map<RequestClass, Account> accounts = new EnumMap<>(RequestClass.class);
     final PoolAccount poolAccount;
-    final List<LargeTransfer> largeTransfers = new ArrayList<>();
-    int largeResponseCount;
-    @Nullable Runnable onLargeRelease;
-    long lastReclaimNanos = System.nanoTime();
     long lastTurn;
 
     Job(PoolAccount poolAccount) {
       this.poolAccount = poolAccount;
-    }
-
-    /** One large response always passes, and a second one if a slow broker delays the first. */
-    boolean mayExceedLimit(String brokerAddress, long nowNanos) {
-      return largeResponseCount == 0
-          && largeTransfers.stream()
-              .allMatch(
-                  transfer ->
-                      nowNanos - transfer.startNanos >= MAX_IDLE_NANOS
-                          && !transfer.brokerAddress.equals(brokerAddress)
-                          && transfer.brokerAddress.equals(largeTransfers.get(0).brokerAddress));
-    }
-
-    void notifyLargeRelease() {
-      Runnable onRelease = onLargeRelease;
-      onLargeRelease = null;
-      if (onRelease != null) {
-        onRelease.run();
-      }
     }
   }
 
@@ -103,19 +72,6 @@ public final class FetchBudget {
     return share;
   }
 
-  /**
-   * Admits a response for the readers of {@code shares} if it fits the limit, or if all their jobs
-   * may exceed it. Otherwise returns null.
-   */
-  synchronized @Nullable LargeTransfer tryStartTransfer(
-      List<Share> shares, String brokerAddress, int sizeBytes, long nowNanos) {
-    List<Job> jobs = shares.stream().map(share -> share.job).distinct().toList();
-    return pool.getUsedBytes() + largeTransferBytes + sizeBytes <= limitBytes
-            || jobs.stream().allMatch(job -> job.mayExceedLimit(brokerAddress, nowNanos))
-        ? new LargeTransfer(jobs, brokerAddress, sizeBytes, nowNanos)
-        : null;
-  }
-
   static int clampBytes(long byteCount, int minBytes, int maxBytes) {
     return (int) Math.min(Math.max(byteCount, minBytes), maxBytes);
   }
@@ -132,10 +88,6 @@ public final class FetchBudget {
       this.job = job;
       this.onShortage = onShortage;
       this.lastBatch = new Reservation(job, batchAccount);
-    }
-
-    FetchBudget getBudget() {
-      return FetchBudget.this;
     }
 
     int getJobId() {
@@ -161,24 +113,6 @@ public final class FetchBudget {
         return new Reservation(
             job, job.accounts.computeIfAbsent(fetchClass, unused -> new Account()));
       }
-    }
-
-    /**
-     * Runs {@code onRelease} once when a large response of the job ends. Idle readers discard
-     * theirs, since paused sources could otherwise block the backfill that they are waiting for.
-     */
-    void requestLargeRelease(Runnable onRelease) {
-      List<Share> shares;
-      synchronized (FetchBudget.this) {
-        job.onLargeRelease = onRelease;
-        if (job.largeResponseCount == 0
-            || System.nanoTime() - job.lastReclaimNanos < MAX_IDLE_NANOS / 4) {
-          return;
-        }
-        job.lastReclaimNanos = System.nanoTime();
-        shares = List.copyOf(job.shares);
-      }
-      shares.forEach(share -> share.onShortage.run());
     }
 
     /** Returns what this reader adds to the size limit of a live fetch. */
@@ -219,40 +153,6 @@ public final class FetchBudget {
 
     private long divideFairly(long byteCount) {
       return byteCount / Math.max(1, (long) jobsById.size() * job.shares.size());
-    }
-  }
-
-  /**
-   * A large response in flight. It is in no account, so that a slow broker delays no ordinary
-   * fetch. Once it has arrived, the reservations of its readers hold its size.
-   */
-  final class LargeTransfer {
-    private final List<Job> jobs;
-    private final String brokerAddress;
-    private final int sizeBytes;
-    private final long startNanos;
-
-    private LargeTransfer(List<Job> jobs, String brokerAddress, int sizeBytes, long startNanos) {
-      this.jobs = jobs;
-      this.brokerAddress = brokerAddress;
-      this.sizeBytes = sizeBytes;
-      this.startNanos = startNanos;
-      largeTransferBytes += sizeBytes;
-      jobs.forEach(job -> job.largeTransfers.add(this));
-    }
-
-    int getSizeBytes() {
-      return sizeBytes;
-    }
-
-    void release() {
-      synchronized (FetchBudget.this) {
-        largeTransferBytes -= sizeBytes;
-        for (Job job : jobs) {
-          job.largeTransfers.remove(this);
-          job.notifyLargeRelease();
-        }
-      }
     }
   }
 
@@ -304,13 +204,6 @@ public final class FetchBudget {
         long addedBytes = newSizeBytes - sizeBytes;
         if (addedBytes == 0) {
           return;
-        }
-        boolean wasLarge = sizeBytes > LARGE_RESPONSE_BYTES;
-        boolean isLarge = newSizeBytes > LARGE_RESPONSE_BYTES;
-        // A paused task keeps its last batch, which therefore must not block other responses.
-        if (account != batchAccount && wasLarge != isLarge) {
-          job.largeResponseCount += isLarge ? 1 : -1;
-          job.notifyLargeRelease();
         }
         sizeBytes = newSizeBytes;
         job.poolAccount.addBytes(addedBytes);

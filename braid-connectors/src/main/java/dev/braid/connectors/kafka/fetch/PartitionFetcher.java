@@ -6,7 +6,6 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.RequestClass;
-import dev.braid.connectors.kafka.client.ResponseRefusedException;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.core.connector.PartitionOffsets;
 import java.util.concurrent.CompletableFuture;
@@ -86,8 +85,7 @@ public final class PartitionFetcher {
               hasFailed =
                   failure != null
                       && !(Futures.unwrapFailure(failure)
-                          instanceof ThrottlingQuotaExceededException)
-                      && !(Futures.unwrapFailure(failure) instanceof ResponseRefusedException);
+                          instanceof ThrottlingQuotaExceededException);
               if (hasFailed) {
                 client.metadata().invalidateLeaders();
               } else if (failure == null && records.toOffset() > nextOffset) {

@@ -4,7 +4,6 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.RequestClass;
-import dev.braid.connectors.kafka.client.ResponseRefusedException;
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.core.connector.InputStall;
 import java.time.Duration;
@@ -42,9 +41,6 @@ final class Prefetcher {
   // The following fields are for the client thread only.
   private RequestClass fetchClass = RequestClass.CATCH_UP_FETCH;
   private long lastServedNanos = System.nanoTime();
-  private int maxReaderCount = Integer.MAX_VALUE;
-  private int expectedBytes;
-  private int lastReaderCount;
 
   // The following fields are guarded by this.
   private final ArrayDeque<Response> responses = new ArrayDeque<>();
@@ -131,11 +127,6 @@ final class Prefetcher {
     return lastServedNanos;
   }
 
-  /** Records how many readers have shared the request that has just failed. */
-  void setLastReaderCount(int readerCount) {
-    lastReaderCount = readerCount;
-  }
-
   private void fetchNextRange() {
     Futures.handleOutcome(
         Retry.repeatAttempt(thread, WARNING_INTERVAL, this::attemptFetch),
@@ -156,7 +147,6 @@ final class Prefetcher {
               if (cause != null) {
                 reservation.release();
                 recordStall(Futures.unwrapFailure(cause));
-                adjustRequest(Futures.unwrapFailure(cause));
               }
             });
   }
@@ -164,14 +154,7 @@ final class Prefetcher {
   private CompletableFuture<PartitionData> enqueueFetch(
       FetchPosition position, FetchBudget.Reservation reservation) {
     PendingFetch fetch =
-        new PendingFetch(
-            this,
-            position,
-            System.nanoTime(),
-            maxReaderCount,
-            expectedBytes,
-            reservation,
-            new CompletableFuture<>());
+        new PendingFetch(this, position, System.nanoTime(), reservation, new CompletableFuture<>());
     scheduler.enqueueFetch(fetchClass, fetch);
     return fetch.response();
   }
@@ -189,39 +172,10 @@ final class Prefetcher {
       response.reservation().release();
     }
     fetchClass = selectNextClass(records);
-    maxReaderCount = Integer.MAX_VALUE;
-    expectedBytes = 0;
-    if (records.hasBacklog() && records.sizeBytes() > FetchBudget.LARGE_RESPONSE_BYTES) {
-      expectLargeResponse(records.sizeBytes());
-    }
     isPaused = isFull();
     if (!isPaused) {
       fetchNextRange();
     }
-  }
-
-  /**
-   * A refused response does not reveal which partition has the large batch. Its readers retry in
-   * ever smaller requests, so that only that partition waits for memory.
-   */
-  private void adjustRequest(Exception cause) {
-    if (!(cause instanceof ResponseRefusedException refusal)) {
-      // The retries for an unreachable broker must not occupy the job's large transfer.
-      if (!(cause instanceof ThrottlingQuotaExceededException)) {
-        expectedBytes = 0;
-      }
-    } else if (lastReaderCount == 1) {
-      expectLargeResponse(refusal.getSizeBytes());
-    } else {
-      fetchClass = RequestClass.CATCH_UP_FETCH;
-      maxReaderCount = Math.max(1, lastReaderCount / 4);
-    }
-  }
-
-  private void expectLargeResponse(int sizeBytes) {
-    fetchClass = RequestClass.BACKLOG_FETCH;
-    maxReaderCount = 1;
-    expectedBytes = sizeBytes;
   }
 
   private RequestClass selectNextClass(FetchedRecords records) {
@@ -237,10 +191,7 @@ final class Prefetcher {
     if (transientFailure == null) {
       stallStartNanos = System.nanoTime();
     }
-    transientFailure =
-        cause instanceof PermanentFailureException || cause instanceof ResponseRefusedException
-            ? null
-            : cause;
+    transientFailure = cause instanceof PermanentFailureException ? null : cause;
   }
 
   static InputStall.Cause classifyFailure(Exception cause) {
@@ -255,8 +206,6 @@ final class Prefetcher {
   private void handleFailure(Exception cause) {
     if (cause instanceof PermanentFailureException permanent) {
       recordFailure(permanent);
-    } else if (cause instanceof ResponseRefusedException) {
-      fetchNextRange();
     } else if (!isClosed) {
       LOG.warn("Cannot fetch {}, retrying: {}", fetcher.describePartition(), cause.toString());
       thread.scheduleAction(
