@@ -217,3 +217,7 @@ It now waits for both, and checks the rows and the absence of repeats after a ca
 ## A tight request quota
 
 At a quota of 1, `connectors/request-quota-stops-input` showed its open bug in only one of four runs. The known issue now uses a quota of 0.3, which showed it in both of two.
+
+## Large fetch responses
+
+[A reverted fix](bugs/large-records-exhaust-heap.md#the-reverted-fix) took its own cases of `SharedFetchIT` and `FetchBudgetTest` with it. `connectors/large-records-exhaust-heap` is unchanged, and is now expected to fail.

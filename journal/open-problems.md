@@ -121,7 +121,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 - With more active keys than fit one batch, an event of a hopping view still costs nearly one delta for each window ([panes](panes.md)).
 - No account covers [free rows in pages](store-overhead.md). A table's first page, of up to 128 KiB, is freed only when it is empty.
-- Each task has its own [expression program](bugs/in-list-copies-exhaust-heap.md#what-remains), and each job its own [large fetch response](bugs/large-records-exhaust-heap.md#what-remains), outside the budget.
+- Each task has its own [expression program](bugs/in-list-copies-exhaust-heap.md#what-remains), outside the budget.
+- [Large Kafka batches](bugs/large-records-exhaust-heap.md) can fill a heap. A fix that discarded responses caused three regressions, and was reverted.
 - `FetchedRecords` counts at most 256 KB for a decompressor, but an LZ4 frame can declare blocks of 4 MiB. An independent tester (a model) saw a heap at 509 of
   512 MiB. No fix was tried. A higher estimate alone would come after the fetches were admitted, and would delay small live batches.
 - [Hot-key samples](bugs/hopping-samples-exhaust-heap.md) take up to 102 KB for each hopping view and partition, outside the budget.

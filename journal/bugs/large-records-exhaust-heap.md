@@ -1,29 +1,29 @@
-# Fetch responses above their request's limit were allocated without a bound
+# Fetch responses above their request's limit are allocated without a bound
+
+This bug is open. Topics with Kafka's default `max.message.bytes` are not affected.
 
 **Found by.** An independent tester (a model).
 
 **How it showed.** Two jobs that read uncompressed records of 15.8 MB, in 48 partitions on 6 brokers, ended a worker of 256 MiB.
 
-**Cause.** A fetch reserves at most 1 MB for a partition, but Kafka returns a whole batch. The reservation was corrected only after the
-response had arrived, and each broker has up to 8 connections for fetches.
+**Cause.** A fetch reserves at most 1 MB for a partition, but Kafka returns a whole batch. The reservation is corrected only after the
+response has arrived, and each broker has up to 8 connections for fetches.
 
-**Fix.** The client checks a response's size prefix before it allocates the buffer. A response above 2 MiB that exceeds its request's limit by more than 1 MiB
-needs a `FetchBudget.LargeTransfer`. It gets one if it fits the `fetches` area, or if its jobs hold no other large response. Otherwise the
-client closes the connection. The readers retry in requests with a quarter as many readers, until the partition with the large batch is alone.
-That one then waits for its transfer before it sends the request.
+**Test.** `reproductions/connectors/large-records-exhaust-heap` is expected to fail.
 
-Three rules keep readers from stalling each other. A large transfer is in no account, so it delays no ordinary fetch. A job gets a second
-transfer from another broker if the first lasts 500 ms. An idle reader discards its large response after 500 ms if another one waits.
+## The reverted fix
 
-**Rejected designs.** Waiting at the socket would occupy connections that other jobs need. Reserving the size of the last response does
+With commit 0a1e7dce, the client checked a response's size prefix before it allocated the buffer. It accepted a response above 2 MiB if that fitted the
+`fetches` area, or if its jobs held no other. Otherwise it closed the connection, and the readers retried in ever smaller requests.
+That fixed this bug, but an independent tester (a model) found three regressions, whose scripts remain in `reproductions/`.
+
+| Script | Effect | Cause | Attempt |
+| --- | --- | --- | --- |
+| `connectors/large-record-starves-behind-backlog` | A record of 10 MB took 42 s beside a backlog in batches of 3 MB. | Smaller transfers always overtook the refused one. | With priority for a job's first refused reader, it took 0.5 s. |
+| `kafka/refused-response-delays-other-job` | Another job's small events took 10 s. | Each reader of a refused live fetch needed a reservation in a full area. | With retries in the memory for live fetches, they took 0.9 s. |
+| `kafka/refused-responses-exhaust-quota` | A burst within a `consumer_byte_rate` quota took 20 to 24 s. | By the code, the broker counts each refused response. | With the refused sizes recorded in `QuotaPacer`, it still took 16 s. |
+
+The last regression follows from discarding responses, so the commit was reverted with its tests, and the attempts were not kept.
+
+**Rejected designs.** Waiting at the socket discards nothing, but would occupy connections that other jobs need. Reserving the size of the last response does
 not cover the first fetches, which all start together.
-
-**Test.** `SharedFetchIT.jobAcceptsOneLargeResponseAtATimeAndBlocksNoOtherReader`, `FetchBudgetTest`, and `reproductions/connectors/large-records-exhaust-heap`.
-
-**Cost.** Topics with Kafka's default `max.message.bytes` are not affected. Each refusal costs a new connection, and its readers a further
-round trip. In a full area, a job transfers its large batches one at a time, and two slow brokers together delay those of the other brokers.
-
-## What remains
-
-Each job can hold one or two large responses beyond the area, so about ten such jobs can fill a heap of 256 MiB, by calculation.
-One limit for all jobs would let a job that reads its batch slowly stall the others.
