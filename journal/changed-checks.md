@@ -221,3 +221,8 @@ At a quota of 1, `connectors/request-quota-stops-input` showed its open bug in o
 ## Large fetch responses
 
 [A reverted fix](bugs/large-records-exhaust-heap.md#the-reverted-fix) took its own cases of `SharedFetchIT` and `FetchBudgetTest` with it. `connectors/large-records-exhaust-heap` is unchanged, and is now expected to fail.
+
+## A partial task's backup while its source has no state
+
+`AcceptedLossTest.ownerKeepsTheEventsOfAPartialTaskWhoseBackupIsRestoredWhileItsSourceHasNoState` keeps its assertion, but is now expected to fail.
+Its fix [reset intact tasks](bugs/intact-partial-task-is-reset.md) and was undone.

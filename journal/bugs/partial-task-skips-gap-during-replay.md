@@ -20,8 +20,9 @@ lower rows later replaced the slots that its owners had saved. On real processes
 **Test.** The tests above, and `reproductions/operator/partial-backup-skips-rebuilt-source-gap`. `partialTaskSkipsAGapWithoutAResetOnceItsRebuildHasEnded` checks the opposite case.
 
 **Cost.** The metadata of version 6 has one more byte. As with any reset, the task loses its share of the events between its failure and the repair.
-A backup is recognized as a checkpoint that is not from the preceding epoch. So a task that was repaired before, or whose source was rebuilt, is also reset at an ordinary gap
-if its preceding epoch stored nothing.
+
+**Partly undone.** A backup was first recognized as a checkpoint that is not from the preceding epoch, which [reset intact tasks](intact-partial-task-is-reset.md).
+The table's last case is therefore open again, and its test and its script fail.
 
 **What remains, by the code.** A checkpoint that an earlier release wrote during a replay has no such byte. A backup of the directly preceding epoch is not recognized,
 but the documented restore of a failed task always starts a later one.
