@@ -310,6 +310,21 @@ class CancelScheduleTest {
   }
 
   @Test
+  void checkForDeletedRecordsTimesOutWhileAnAttemptIsPending() {
+    for (CoordinatorProcess process : simulation.getCluster().listCoordinators()) {
+      process.callCoordinator(
+          coordinator -> coordinator.setDeletionChecker((topology, callback) -> {}));
+    }
+
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(20 * SECOND);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CHECKPOINTING);
+    simulation.runFor(20 * SECOND);
+
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
+  }
+
+  @Test
   void rowsDoNotCountAsDeliveredIfTheCheckForDeletedRecordsKeepsFailing() {
     for (CoordinatorProcess process : simulation.getCluster().listCoordinators()) {
       process.callCoordinator(

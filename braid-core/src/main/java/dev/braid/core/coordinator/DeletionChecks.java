@@ -17,7 +17,7 @@ final class DeletionChecks {
 
   enum Result {
     PENDING,
-    /** Rows were deleted, or the check has failed for {@link #TIMEOUT_NANOS}. */
+    /** Rows were deleted, or the check has not succeeded within {@link #TIMEOUT_NANOS}. */
     MAY_LACK_ROWS,
     HAS_ALL_ROWS
   }
@@ -75,6 +75,9 @@ final class DeletionChecks {
             ? previous
             : new Check(stop, clock.getNanos());
     checksByJobId.put(job.getId(), check);
+    if (check.result == Result.PENDING && clock.getNanos() - check.startNanos >= TIMEOUT_NANOS) {
+      check.result = Result.MAY_LACK_ROWS;
+    }
     if (clock.getNanos() >= check.nextAttemptNanos) {
       check.nextAttemptNanos = Clock.NEVER;
       checker.checkTopics(

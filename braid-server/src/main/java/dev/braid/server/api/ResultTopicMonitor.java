@@ -25,7 +25,6 @@ import dev.braid.server.runtime.PeriodicThread;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,12 +62,12 @@ public final class ResultTopicMonitor implements AutoCloseable {
   private final RetentionKeeper retentions;
   private final PeriodicThread thread;
 
-  /** A stop needs {@link #thread}, which other jobs' Kafka can block, only after a deletion. */
+  /** Runs the checks of stopping jobs, because other jobs' Kafka can block {@link #thread}. */
   private final Executor stopExecutor;
 
   private final Map<String, String> lossesByTopicId = new ConcurrentHashMap<>();
   private final Set<String> adjustedTopicIds = new HashSet<>();
-  private final Map<String, LiveRowOffsets> samplesByTopicId = new HashMap<>();
+  private final Map<String, LiveRowOffsets> samplesByTopicId = new ConcurrentHashMap<>();
   private long roundCount;
 
   /** Kafka has deleted rows, in {@code prematurePartitions} ahead of the topic's retention. */
@@ -106,12 +105,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
   /** Implements {@link DeletionChecker}, and has deleted rows written again if that is possible. */
   public void checkStoppingJob(JobTopology job, Callback<Boolean> callback) {
     Futures.handleOutcome(
-        runCheck(() -> hasDeletedRecords(job), stopExecutor)
-            .thenCompose(
-                hasDeletedRecords ->
-                    hasDeletedRecords
-                        ? runCheck(() -> checkDeletedRecords(job), thread::submitAction)
-                        : CompletableFuture.completedFuture(true)),
+        runCheck(() -> !hasDeletedRecords(job) || checkDeletedRecords(job), stopExecutor),
         hasAllRows -> access.loop().execute(() -> callback.handleSuccess(hasAllRows)),
         failure -> {
           LOG.info(
@@ -174,7 +168,9 @@ public final class ResultTopicMonitor implements AutoCloseable {
         if (deletion.isPresent()) {
           results.set(sink, planRewrite(results.get(sink), sink, deletion.get(), rebuildCounts));
         }
-      } else if (findDeletedRows(job, sink, hasLiveRowsThrough).isPresent()) {
+      } else if (findDeletedRows(job, sink, millis -> true).isPresent()) {
+        // Such a topic is not sampled, so rows that have expired may have been live at their
+        // deletion.
         LOG.warn("Job {} stops without its deleted rows: {}", job.name(), message.get());
         hasAllRows = false;
       }

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -93,6 +95,57 @@ class ResultRetentionIT {
               assertThat(new TestClient(cluster.coordinators.get(0)).delete("/v1/jobs/job").text())
                   .contains("\"has_delivered_rows\":false"));
     }
+  }
+
+  @Test
+  void cancellationReportsADeletionUnderWrongSettingsAfterItsWindowsHaveExpired(
+      @TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory);
+        Admin admin =
+            Admin.create(Map.of("bootstrap.servers", cluster.kafka.getBootstrapServers()))) {
+      cluster.kafka.createTopic("events", 1);
+      cluster.kafka.createTopic(
+          "results", 1, Map.of("cleanup.policy", "compact,delete", "retention.ms", "86400000"));
+      cluster.startNodes();
+      TestClient client = new TestClient(cluster.coordinators.get(0));
+      Map<String, String> parameters = Map.of("kafka", cluster.kafka.getBootstrapServers());
+      TestClient.Reply reply =
+          client.post(
+              "/v1/jobs",
+              Map.of("name", "job", "sql", SQL, "parallelism", 1, "parameters", parameters));
+      assertThat(reply.status()).as(reply.text()).isEqualTo(201);
+      produceUntilCurrentWindowExpires(cluster);
+
+      AlterConfigOp change =
+          new AlterConfigOp(
+              new ConfigEntry("retention.bytes", "1048576"), AlterConfigOp.OpType.SET);
+      admin
+          .incrementalAlterConfigs(
+              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "results"), List.of(change)))
+          .all()
+          .get();
+      admin
+          .deleteRecords(Map.of(new TopicPartition("results", 0), RecordsToDelete.beforeOffset(-1)))
+          .all()
+          .get();
+      // The topic's first remaining record must be older than a window's lifetime too.
+      produceUntilCurrentWindowExpires(cluster);
+      produceUntilCurrentWindowExpires(cluster);
+
+      TestCluster.waitUntilAsserted(
+          () -> assertThat(client.delete("/v1/jobs/job").status()).isEqualTo(200));
+      assertThat(client.delete("/v1/jobs/job").text())
+          .contains("\"has_final_checkpoint\":true", "\"has_delivered_rows\":false");
+    }
+  }
+
+  private static void produceUntilCurrentWindowExpires(TestCluster cluster) {
+    String rowPath = "/v1/jobs/job/views/shops/rows/a/" + System.currentTimeMillis() / 1000 * 1000;
+    TestCluster.waitUntilAsserted(
+        () -> {
+          produceEvent(cluster);
+          assertThat(new TestClient(cluster.workers.get(0)).get(rowPath).status()).isEqualTo(410);
+        });
   }
 
   private static void produceEvent(TestCluster cluster) {

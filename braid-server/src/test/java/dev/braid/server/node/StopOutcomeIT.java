@@ -82,6 +82,47 @@ class StopOutcomeIT {
   }
 
   @Test
+  void cancellationDoesNotWaitForAnotherJobsKafka(@TempDir Path directory) throws Exception {
+    try (TestCluster other = new TestCluster(directory)) {
+      other.kafka.createTopic("events", 1);
+      StringBuilder sql = new StringBuilder(SQL);
+      for (int index = 0; index < 32; index++) {
+        sql.append(
+            "CREATE SINK s%d FROM shops WITH (bootstrap_servers = '${kafka}', topic = 's%d');"
+                .formatted(index, index));
+      }
+      Map<String, String> parameters = Map.of("kafka", other.kafka.getBootstrapServers());
+      TestClient.Reply reply =
+          client.post(
+              "/v1/jobs",
+              Map.of(
+                  "name",
+                  "other",
+                  "sql",
+                  sql.toString(),
+                  "parallelism",
+                  1,
+                  "parameters",
+                  parameters));
+      assertThat(reply.status()).as(reply.text()).isEqualTo(201);
+    }
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(Thread.getAllStackTraces().entrySet())
+                .filteredOn(entry -> entry.getKey().getName().contains("-result-topics"))
+                .isNotEmpty()
+                .allSatisfy(
+                    entry ->
+                        assertThat(entry.getValue())
+                            .extracting(StackTraceElement::getMethodName)
+                            .contains("checkTopic")));
+    deleteResults();
+
+    assertThat(cancelJob()).contains("\"has_delivered_rows\":true");
+    assertThat(readResultKeys()).hasSize(KEY_COUNT);
+  }
+
+  @Test
   void cancellationReportsRowsThatTheTopicsRetentionDeletes() throws Exception {
     AlterConfigOp change =
         new AlterConfigOp(new ConfigEntry("retention.ms", "1000"), AlterConfigOp.OpType.SET);
