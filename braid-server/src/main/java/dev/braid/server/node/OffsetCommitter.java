@@ -13,8 +13,10 @@ import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.server.api.LocalTasks;
+import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.PeriodicThread;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -41,14 +45,19 @@ final class OffsetCommitter implements AutoCloseable {
   private final LocalTasks tasks;
   private final Supplier<ClusterState> clusterState;
   private final PeriodicThread thread;
+  private final Executor exitExecutor;
   private final FinalOffsets finalOffsets = new FinalOffsets();
   private final AtomicBoolean isCommitRequested = new AtomicBoolean();
 
   /** The jobs whose last commit has failed. Only the first failure in a row is logged. */
-  private Set<Integer> failingJobIds = Set.of();
+  private volatile Set<Integer> failingJobIds = Set.of();
 
-  /** Whether the cluster has stopped with all final checkpoints, and this worker is exiting. */
-  private volatile boolean hasClusterSavedJobs;
+  /** Once it is set, {@link #thread} finishes at most the commit of {@link #committingJobId}. */
+  private volatile boolean isExiting;
+
+  private volatile int committingJobId = -1;
+
+  private record JobCommit(JobTopology job, Map<TaskId, Long> offsets, boolean areViewsAligned) {}
 
   OffsetCommitter(
       String nodeId,
@@ -58,6 +67,8 @@ final class OffsetCommitter implements AutoCloseable {
     this.topics = topics;
     this.tasks = tasks;
     this.clusterState = clusterState;
+    ThreadFactory exitThreads = FatalErrors.createThreadFactory(nodeId + "-last-offsets");
+    exitExecutor = action -> exitThreads.newThread(action).start();
     thread = new PeriodicThread(nodeId + "-offsets");
     thread.repeatAction(Duration.ofSeconds(INTERVAL_SECONDS), this::commitOffsets);
   }
@@ -86,9 +97,16 @@ final class OffsetCommitter implements AutoCloseable {
     if (outcome.isEmpty() && !finalOffsets.hasOffsets()) {
       return;
     }
-    hasClusterSavedJobs =
+    isExiting = true;
+    boolean areRunningJobsSaved =
         outcome.orElse(StopOutcome.PENDING).compareTo(StopOutcome.UNDELIVERED_ROWS) >= 0;
-    CompletableFuture.runAsync(this::commitOffsets, thread::submitAction)
+    CompletableFuture.supplyAsync(() -> collectCommits(areRunningJobsSaved), exitExecutor)
+        .thenCompose(
+            commits ->
+                CompletableFuture.allOf(
+                    commits.stream()
+                        .map(this::startLastCommit)
+                        .toArray(CompletableFuture<?>[]::new)))
         .orTimeout(EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionally(
             failure -> {
@@ -105,6 +123,13 @@ final class OffsetCommitter implements AutoCloseable {
     thread.close();
   }
 
+  /** Waits for an earlier commit of the same job, but not for another job's Kafka. */
+  private CompletableFuture<Boolean> startLastCommit(JobCommit commit) {
+    return CompletableFuture.supplyAsync(
+        () -> commitJobOffsets(commit),
+        commit.job().id() == committingJobId ? thread::submitAction : exitExecutor);
+  }
+
   private void requestCommit() {
     if (!isCommitRequested.getAndSet(true)) {
       thread.submitAction(this::commitOffsets);
@@ -114,7 +139,22 @@ final class OffsetCommitter implements AutoCloseable {
   private void commitOffsets() {
     isCommitRequested.set(false);
     long startNanos = System.nanoTime();
-    boolean areRunningJobsSaved = hasClusterSavedJobs;
+    Set<Integer> failedJobIds = new HashSet<>();
+    for (JobCommit commit : collectCommits(/* areRunningJobsSaved= */ false)) {
+      committingJobId = commit.job().id();
+      if (isExiting) {
+        return;
+      }
+      if (!commitJobOffsets(commit)) {
+        failedJobIds.add(commit.job().id());
+      }
+    }
+    failingJobIds = failedJobIds;
+    finalOffsets.removeExpiredOffsets(startNanos);
+  }
+
+  /** {@code areRunningJobsSaved} means that the cluster has stopped with all final checkpoints. */
+  private List<JobCommit> collectCommits(boolean areRunningJobsSaved) {
     Map<Integer, Map<TaskId, Long>> offsetsByJobId = new HashMap<>();
     for (TaskStatistics task :
         tasks
@@ -128,7 +168,7 @@ final class OffsetCommitter implements AutoCloseable {
             .put(task.task(), offset);
       }
     }
-    Set<Integer> failedJobIds = new HashSet<>();
+    List<JobCommit> commits = new ArrayList<>();
     for (JobState stored : clusterState.get().getJobs()) {
       JobTopology job = stored.getTopology();
       Map<TaskId, Long> offsets =
@@ -140,15 +180,11 @@ final class OffsetCommitter implements AutoCloseable {
           (stored.isRunning() && areRunningJobsSaved)
               || phase == JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT
               || phase == JobDefinition.Phase.CANCELLED_AFTER_DELIVERY;
-      if (!offsets.isEmpty()
-          && phase != JobDefinition.Phase.DELETING
-          && !mayBeCopy(stored)
-          && !commitJobOffsets(job, offsets, areViewsAligned)) {
-        failedJobIds.add(job.id());
+      if (!offsets.isEmpty() && phase != JobDefinition.Phase.DELETING && !mayBeCopy(stored)) {
+        commits.add(new JobCommit(job, offsets, areViewsAligned));
       }
     }
-    failingJobIds = failedJobIds;
-    finalOffsets.removeExpiredOffsets(startNanos);
+    return commits;
   }
 
   /** The consumer group of a job in a copied store is the original's. */
@@ -159,17 +195,19 @@ final class OffsetCommitter implements AutoCloseable {
         || !job.getDefinition().claims().stream().allMatch(TopicClaim::isHeld);
   }
 
-  private boolean commitJobOffsets(
-      JobTopology job, Map<TaskId, Long> offsets, boolean areViewsAligned) {
+  private boolean commitJobOffsets(JobCommit commit) {
+    JobTopology job = commit.job();
     Map<Integer, Map<Integer, Long>> offsetsByViewGroup = new HashMap<>();
-    offsets.forEach(
-        (source, offset) ->
-            offsetsByViewGroup
-                .computeIfAbsent(source.stage(), group -> new HashMap<>())
-                .put(source.index(), offset));
+    commit
+        .offsets()
+        .forEach(
+            (source, offset) ->
+                offsetsByViewGroup
+                    .computeIfAbsent(source.stage(), group -> new HashMap<>())
+                    .put(source.index(), offset));
     try {
       for (Map.Entry<Integer, Map<Integer, Long>> group : offsetsByViewGroup.entrySet()) {
-        topics.commitGroupOffsets(job, group.getKey(), group.getValue(), areViewsAligned);
+        topics.commitGroupOffsets(job, group.getKey(), group.getValue(), commit.areViewsAligned());
       }
       return true;
     } catch (TopicException failure) {

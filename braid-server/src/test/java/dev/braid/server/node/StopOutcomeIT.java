@@ -187,6 +187,44 @@ class StopOutcomeIT {
         .containsEntry(input, new OffsetAndMetadata(KEY_COUNT + 1));
   }
 
+  @Test
+  void lastCommitOfOffsetsDoesNotWaitForOtherJobsKafka(@TempDir Path directory) throws Exception {
+    try (TestCluster other = new TestCluster(directory)) {
+      other.kafka.createTopic("events", 2 * cluster.workers.size());
+      for (int index = 0; index < 6; index++) {
+        submitJobWithoutSink("other" + index, other.kafka.getBootstrapServers());
+      }
+      submitJobWithoutSink("recent", cluster.kafka.getBootstrapServers());
+    }
+    String group = client.get("/v1/jobs/recent").parseJson().get("consumer_group").asText();
+    admin.listConsumerGroupOffsets(group).all().get();
+    cluster.produceRecords("events", 0, List.of("{\"shop\": \"last\"}"));
+    TestClient reader = new TestClient(cluster.workers.get(0));
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(reader.get("/v1/jobs/recent/views/shops/rows/last").status())
+                .isEqualTo(200));
+
+    cluster.workers.stream()
+        .map(StopOutcomeIT::startExit)
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get())
+        .containsEntry(new TopicPartition("events", 0), new OffsetAndMetadata(KEY_COUNT + 1));
+  }
+
+  private void submitJobWithoutSink(String name, String bootstrapServers) {
+    String sql = SQL.substring(0, SQL.indexOf("CREATE SINK")).replace("${kafka}", bootstrapServers);
+    TestClient.Reply reply =
+        client.post("/v1/jobs", Map.of("name", name, "sql", sql, "parallelism", 1));
+    assertThat(reply.status()).as(reply.text()).isEqualTo(201);
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(client.get("/v1/jobs/" + name).parseJson().get("state").asText())
+                .isEqualTo("running"));
+  }
+
   /** A request can time out while the cancellation continues. */
   private String cancelJob() {
     TestCluster.waitUntilAsserted(
