@@ -16,7 +16,8 @@ public enum StopOutcome {
   public static StopOutcome ofCancellation(JobState job) {
     return switch (job.getDefinition().phase()) {
       case CANCELLED -> INCOMPLETE_CHECKPOINTS;
-      case CANCELLED_AFTER_CHECKPOINT -> UNDELIVERED_ROWS;
+      case CANCELLED_AFTER_CHECKPOINT ->
+          job.getTopology().results().isEmpty() ? COMPLETE : UNDELIVERED_ROWS;
       case CANCELLED_AFTER_DELIVERY, RUNNING, CHECKPOINTING, DELETING -> COMPLETE;
     };
   }

@@ -3,6 +3,7 @@ package dev.braid.core.placement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.control.StopOutcome;
 import dev.braid.core.coordinator.JobUpdate;
 import dev.braid.core.coordinator.PlanChange;
 import dev.braid.core.job.HotKeyPolicy;
@@ -46,6 +47,16 @@ class JobDefinitionTest {
     assertThat(listKeys(job, 0, 9, COMPACT_DATE)).hasSize(1).isEqualTo(epochKeys);
     assertThat(listKeys(job, 0, 10, COMPACT_DATE)).hasSize(1).isEqualTo(dateKeys);
     assertThat(listKeys(job, 1, 0, COMPACT_DATE)).isEqualTo(dateKeys);
+  }
+
+  /** Earlier releases stored this phase after every orderly cancellation. */
+  @Test
+  void cancelledJobWithoutSinksHasNoUndeliveredRows() {
+    JobDefinition definition =
+        JobDefinition.of(createJobByTime(0), JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
+
+    assertThat(StopOutcome.ofCancellation(new JobState(definition, null, Map.of())))
+        .isEqualTo(StopOutcome.COMPLETE);
   }
 
   @Test
