@@ -43,6 +43,10 @@ final class RemovedKeySearch {
   private final Consumer<Exception> onFailure;
   private final Map<Integer, byte[]> uncheckedKeys = new TreeMap<>();
   private final List<byte[]> removedKeys = new ArrayList<>();
+  private KeyBuffer unverifiedKeys = new KeyBuffer();
+  private KeyBuffer keysWithoutTombstone = new KeyBuffer();
+  private OffsetRanges unverifiedRanges = OffsetRanges.NONE;
+  private boolean areRemovedKeysVerified;
   private @Nullable OffsetRanges unreadRanges;
   private int requestOffsetCount = MAX_QUERY_KEY_COUNT;
   private boolean isReading;
@@ -57,7 +61,13 @@ final class RemovedKeySearch {
     void addRecord(byte[] key, byte[] value) {
       if (value.length == 0) {
         keys.remove(key);
-      } else if (keys.add(key.clone())) {
+      } else {
+        addKey(key);
+      }
+    }
+
+    void addKey(byte[] key) {
+      if (keys.add(key.clone())) {
         sizeBytes += key.length + KEY_OVERHEAD_BYTES;
       }
     }
@@ -97,10 +107,23 @@ final class RemovedKeySearch {
     return keys;
   }
 
+  /**
+   * Returns whether the last record of each removed key is known to be a row. Otherwise it
+   * withholds the keys until a scan has excluded those whose tombstone is in another range.
+   */
+  boolean verifyRemovedKeys() {
+    if (!areRemovedKeysVerified) {
+      takeRemovedKeys().forEach(unverifiedKeys::addKey);
+      context.requestStep();
+    }
+    return areRemovedKeysVerified;
+  }
+
   boolean isFinished() {
     return unreadRanges != null
         && unreadRanges.isEmpty()
         && uncheckedKeys.isEmpty()
+        && unverifiedKeys.keys.isEmpty()
         && removedKeys.isEmpty();
   }
 
@@ -118,8 +141,12 @@ final class RemovedKeySearch {
       }
       return nextQueryNanos;
     }
-    if (!isReading && removedKeys.isEmpty() && !unreadRanges.isEmpty()) {
-      readNextRange(unreadRanges);
+    if (!isReading && removedKeys.isEmpty()) {
+      if (unverifiedKeys.sizeBytes > (unreadRanges.isEmpty() ? 0 : getBufferBytes())) {
+        verifyNextRange(endOffsets);
+      } else if (!unreadRanges.isEmpty()) {
+        readNextRange(unreadRanges);
+      }
     }
     return Clock.NEVER;
   }
@@ -138,6 +165,7 @@ final class RemovedKeySearch {
         nextQueryNanos = context.getNanos();
         if (status == ReadResult.Status.ABSENT) {
           removedKeys.add(key);
+          areRemovedKeysVerified = false;
         }
       }
     }
@@ -149,7 +177,7 @@ final class RemovedKeySearch {
     long[] toOffsets = ranges.getFirstEndOffsets();
     Arrays.setAll(
         toOffsets, index -> Math.min(toOffsets[index], fromOffsets[index] + requestOffsetCount));
-    long bufferBytes = Math.max(MIN_BUFFER_BYTES, context.getSettings().maxFrameBytes());
+    long bufferBytes = getBufferBytes();
     long maxBytes = requestOffsetCount == 1 ? Long.MAX_VALUE : bufferBytes;
     var router = context.getRouter();
     KeyBuffer buffer = new KeyBuffer();
@@ -179,6 +207,46 @@ final class RemovedKeySearch {
               nextQueryNanos = context.getNanos();
             },
             onFailure));
+  }
+
+  /** Continues a scan of all the job's records for the last record of each unverified key. */
+  private void verifyNextRange(long[] endOffsets) {
+    if (unverifiedRanges.isEmpty()) {
+      unverifiedRanges =
+          OffsetRanges.ofRange(TopicScan.computeJobStartOffsets(context, endOffsets), endOffsets);
+    }
+    long[] fromOffsets = unverifiedRanges.getFirstStartOffsets();
+    long[] toOffsets = unverifiedRanges.getFirstEndOffsets();
+    Arrays.setAll(
+        toOffsets,
+        index -> Math.min(toOffsets[index], fromOffsets[index] + MAX_REQUEST_OFFSET_COUNT));
+    Set<byte[]> keys = unverifiedKeys.keys;
+    KeyBuffer buffer = keysWithoutTombstone;
+    isReading = true;
+    writer.scanRecords(
+        fromOffsets,
+        toOffsets,
+        (key, value) -> {
+          if (keys.contains(key)) {
+            buffer.addRecord(key, value);
+          }
+        },
+        context.createCallback(
+            recordCount -> {
+              isReading = false;
+              unverifiedRanges = unverifiedRanges.subtractRanges(OffsetRanges.ofPrefix(toOffsets));
+              if (unverifiedRanges.isEmpty()) {
+                removedKeys.addAll(buffer.keys);
+                areRemovedKeysVerified = true;
+                unverifiedKeys = new KeyBuffer();
+                keysWithoutTombstone = new KeyBuffer();
+              }
+            },
+            onFailure));
+  }
+
+  private long getBufferBytes() {
+    return Math.max(MIN_BUFFER_BYTES, context.getSettings().maxFrameBytes());
   }
 
   private void sendQuery() {

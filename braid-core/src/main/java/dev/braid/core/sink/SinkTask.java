@@ -378,7 +378,11 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private void maybeCommitTombstones() {
     searches.forEach(
         (edge, search) -> {
-          if (state == SinkState.IDLE && search.hasRemovedKeys() && gaps.pollLeaderEpochs(edge)) {
+          if (state == SinkState.IDLE
+              && search.hasRemovedKeys()
+              && gaps.pollLeaderEpochs(edge)
+              && (gaps.permitsLowerVersions(edge, search.getFirstFrame())
+                  || search.verifyRemovedKeys())) {
             hasCommittedTombstonesLast = true;
             openFrames = List.of(new SinkFrame(edge, search.getFirstFrame(), List.of()));
             commitBatch(encoder.encodeTombstones(edge, search.takeRemovedKeys()));
