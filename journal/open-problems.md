@@ -50,6 +50,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - A sink whose local disk has failed or is too small repeats its scan for each frame, if that scan exceeds its buffer. The scan no longer grows
   with the backlog, so that takes quadratic time only after a partition has lost records or an owner was rebuilt ([sink memory](sink-memory.md)).
 - If a sink fails together with an owner, it reads back all records since that owner's checkpoint, so the topic recovers later than HTTP reads.
+- A sink's scan does not count as activity, so a stop gives up after 15 s of it ([cause and attempt](bugs/stop-times-out-during-row-comparison.md)).
 - A sink task that restarts repeats its scan. That scan is long only after its partition has lost records or an owner was rebuilt.
 - A restored owner does not know which runs are recent, so its first scans for spilled rows read all of them ([soak runs](soak-runs.md)).
 

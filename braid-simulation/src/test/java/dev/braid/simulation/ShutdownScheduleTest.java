@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
@@ -13,6 +14,9 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.worker.ExitProgress;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.cluster.WorkerProcess;
+import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.fault.ResultPartitionFaults;
 import dev.braid.simulation.runtime.RemoteService.ServiceFault;
 import java.util.List;
 import java.util.Map;
@@ -161,6 +165,73 @@ class ShutdownScheduleTest {
     cancelJob(CancelMode.FORCE);
 
     assertThat(runShutdown(coordinators.get(0))).isEqualTo(StopOutcome.UNDELIVERED_ROWS);
+  }
+
+  /** With a {@code delayMillis} of 0, the first shutdown is still active at the second request. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 3000", "1, 3000"})
+  void shutdownAfterAResumptionDoesNotReuseTheEarlierOutcome(
+      int coordinatorIndex, int delayMillis) {
+    cancelJob(CancelMode.FORCE);
+    runExits(workers);
+    workers.forEach(worker -> job.faults.crashNode(worker.getMachine(), false));
+    CoordinatorProcess process = coordinators.get(0);
+    runShutdown(process);
+    simulation.runFor(delayMillis * MILLISECOND);
+    AtomicReference<Object> reply = new AtomicReference<>();
+    process.callCoordinator(
+        coordinator ->
+            coordinator.resumeJob(
+                simulation.getTopology(), Callback.of(reply::set, failure -> {})));
+    simulation.runUntil("the job is resumed", () -> reply.get() != null);
+    simulation.runFor(delayMillis * MILLISECOND);
+
+    assertThat(runShutdown(coordinators.get(coordinatorIndex)))
+        .isEqualTo(StopOutcome.INCOMPLETE_CHECKPOINTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void shutdownWaitsForASinkThatKeepsScanning(boolean searchesRemovedKeys) {
+    ScriptedJob slowJob =
+        new ScriptedJob(
+            options -> {
+              options.sinkTaskCount = 1;
+              options.resultPartitionCount = 1;
+              options.maxFrameBytes = 4096;
+            });
+    slowJob.produceColdEvents(0, 30_000);
+    slowJob.assertConverges();
+    slowJob.simulation.runFor(5 * SECOND);
+    var scans = slowJob.holdKafkaRequests(slowJob.sink, "scan");
+    if (searchesRemovedKeys) {
+      slowJob.getInputLog().deleteRecordsBefore(1);
+      Damage.loseState(slowJob.simulation, slowJob.owner, /* deletesObjects= */ false);
+      new RepairOperator(slowJob.simulation, slowJob.simulation.getContext().random(), true)
+          .startRepairing();
+    } else {
+      ResultPartitionFaults.truncatePartition(slowJob.simulation, slowJob.sink, 0, 100);
+    }
+    slowJob.runUntilHeld(scans);
+    CoordinatorProcess process = slowJob.simulation.getCluster().listCoordinators().get(0);
+    AtomicReference<StopOutcome> outcome = new AtomicReference<>(StopOutcome.PENDING);
+    long startNanos = slowJob.getNanos();
+
+    // Each scan request of that sink takes 1.8 s.
+    for (int poll = 1; poll < 3000 && outcome.get() == StopOutcome.PENDING; poll++) {
+      if (poll % 18 == 0) {
+        scans.releaseItems();
+        scans = slowJob.holdKafkaRequests(slowJob.sink, "scan");
+      }
+      process.callCoordinator(coordinator -> outcome.set(coordinator.prepareShutdown()));
+      slowJob.simulation.runFor(100 * MILLISECOND);
+    }
+
+    assertThat(slowJob.getNanos() - startNanos).isGreaterThanOrEqualTo(15 * SECOND);
+    expectFailure(
+        "A stop times out while a sink scans its topic",
+        "but was: UNDELIVERED_ROWS",
+        () -> assertThat(outcome.get()).isEqualTo(StopOutcome.COMPLETE));
   }
 
   @Test

@@ -48,6 +48,9 @@ final class ShutdownTracker {
   /** By task key, the last {@link StopProgress#activityCount} in this shutdown. */
   private final Map<Long, Integer> activityCounts = new HashMap<>();
 
+  /** By job ID, the {@code resumeCount} of each job that {@link #outcome} covers. */
+  private final Map<Integer, Integer> stoppedResumeCounts = new HashMap<>();
+
   private long highestRequestId;
   private long requestId;
   private long expiryNanos = Long.MIN_VALUE;
@@ -81,7 +84,9 @@ final class ShutdownTracker {
             job.getTopology().name());
       }
     }
-    return outcome.includeCancelledJobs(state);
+    return hasLaterResumption(state)
+        ? StopOutcome.INCOMPLETE_CHECKPOINTS
+        : outcome.includeCancelledJobs(state);
   }
 
   /** Begins or prolongs the shutdown, and returns its outcome so far for the running jobs. */
@@ -94,7 +99,9 @@ final class ShutdownTracker {
       progressNanos = nowNanos;
       majorityNanos = nowNanos;
       storeContactNanos = nowNanos;
-      if (outcome != StopOutcome.COMPLETE || hasTaskOnLaterSession(state)) {
+      if (outcome != StopOutcome.COMPLETE
+          || hasTaskOnLaterSession(state)
+          || hasLaterResumption(state)) {
         outcome = StopOutcome.PENDING;
       }
     }
@@ -121,7 +128,7 @@ final class ShutdownTracker {
 
   void recordPeerNotice(ShutdownNotice notice, ClusterState state) {
     if (notice.outcome().compareTo(outcome) >= 0) {
-      lastStoppedSessionId = state.getHeader().lastSessionId();
+      recordStoppedState(state);
       outcome = notice.outcome();
     }
   }
@@ -196,8 +203,26 @@ final class ShutdownTracker {
             .map(JobStop::computeOutcome)
             .min(Comparator.naturalOrder())
             .orElse(StopOutcome.COMPLETE);
-    lastStoppedSessionId = state.getHeader().lastSessionId();
+    recordStoppedState(state);
     return new ShutdownNotice(requestId, outcome);
+  }
+
+  private void recordStoppedState(ClusterState state) {
+    lastStoppedSessionId = state.getHeader().lastSessionId();
+    stoppedResumeCounts.clear();
+    for (JobState job : state.getJobs()) {
+      stoppedResumeCounts.put(job.getId(), job.getDefinition().resumeCount());
+    }
+  }
+
+  /** Neither {@link #outcome} nor its phase covers a job that was resumed after that outcome. */
+  private boolean hasLaterResumption(ClusterState state) {
+    return state.getJobs().stream()
+        .filter(JobState::isRunning)
+        .anyMatch(
+            job ->
+                job.getDefinition().resumeCount()
+                    > stoppedResumeCounts.getOrDefault(job.getId(), 0));
   }
 
   /** Such a task may have started, and then publishes before any of its reports says so. */
