@@ -112,6 +112,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   controller, if they are a majority and a silent broker may be a controller, or if it may not ask that controller ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
 - `braid cluster up` starts Kafka 4.4.0, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44). The broker shares
   its jars with Braid's client, which needs 4.4, and 4.4.1 is not released.
+- The loss of a broker together with a dedicated active controller [stalls `complete_through` and recoveries](bugs/zone-loss-stalls-recovery.md).
+- A leader change of a transaction log with over 50 partitions can [hide a reservation](bugs/sentinel-ids-delay-submissions.md).
 - With two brokers, the loss of one that is also the active controller [stalls `complete_through` and recoveries](bugs/silent-controller-stops-complete-through.md) for 25 to 40 s.
 - The fetch budget can be exceeded by one Kafka batch for each request in flight, of which a broker has at most twelve.
 - The connector alone reads a backlog of 16 partitions from one local broker [about a third slower](shared-fetches.md) than with a

@@ -66,11 +66,22 @@ class TopicReservationTest {
     List<String> sentinelIds = createIds(1).listSentinelIds();
 
     assertThat(sentinelIds).noneMatch(createIds(2)::isOtherHolderId);
-    for (int partitionCount : List.of(1, 50, 961)) {
-      assertThat(
-              sentinelIds.stream().map(id -> Utils.abs(id.hashCode()) % partitionCount).distinct())
-          .hasSize(partitionCount);
-    }
+    assertThat(countLogPartitions(sentinelIds, 7)).isEqualTo(7);
+    assertThat(countLogPartitions(sentinelIds, 50)).isEqualTo(50);
+  }
+
+  @Test
+  void sentinelIdsCoverATransactionLogWithMoreThanTheDefaultPartitions() {
+    long partitionCount = countLogPartitions(createIds(1).listSentinelIds(), 961);
+
+    expectFailure(
+        "A second cluster can miss the reservation of an empty result topic",
+        "but was: 50L",
+        () -> assertThat(partitionCount).isEqualTo(961));
+  }
+
+  private static long countLogPartitions(List<String> ids, int partitionCount) {
+    return ids.stream().map(id -> Utils.abs(id.hashCode()) % partitionCount).distinct().count();
   }
 
   private void assertReservationIsUnavailable(long clusterId) {

@@ -15,6 +15,9 @@ public record ReservationIds(String lockId, String holderId, String earlierRelea
   /** The multiplier of {@link String#hashCode}. */
   private static final int HASH_RADIX = 31;
 
+  /** Kafka's default partition count of its transaction log. Each id costs two round trips. */
+  private static final int SENTINEL_COUNT = 50;
+
   public static ReservationIds ofTopic(ResultTopic topic, long clusterId, String storage) {
     String lockId = "braid-reservation-" + topic.topicId();
     String clusterHolderId = lockId + "-" + Long.toHexString(clusterId);
@@ -32,10 +35,10 @@ public record ReservationIds(String lockId, String holderId, String earlierRelea
 
   /**
    * Returns this holder's ids with consecutive hash codes. Kafka assigns an id by its hash code, so
-   * they cover a transaction log of up to 961 partitions.
+   * they cover a transaction log of up to {@link #SENTINEL_COUNT} partitions.
    */
   public List<String> listSentinelIds() {
-    return IntStream.range(0, HASH_RADIX * HASH_RADIX)
+    return IntStream.range(0, SENTINEL_COUNT)
         .mapToObj(
             index ->
                 "braid-sentinel-%s-%c%c"
