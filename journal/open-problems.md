@@ -31,6 +31,10 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 ## Jobs and clusters
 
+- A coordinator's stop [reuses the outcome of the last worker's stop](bugs/sink-added-without-workers-hides-incomplete-stop.md) after a sink was added.
+- Planned moves keep starting while a job is `cancelling`, which delayed one cancellation to 20 s. That has no test.
+- By the code, periodic offset commits and topic checks wait for another job's unreachable Kafka. That has not been reproduced.
+- With 30 ms to Kafka, the submission of 31 sinks took 107 s, so 64 probably exceed the command's timeout of two minutes. That has not been reproduced.
 - Nodes that get SIGTERM [while their JVMs start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
 - By the code, a copy with a stale topic id can acquire a claim without fencing the previous holder's sinks. That has not been reproduced.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
@@ -83,6 +87,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md).
 - An accepted gap [hides another loss of input](bugs/accepted-gap-hides-later-loss.md) that precedes its repair.
 - A partial task whose [replay goes unrecognized](bugs/intact-partial-task-is-reset.md#what-remains) can lower hot keys. Recognizing a backup by its epoch reset intact tasks.
+  That includes a backup that is [restored after its source's](bugs/source-and-partial-backups-lower-hot-key.md).
 - By the code, a partial task can [skip a gap without a reset](bugs/partial-task-skips-gap-during-replay.md) in a replay that an earlier release began, or from a backup of the directly preceding epoch.
 - The deletion of an [owner](bugs/deleted-source-and-owner-lose-counts.md) or a [partial task](bugs/deleted-source-and-partial-task-lower-hot-key.md) together with its source goes unnoticed until its checkpoints are recorded, also after an upgrade.
 - A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
