@@ -69,6 +69,20 @@ class AddedSinkScheduleTest {
     assertWindowExpiresAfterDelivery();
   }
 
+  @Test
+  void sealedWindowStaysReadableAfterACrashDuringTheFill() {
+    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    sealWindowBeforeHandover().releaseItems();
+    job.runUntilEpoch(job.owner, 2);
+    job.simulation.runFor(10 * SECOND);
+    job.restartTasks(job.owner);
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(readWindow().result().status()).isEqualTo(ReadResult.Status.OK);
+    frames.releaseItems();
+    assertWindowExpiresAfterDelivery();
+  }
+
   /** The sink is added at each step of the window's expiry. No task crashes. */
   @Test
   void expiringWindowStaysReadableDuringTheFill() {

@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.coordinator.Recovery;
@@ -10,6 +11,9 @@ import org.junit.jupiter.api.Test;
 
 /** The recoveries that a coordinator lists for a job. */
 class RecoveryListTest {
+  private static final String RECOVERY_TIME_ISSUE =
+      "A coordinator that missed a part of a recovery reports a wrong duration";
+
   private final ScriptedJob job = new ScriptedJob();
 
   @Test
@@ -50,6 +54,47 @@ class RecoveryListTest {
         .extracting(Recovery::cause)
         .isEqualTo(Recovery.Cause.TASK_RESTART);
     job.assertConverges();
+  }
+
+  @Test
+  void recoveryTimeExcludesTheCutOfTheCoordinator() {
+    job.faults.isolateNode("coordinator-0", 30 * SECOND);
+    long startNanos = job.getNanos();
+    job.faults.crashNode(job.getMachine(job.owner), /* isSilent= */ true);
+    job.runUntilEpoch(job.owner, 2);
+    job.simulation.runUntilAllTasksRun();
+    assertThat(job.getNanos() - startNanos).isLessThan(10 * SECOND);
+    job.simulation.runFor(40 * SECOND);
+
+    long recoveryMillis = getRecoveryMillis();
+
+    expectFailure(
+        RECOVERY_TIME_ISSUE,
+        "to be less than",
+        () -> assertThat(recoveryMillis).isLessThan(15_000));
+  }
+
+  @Test
+  void recoveryTimeIncludesTheOutageOfTheCoordinators() {
+    for (int index = 0; index < 3; index++) {
+      job.faults.crashNode("coordinator-" + index, /* isSilent= */ false);
+    }
+    job.faults.crashNode(job.getMachine(job.owner), /* isSilent= */ true);
+    job.simulation.runFor(30 * SECOND);
+    job.assertConverges();
+
+    long recoveryMillis = getRecoveryMillis();
+
+    expectFailure(
+        RECOVERY_TIME_ISSUE,
+        "to be greater than",
+        () -> assertThat(recoveryMillis).isGreaterThan(30_000));
+  }
+
+  private long getRecoveryMillis() {
+    List<Recovery> recoveries = listRecoveries();
+    assertThat(recoveries).singleElement().matches(recovery -> recovery.runningAfterMillis() > 0);
+    return recoveries.get(0).runningAfterMillis();
   }
 
   private List<Recovery> listRecoveries() {

@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.coordinator.JobStatus;
@@ -295,6 +296,25 @@ class RepairScheduleTest {
     job.runUntilRunning(ScriptedJob.SOURCE);
 
     assertThat(listTruncatedSources()).isEmpty();
+  }
+
+  /** The check of an added view's start learns of an unrepaired truncation only from this list. */
+  @Test
+  void statusListsATruncationWhileItsSourceIsDown() {
+    job.produceKeyEvents(5);
+    job.simulation.runFor(5 * SECOND);
+    job.faults.restartTask(ScriptedJob.SOURCE, 20 * SECOND);
+    job.simulation.runFor(SECOND);
+    Damage.truncatePartition(job.simulation, 0, 2);
+    job.simulation.runFor(10 * SECOND);
+    List<TaskId> sourcesDuringOutage = listTruncatedSources();
+    job.simulation.runFor(20 * SECOND);
+
+    assertThat(listTruncatedSources()).containsExactly(ScriptedJob.SOURCE);
+    expectFailure(
+        "A view that is added before a truncation is noticed counts less than older views",
+        "truncated sources",
+        () -> assertThat(sourcesDuringOutage).as("truncated sources").isNotEmpty());
   }
 
   private List<TaskId> listTruncatedSources() {

@@ -1,6 +1,7 @@
 package dev.braid.connectors.kafka;
 
 import static dev.braid.connectors.kafka.KafkaFixture.commitValues;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,10 +11,12 @@ import dev.braid.connectors.kafka.claim.ClaimProtocol;
 import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
 import dev.braid.core.placement.TopicClaim;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 class ClaimHolderIT extends SingleBrokerTestBase {
@@ -53,6 +56,32 @@ class ClaimHolderIT extends SingleBrokerTestBase {
           .isInstanceOf(KafkaException.class);
       assertThat(fixture.consumeValues(topic, partition)).containsExactly("before");
     }
+  }
+
+  /** The copy precedes a repair that has replaced the result topic. */
+  @Test
+  void copyWithAnEarlierTopicIdFencesThePreviousHolder() throws Exception {
+    JobTopology job = fixture.createResultJob(KafkaFixture.generateTopicName(), 1, 1);
+    ResultTopic earlierTopic = new ResultTopic(Uuid.randomUuid().toString(), List.of(0L), 1);
+    JobTopology copy = job.withRepairs(job.input().topicId(), List.of(earlierTopic), job.repairs());
+    ResultWriter writer = fixture.openWriter(job, 0);
+    KafkaFixture.retryUntilResult(writer::initialize);
+    String id = ResultWriterIT.formatTransactionalId(job);
+    int initialEpoch = readProducerEpoch(id);
+
+    fixture.administrator.fenceSinkProducers(copy, 0);
+    int epochAfterCopy = readProducerEpoch(id);
+    fixture.administrator.fenceSinkProducers(job, 0);
+
+    assertThat(readProducerEpoch(id)).isGreaterThan(epochAfterCopy);
+    expectFailure(
+        "A copy with an earlier id of a result topic does not fence the original's sinks",
+        "producer epoch",
+        () -> assertThat(epochAfterCopy).as("producer epoch").isGreaterThan(initialEpoch));
+  }
+
+  private static int readProducerEpoch(String id) throws Exception {
+    return fixture.admin.describeTransactions(List.of(id)).description(id).get().producerEpoch();
   }
 
   @Test

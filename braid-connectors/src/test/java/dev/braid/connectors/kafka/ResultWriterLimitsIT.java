@@ -153,7 +153,7 @@ class ResultWriterLimitsIT extends SingleBrokerTestBase {
     setByteRate(kafka, "producer_byte_rate", bytesPerSecond);
   }
 
-  private static void setByteRate(KafkaFixture kafka, String quotaName, Double bytesPerSecond)
+  static void setByteRate(KafkaFixture kafka, String quotaName, Double bytesPerSecond)
       throws Exception {
     ClientQuotaAlteration change =
         new ClientQuotaAlteration(

@@ -113,6 +113,23 @@ class ReplacedCoordinatorTest {
   }
 
   @Test
+  void workerThatWasPausedDuringTheTakeoverGetsNoLeaseWithoutKafka() {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    TestWorker victim = cluster.workers.get(0);
+    victim.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
+    victim.pauseProcess(15_000);
+
+    replacePartitionedMajority(cluster, victim);
+    cluster.runFor(14_000);
+
+    assertThat(cluster.isJobRunning()).isTrue();
+    ExpectedFailure.expectFailure(
+        "A worker that was paused during a takeover can get a lease from the replaced coordinators",
+        "holds a lease on worker-0 after epoch",
+        () -> cluster.runFor(10_000));
+  }
+
+  @Test
   void workerThatWasLostBeforeTheReplacementIsFencedWhileOneCoordinatorIsDown() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
     cluster.workers.get(0).isAlive = false;

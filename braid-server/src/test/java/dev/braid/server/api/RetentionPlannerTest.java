@@ -103,6 +103,22 @@ class RetentionPlannerTest {
         .containsExactly(0);
   }
 
+  /** The windows of offsets 10 to 19 expire 5 s after the sample, and are deleted after that. */
+  @Test
+  void rowsThatExpiredAfterTheLastSampleDoNotCountAsLost() {
+    TopicRetention stored = RetentionPlanner.updateSample(INITIAL, createSample(NOW_MILLIS, 0, 10));
+    stored = RetentionPlanner.updateSample(stored, createSample(NOW_MILLIS + 5000, 0, 20));
+
+    List<Integer> partitions =
+        createSample(NOW_MILLIS + DAY_MILLIS, 20, 30)
+            .listPrematureDeletions(LiveRowOffsets.ofStoredSample(stored), List.of(0L));
+
+    expectFailure(
+        "A deletion of rows that have just expired is reported as a loss",
+        "Expecting empty but was: [0]",
+        () -> assertThat(partitions).isEmpty());
+  }
+
   @Test
   void deletionBeforeAnExtensionIsNotPremature() {
     LiveRowOffsets earlier =
