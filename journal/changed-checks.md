@@ -226,3 +226,8 @@ At a quota of 1, `connectors/request-quota-stops-input` showed its open bug in o
 
 `AcceptedLossTest.ownerKeepsTheEventsOfAPartialTaskWhoseBackupIsRestoredWhileItsSourceHasNoState` keeps its assertion, but is now expected to fail.
 Its fix [reset intact tasks](bugs/intact-partial-task-is-reset.md) and was undone.
+
+## Sentinel ids for a large transaction log
+
+[A fix](bugs/sentinel-ids-delay-submissions.md) turned the case of 961 partitions in `TopicReservationTest` from a passing assertion into an expected failure. A second reader (a model) found
+that it kept its bound, and that it fails only because there are 50 sentinel ids. The passing case of one partition became one of seven, which is stricter.

@@ -1,7 +1,7 @@
 # Open problems
 
 This page lists every known fault and unexplained failure until it is fixed. The README's [known issues](../README.md#known-issues) have the
-triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
+triggers and tests of those that break a promise, and [`bugs/`](bugs) has their causes. [An audit](known-issues-audit.md) says why the others have no row.
 
 ## Decoding
 
@@ -36,7 +36,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 - By the code, periodic offset commits and topic checks wait for another job's unreachable Kafka. That has not been reproduced.
 - With 30 ms to Kafka, the submission of 31 sinks took 107 s, so 64 probably exceed the command's timeout of two minutes. That has not been reproduced.
 - Nodes that get SIGTERM [while their JVMs start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
-- By the code, a copy with a stale topic id can acquire a claim without fencing the previous holder's sinks. That has not been reproduced.
+- A copy with a stale topic id [acquires a claim without fencing](bugs/stale-topic-id-skips-fence.md) the previous holder's sinks.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it or resolve its path ([details](bugs/second-cluster-displaces-earlier-release.md)).
@@ -69,7 +69,7 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 ## Windows, repairs and the simulation
 
 - After a burst of input that leaves a partition empty, nothing expires until more events arrive, since silence makes no partition idle.
-- An owner that crashes before or during an added sink's fill answers `unavailable` for its sealed windows, and serves no export, until the
+- An owner that crashes before or during an added sink's fill answers `unavailable` for the windows that it may have expired, and serves no export, until the
   fill ends. `expired_count` can be null during any fill.
 - Without any crash, an added sink's fill [withholds windows that were about to expire](bugs/added-sink-fill-delays-reads-and-rows.md), and that sink's new rows wait for the object store.
 - Seed 782652 on aa89f3f7 converges only after 77 s, because its sinks [wait for a download](simulation.md#seed-782652) of segments of 256 bytes.
@@ -166,7 +166,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
   In a burst, those on the paths took 8.7 s over HTTP and 16 s in the topic. One burst was also late for 40 s around smaller faults, probably because of Kafka.
 - The recorder can take its last sample during a planned move, which then fails the check of P1 that every task runs. That happened in one of those runs.
 - On those machines a kill misses its goal in two of three runs, with up to 2.4 s in the topic. An isolated worker took 4.1 s in the topic in a burst.
-- After a cut that includes a coordinator, the job's `recoveries` can report the whole length of the cut as `running_after_ms`.
+- A coordinator that was cut off or down [reports wrong durations](bugs/recovery-duration-is-wrong.md) in the job's `recoveries`.
+- A worker that was paused during a takeover can [get a lease from the replaced coordinators](bugs/replaced-majority-keeps-granting.md), although it misses Kafka.
 - Workers that return stay nearly empty while faults follow each other within 60 s, for up to 10 minutes.
 - A worker without Kafka loses all its tasks, also those that need no Kafka. One that misses only some brokers keeps all, as do all workers if more than half miss Kafka.
 - A coordinator that is cut off from most workers and from its peers reports their tasks as recovering to a client that asks it directly.
@@ -220,6 +221,8 @@ triggers and tests of the main ones, and [`bugs/`](bugs) has their causes.
 
 - A [deposed leader's end offset](bugs/deposed-leader-end-offset.md) can be accepted.
 - [Lost rows of expired windows](bugs/result-tail-loses-expired-windows.md) are not restored, and a [very old row of an unexpired window](bugs/future-window-row-deleted.md#what-remains) is deleted and repeated.
+- A deletion of rows that have just expired is [reported as a loss](bugs/trimmed-expired-rows-count-as-loss.md).
+- An update [adds a view](bugs/view-added-before-truncation-repair.md) without `start_from` after a truncation that no source has reported yet.
 - No sink can read back a batch that [exceeds its consumer quota](bugs/consumer-quota-stalls-scan.md).
 - On MinIO, a [deleted cluster state can return](bugs/deleted-cluster-state-returns.md).
 

@@ -15,3 +15,4 @@
 
 **What remains.** A broker never splits a batch. No client can read one that is larger than the unused quota of the broker's window of about
 10 s.
+`ScanQuotaIT` is expected to fail. Smaller batches would only lower the quota at which that happens, and were not tried.

@@ -14,5 +14,5 @@ paused.
 **State.** An absent key is now marked as stale while any source is not `running`, which costs no request. The others need new stored or API fields, and were not attempted. Two [errors in the table of keys](dashboard-key-table.md) are fixed.
 
 **Test.** `DashboardKeysIT.absentKeyIsMarkedAsStaleWhileASourceIsDown` shows the fix.
-`reproductions/http/overview-misses-lost-worker` and `DashboardKeysIT.nullKeyShowsItsOwner` are expected to fail. The short recovery and
-the blamed worker have no test.
+`reproductions/http/overview-misses-lost-worker` and `DashboardKeysIT.nullKeyShowsItsOwner` are expected to fail. So is a test of the
+[short recovery](recovery-duration-is-wrong.md). The blamed worker has no test.

@@ -14,4 +14,5 @@ stops with `state_lost` when it starts (`BackupCheck.checkAtStart`). A sink task
 
 **Cost.** One more change of the cluster state for each owner, in the existing format. Such a task now needs `braid repair` even if Kafka has all its input.
 
-**What remains, by the code.** The deletion goes unnoticed if it precedes the record: before the task's second checkpoint, or before its first one since an upgrade.
+**What remains.** The deletion goes unnoticed if it precedes the record: before the task's second checkpoint, or before its first one since an upgrade.
+`UnrecordedDeletionTest` is expected to fail: after one checkpoint, a key counts 72 of 80 events. The upgrade has no test.

@@ -22,4 +22,5 @@ As with any reset, the task loses its share of the events between its failure an
 **Rejected by reasoning.** Without the record, a deletion looks like a crash before the first checkpoint, after which a reset would lose events needlessly.
 The owners' stamps cannot replace it, because a closed edge sends no status.
 
-**What remains, by the code.** The deletion goes unnoticed if it precedes the record: before the task's second checkpoint, or before its first one since an upgrade.
+**What remains.** The deletion goes unnoticed if it precedes the record: before the task's second checkpoint, or before its first one since an upgrade.
+`UnrecordedDeletionTest` is expected to fail: after one checkpoint, the hot key counts 64 of 80 events. The upgrade has no test.

@@ -12,4 +12,4 @@ a worker of 512 MiB.
 **State.** The budget now covers records of 1 MB, scans of result topics and reads of wide rows, and a record with too many deltas fails
 only its source. Evicting the metadata was not attempted.
 
-**Test.** `SegmentMetadataTest` is expected to fail, with about 150 KB of metadata in a budget of 4 KiB. The counters have no test.
+**Test.** `SegmentMetadataTest` is expected to fail, with about 150 KB of metadata in a budget of 4 KiB. So is `WindowCountsTest`, for the counters.

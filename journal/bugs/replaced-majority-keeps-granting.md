@@ -30,3 +30,4 @@ from the store and from its replacements, so it must stop. It can tell them apar
 A job without a sink needs no permission to write to Kafka. With that permission, the old side may still reach only brokers that are cut off with it, and that never get the write. It would have to treat
 every unconfirmed read as a takeover, and so stop all reads when one broker fails during a store outage. The new side would have to wait for every job's Kafka before it fences any worker.
 Each variant therefore gives up a promise that holds today, in exchange for an assumption that `docs/promises.md` states.
+`ReplacedCoordinatorTest.workerThatWasPausedDuringTheTakeoverGetsNoLeaseWithoutKafka` is expected to fail for that.

@@ -14,3 +14,4 @@ Trusting only the sample after the restart would hide rows that were live at the
 **Cost.** Each result topic whose windows are expiring causes a write of the cluster state about every 30 s, instead of every hour.
 
 **What remains.** A deleted row still counts as lost if it expired after the last stored sample.
+`RetentionPlannerTest.rowsThatExpiredAfterTheLastSampleDoNotCountAsLost` is expected to fail.

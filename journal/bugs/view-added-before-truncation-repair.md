@@ -14,3 +14,4 @@
 **Cost.** None.
 
 **What remains.** The check cannot see a truncation that no source has reported yet.
+`RepairScheduleTest.statusListsATruncationWhileItsSourceIsDown` is expected to fail.

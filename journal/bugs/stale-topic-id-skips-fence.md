@@ -1,0 +1,14 @@
+# A copy with a stale topic id does not fence the previous holder
+
+**This bug is open.**
+
+**Found by.** A developer (a model), by reading the code. It was reproduced against a real broker, but not with two clusters.
+
+**How it shows.** A store is copied, and a repair of the original then replaces a result topic. When the copy acquires the claim, the original's producers keep their epochs.
+No lower version has been shown, because the copy's own sinks fail on the topic's id.
+
+**Cause.** `KafkaResultWriter.fenceProducers` first checks the topic's id, and `SinkFence` only logs a permanent failure.
+
+**Fix.** None was attempted.
+
+**Test.** `ClaimHolderIT.copyWithAnEarlierTopicIdFencesThePreviousHolder` is expected to fail.
