@@ -226,6 +226,8 @@ At a quota of 1, `connectors/request-quota-stops-input` showed its open bug in o
 
 `AcceptedLossTest.ownerKeepsTheEventsOfAPartialTaskWhoseBackupIsRestoredWhileItsSourceHasNoState` keeps its assertion, but is now expected to fail.
 Its fix [reset intact tasks](bugs/intact-partial-task-is-reset.md) and was undone.
+A second reader (a model) found that case and both of `WhoseSecondReplayIsUnreadable` as strict as before. Their pattern matched any wrong version, but they failed for the bug's
+own reason: all three pass unchanged with [a later fix](bugs/source-and-partial-backups-lower-hot-key.md), and are plain assertions now.
 
 ## Sentinel ids for a large transaction log
 

@@ -82,6 +82,10 @@ final class OutstandingMarkers {
     }
   }
 
+  int getGapCount() {
+    return gapCount;
+  }
+
   int findCandidate(int partition, Marker marker) {
     return router.chooseCandidate(partition, marker.block());
   }

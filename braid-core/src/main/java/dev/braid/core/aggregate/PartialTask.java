@@ -97,6 +97,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
     this.checkpointer = new Checkpointer(context, store, this);
     ResidentRowMigration.drainRows(store, layout.view(), 1, this::applyDelta);
     checkRowsFollowReset(store);
+    output.recordSkippedGaps();
   }
 
   @Override
@@ -124,6 +125,9 @@ public final class PartialTask implements Task, Checkpointer.Subject {
   @Override
   public void handlePlacement() {
     deltas.handlePlacement();
+    if (!deltas.hasPassedBarrier()) {
+      output.recordSkippedGaps();
+    }
   }
 
   @Override

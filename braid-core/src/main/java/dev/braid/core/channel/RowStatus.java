@@ -24,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * @param rejectedRows from a sink: the rows of the confirmed frame that it has not written
  * @param horizonMillis from an owner: its horizon (R13), or {@link Horizon#NO_TIME}
  * @param expiryBackup from an owner: what its partial task is to store. Without it, {@code
- *     horizonMillis} is not sent.
+ *     horizonMillis} is ignored.
  * @param isBackupUrgent from an owner: it refuses reads of some windows until {@code expiryBackup}
  *     is durable
+ * @param gapCoverage from an owner: the accepted gaps whose events its slots may count
  */
 public record RowStatus(
     Subscription subscription,
@@ -39,7 +40,8 @@ public record RowStatus(
     List<RejectedRow> rejectedRows,
     long horizonMillis,
     @Nullable ExpiryBackup expiryBackup,
-    boolean isBackupUrgent)
+    boolean isBackupUrgent,
+    GapCoverage gapCoverage)
     implements Payload {
   public static RowStatus readFrom(ByteReader reader) {
     return new RowStatus(
@@ -53,7 +55,8 @@ public record RowStatus(
         Stream.generate(() -> RejectedRow.readFrom(reader)).limit(reader.readCount()).toList(),
         reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME,
         reader.hasRemaining() ? ExpiryBackup.readNullable(reader) : null,
-        reader.hasRemaining() && reader.readBoolean());
+        reader.hasRemaining() && reader.readBoolean(),
+        reader.hasRemaining() ? GapCoverage.readFrom(reader) : GapCoverage.NONE);
   }
 
   @Override
@@ -67,10 +70,13 @@ public record RowStatus(
     retainedPosition.writeTo(writer);
     writer.writeVarLong(rejectedRows.size());
     rejectedRows.forEach(row -> row.writeTo(writer));
-    if (expiryBackup != null) {
+    if (expiryBackup != null || gapCoverage.gapCount() > 0) {
       writer.writeSignedVarLong(horizonMillis);
       ExpiryBackup.writeNullable(expiryBackup, writer);
       writer.writeBoolean(isBackupUrgent);
+    }
+    if (gapCoverage.gapCount() > 0) {
+      gapCoverage.writeTo(writer);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.braid.core.edge;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.ExpiryBackup;
+import dev.braid.core.channel.GapCoverage;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Payload;
@@ -52,6 +53,11 @@ public final class RowReceiver implements Subscriptions.Receiver {
     /** Returns whether the task waits for {@link RowReceiver#hasConfirmedSnapshot}. */
     default boolean isAwaitingSnapshot(int edge) {
       return false;
+    }
+
+    /** Returns {@link RowStatus#gapCoverage}. */
+    default GapCoverage getGapCoverage(int edge) {
+      return GapCoverage.NONE;
     }
 
     /** Returns {@link RowStatus#coveredStamp}. */
@@ -247,7 +253,8 @@ public final class RowReceiver implements Subscriptions.Receiver {
         rejectedRowsByEdge.getOrDefault(edge, List.of()),
         listener.getHorizonMillis(),
         listener.getExpiryBackup(),
-        listener.isBackupUrgent());
+        listener.isBackupUrgent(),
+        listener.getGapCoverage(edge));
   }
 
   /** A snapshot can end with a notice, if the sender's scan finds no further row. */

@@ -203,9 +203,10 @@ final class Receivers {
     }
   }
 
-  void sendRefusal(int receiver, Diagnosis diagnosis, String cause) {
+  void sendRefusal(int receiver, Diagnosis diagnosis, boolean precedesTrimOffset, String cause) {
     ReplayRefusal refusal =
-        new ReplayRefusal(subscribers.getSubscriptionId(receiver), cause, diagnosis);
+        new ReplayRefusal(
+            subscribers.getSubscriptionId(receiver), cause, diagnosis, precedesTrimOffset);
     subscribers.sendMessage(
         receiver,
         context.createHeader(MessageType.REPLAY_REFUSAL),
