@@ -328,7 +328,10 @@ public final class RecordCursor implements AutoCloseable {
       batchEnd = position + recordBytes;
       prefetchBatch();
     } else if (batchRemainingCount > 0) {
-      input = header.recordInputStream(decompressionBuffers);
+      input =
+          Lz4FrameStream.hasLargeBlocks(batch)
+              ? new Lz4FrameStream(batch)
+              : header.recordInputStream(decompressionBuffers);
       position = 0;
       batchEnd = 0;
       windowBytes = (long) recordBytes * EXPECTED_COMPRESSION_RATIO + MAX_LENGTH_FIELD_BYTES;

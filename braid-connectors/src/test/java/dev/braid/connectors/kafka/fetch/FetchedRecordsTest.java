@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
-import dev.braid.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -210,7 +209,7 @@ class FetchedRecordsTest {
   }
 
   @Test
-  void sizeIncludesTheBlockBufferOfLz4() throws IOException {
+  void requestsNoUnaccountedBlockBufferForLz4() throws IOException {
     ByteArrayOutputStream frame = new ByteArrayOutputStream();
     int blockSizeCode = 7;
     new Lz4BlockOutputStream(frame, blockSizeCode, CompressionType.LZ4.defaultLevel(), false, false)
@@ -236,14 +235,9 @@ class FetchedRecordsTest {
 
     assertThat(new RecordCursor(records, buffers).advanceRecord()).isTrue();
 
-    assertThat(bufferBytes.get()).isGreaterThanOrEqualTo(4 << 20);
-    ExpectedFailure.expectFailure(
-        "LZ4 batches with large blocks can fill a heap",
-        "the accounted bytes",
-        () ->
-            assertThat(records.sizeBytes())
-                .as("the accounted bytes")
-                .isGreaterThanOrEqualTo(bufferBytes.get()));
+    assertThat(records.sizeBytes())
+        .as("the accounted bytes")
+        .isGreaterThanOrEqualTo(bufferBytes.get());
   }
 
   private static byte[] generateBytes(Random random) {
