@@ -233,3 +233,11 @@ own reason: all three pass unchanged with [a later fix](bugs/source-and-partial-
 
 [A fix](bugs/sentinel-ids-delay-submissions.md) turned the case of 961 partitions in `TopicReservationTest` from a passing assertion into an expected failure. A second reader (a model) found
 that it kept its bound, and that it fails only because there are 50 sentinel ids. The passing case of one partition became one of seven, which is stricter.
+
+## LZ4 blocks, and a blocked topic check
+
+`FetchedRecordsTest.sizeIncludesTheBlockBufferOfLz4` required a buffer of 4 MiB as its precondition, which [the fix](bugs/lz4-blocks-exhaust-heap.md) no longer allocates. As
+`requestsNoUnaccountedBlockBufferForLz4` it keeps the assertion that was expected to fail, and still fails without the fix.
+
+`StopOutcomeIT.cancellationDoesNotWaitForAnotherJobsKafka` waited until all threads for topic checks were inside a check. A healthy Kafka now has
+[its own thread](bugs/periodic-requests-wait-for-other-jobs-kafka.md), so it waits until as many threads as coordinators have been inside a check for 3 s. Its assertions are unchanged.

@@ -10,4 +10,4 @@
 
 **Test:** `StopOutcomeIT.lastCommitOfOffsetsDoesNotWaitForOtherJobsKafka`.
 
-**Cost:** An exiting worker has one more thread for each job, for the duration of its commit. Periodic commits still wait for each other.
+**Cost:** An exiting worker has one more thread for each job, for the duration of its commit. Periodic commits have [their own fix](periodic-requests-wait-for-other-jobs-kafka.md).

@@ -4,10 +4,10 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.WindowPlan;
-import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Asks a view's owners whether a result topic's retention has reached rows of unexpired windows.
@@ -30,7 +30,7 @@ final class LiveRowCheck {
 
   private final CoordinatorAccess access;
   private final NodeClient client;
-  private final Map<String, Long> nextRewriteMillisByTopicId = new HashMap<>();
+  private final Map<String, Long> nextRewriteMillisByTopicId = new ConcurrentHashMap<>();
 
   LiveRowCheck(CoordinatorAccess access, NodeClient client) {
     this.access = access;

@@ -8,6 +8,7 @@ import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.DeletionChecker;
 import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.health.ExternalService;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Repairs;
@@ -21,11 +22,11 @@ import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.repair.RepairPlan;
+import dev.braid.server.runtime.KeyedExecutor;
 import dev.braid.server.runtime.PeriodicThread;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,11 +63,17 @@ public final class ResultTopicMonitor implements AutoCloseable {
   private final RetentionKeeper retentions;
   private final PeriodicThread thread;
 
-  /** Runs the checks of stopping jobs, because other jobs' Kafka can block {@link #thread}. */
+  /** Only jobs that use the same Kafka clusters wait for each other's checks. */
+  private final KeyedExecutor<Set<ExternalService>> checks;
+
+  /** The keys of {@link #checks} whose next run checks every topic. */
+  private final Set<Set<ExternalService>> dueKeys = ConcurrentHashMap.newKeySet();
+
+  /** Runs the checks of stopping jobs, because other jobs can delay {@link #checks}. */
   private final Executor stopExecutor;
 
   private final Map<String, String> lossesByTopicId = new ConcurrentHashMap<>();
-  private final Set<String> adjustedTopicIds = new HashSet<>();
+  private final Set<String> adjustedTopicIds = ConcurrentHashMap.newKeySet();
   private final Map<String, LiveRowOffsets> samplesByTopicId = new ConcurrentHashMap<>();
   private long roundCount;
 
@@ -90,7 +97,8 @@ public final class ResultTopicMonitor implements AutoCloseable {
     this.clusterState = clusterState;
     this.access = access;
     this.topics = topics;
-    thread = new PeriodicThread(nodeId + "-result-topics");
+    checks = new KeyedExecutor<>(nodeId + "-result-topics");
+    thread = new PeriodicThread(nodeId + "-result-topic-timer");
     thread.repeatAction(Duration.ofSeconds(INTERVAL_SECONDS), this::runRound);
   }
 
@@ -119,6 +127,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
+    checks.close();
   }
 
   /** Returns whether a job reads {@code topic}, which would stop if the topic were compacted. */
@@ -200,7 +209,31 @@ public final class ResultTopicMonitor implements AutoCloseable {
       lossesByTopicId.keySet().retainAll(topicIds);
       samplesByTopicId.keySet().retainAll(topicIds);
       retentions.retainTopics(topicIds);
+      for (Set<ExternalService> key :
+          jobs.stream().map(ResultTopicMonitor::getKafkaClusters).distinct().toList()) {
+        if (isCheckDue) {
+          dueKeys.add(key);
+        }
+        checks.submitAction(key, () -> checkJobs(key));
+      }
+    } catch (CompletionException failure) {
+      LOG.debug("The coordinator is not ready", failure);
+    }
+  }
+
+  private static Set<ExternalService> getKafkaClusters(JobStatus job) {
+    return Set.copyOf(ExternalService.listKafkaClusters(job.topology().plan()));
+  }
+
+  /** Lists the jobs again, because the previous run may have changed them. */
+  private void checkJobs(Set<ExternalService> kafkaClusters) {
+    boolean isCheckDue = dueKeys.remove(kafkaClusters);
+    try {
+      List<JobStatus> jobs = access.submitQuery(Coordinator::listJobs).join();
       for (JobStatus job : jobs) {
+        if (!getKafkaClusters(job).equals(kafkaClusters)) {
+          continue;
+        }
         switch (job.state()) {
           case STARTING, RUNNING, RECOVERING, FAILED -> checkJob(job, jobs, isCheckDue);
           case CANCELLING, CANCELLED, DELETING -> {}

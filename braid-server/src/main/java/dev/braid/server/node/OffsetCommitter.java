@@ -14,6 +14,7 @@ import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.server.api.LocalTasks;
 import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.KeyedExecutor;
 import dev.braid.server.runtime.PeriodicThread;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,11 +25,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,13 +52,23 @@ final class OffsetCommitter implements AutoCloseable {
   private final FinalOffsets finalOffsets = new FinalOffsets();
   private final AtomicBoolean isCommitRequested = new AtomicBoolean();
 
-  /** The jobs whose last commit has failed. Only the first failure in a row is logged. */
-  private volatile Set<Integer> failingJobIds = Set.of();
+  /** Runs the rounds of each value of {@code bootstrap_servers} on a separate thread. */
+  private final KeyedExecutor<String> rounds;
 
-  /** Once it is set, {@link #thread} finishes at most the commit of {@link #committingJobId}. */
+  private final Map<String, RoundState> statesByServers = new ConcurrentHashMap<>();
+
+  /** Once it is set, a round finishes at most the commit of {@link RoundState#committingJobId}. */
   private volatile boolean isExiting;
 
-  private volatile int committingJobId = -1;
+  private static final class RoundState {
+    /** The jobs whose last commit has failed. Only the first failure in a row is logged. */
+    volatile Set<Integer> failingJobIds = Set.of();
+
+    volatile int committingJobId = -1;
+
+    /** The start of the last complete round. */
+    volatile long startNanos = System.nanoTime();
+  }
 
   private record JobCommit(JobTopology job, Map<TaskId, Long> offsets, boolean areViewsAligned) {}
 
@@ -69,8 +82,9 @@ final class OffsetCommitter implements AutoCloseable {
     this.clusterState = clusterState;
     ThreadFactory exitThreads = FatalErrors.createThreadFactory(nodeId + "-last-offsets");
     exitExecutor = action -> exitThreads.newThread(action).start();
-    thread = new PeriodicThread(nodeId + "-offsets");
-    thread.repeatAction(Duration.ofSeconds(INTERVAL_SECONDS), this::commitOffsets);
+    rounds = new KeyedExecutor<>(nodeId + "-offsets");
+    thread = new PeriodicThread(nodeId + "-offset-timer");
+    thread.repeatAction(Duration.ofSeconds(INTERVAL_SECONDS), this::startRounds);
   }
 
   /** Commits a source's final offset without waiting for the interval. It does not block. */
@@ -121,36 +135,79 @@ final class OffsetCommitter implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
+    rounds.close();
   }
 
-  /** Waits for an earlier commit of the same job, but not for another job's Kafka. */
-  private CompletableFuture<Boolean> startLastCommit(JobCommit commit) {
+  /**
+   * Waits for an earlier commit of the same job, but not for another job's Kafka. The lock excludes
+   * {@link #startRounds}, which would replace the waiting commit.
+   */
+  private synchronized CompletableFuture<Boolean> startLastCommit(JobCommit commit) {
+    String servers = getServers(commit.job());
+    RoundState state = statesByServers.getOrDefault(servers, new RoundState());
     return CompletableFuture.supplyAsync(
-        () -> commitJobOffsets(commit),
-        commit.job().id() == committingJobId ? thread::submitAction : exitExecutor);
+        () -> commitJobOffsets(commit, state),
+        commit.job().id() == state.committingJobId
+            ? action -> rounds.submitAction(servers, action)
+            : exitExecutor);
+  }
+
+  /** Returns false if the worker is exiting. */
+  private synchronized boolean tryBeginCommit(RoundState state, int jobId) {
+    if (isExiting) {
+      return false;
+    }
+    state.committingJobId = jobId;
+    return true;
+  }
+
+  private static String getServers(JobTopology job) {
+    return job.plan().source().bootstrapServers();
   }
 
   private void requestCommit() {
     if (!isCommitRequested.getAndSet(true)) {
-      thread.submitAction(this::commitOffsets);
+      thread.submitAction(this::startRounds);
     }
   }
 
-  private void commitOffsets() {
+  private synchronized void startRounds() {
     isCommitRequested.set(false);
+    if (isExiting) {
+      return;
+    }
+    Set<String> usedServers =
+        clusterState.get().getJobs().stream()
+            .map(job -> getServers(job.getTopology()))
+            .collect(Collectors.toSet());
+    statesByServers.keySet().retainAll(usedServers);
+    long nowNanos = System.nanoTime();
+    long maxAgeNanos = 0;
+    for (String servers : usedServers) {
+      RoundState state = statesByServers.computeIfAbsent(servers, unused -> new RoundState());
+      maxAgeNanos = Math.max(maxAgeNanos, nowNanos - state.startNanos);
+      rounds.submitAction(servers, () -> commitOffsets(servers, state));
+    }
+    // A slow round must not lose the offsets that it has yet to collect.
+    finalOffsets.removeExpiredOffsets(nowNanos - maxAgeNanos);
+  }
+
+  private void commitOffsets(String servers, RoundState state) {
     long startNanos = System.nanoTime();
     Set<Integer> failedJobIds = new HashSet<>();
     for (JobCommit commit : collectCommits(/* areRunningJobsSaved= */ false)) {
-      committingJobId = commit.job().id();
-      if (isExiting) {
+      if (!getServers(commit.job()).equals(servers)) {
+        continue;
+      }
+      if (!tryBeginCommit(state, commit.job().id())) {
         return;
       }
-      if (!commitJobOffsets(commit)) {
+      if (!commitJobOffsets(commit, state)) {
         failedJobIds.add(commit.job().id());
       }
     }
-    failingJobIds = failedJobIds;
-    finalOffsets.removeExpiredOffsets(startNanos);
+    state.failingJobIds = failedJobIds;
+    state.startNanos = startNanos;
   }
 
   /** {@code areRunningJobsSaved} means that the cluster has stopped with all final checkpoints. */
@@ -195,7 +252,7 @@ final class OffsetCommitter implements AutoCloseable {
         || !job.getDefinition().claims().stream().allMatch(TopicClaim::isHeld);
   }
 
-  private boolean commitJobOffsets(JobCommit commit) {
+  private boolean commitJobOffsets(JobCommit commit, RoundState state) {
     JobTopology job = commit.job();
     Map<Integer, Map<Integer, Long>> offsetsByViewGroup = new HashMap<>();
     commit
@@ -211,7 +268,7 @@ final class OffsetCommitter implements AutoCloseable {
       }
       return true;
     } catch (TopicException failure) {
-      if (!failingJobIds.contains(job.id())) {
+      if (!state.failingJobIds.contains(job.id())) {
         LOG.warn(
             "Cannot commit offsets to the consumer group {}, which affects only lag tools: {}",
             TopicAdministrator.formatGroupId(job),

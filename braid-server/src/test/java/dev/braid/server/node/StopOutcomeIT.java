@@ -1,11 +1,13 @@
 package dev.braid.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.braid.core.control.StopOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,39 +85,7 @@ class StopOutcomeIT {
 
   @Test
   void cancellationDoesNotWaitForAnotherJobsKafka(@TempDir Path directory) throws Exception {
-    try (TestCluster other = new TestCluster(directory)) {
-      other.kafka.createTopic("events", 1);
-      StringBuilder sql = new StringBuilder(SQL);
-      for (int index = 0; index < 32; index++) {
-        sql.append(
-            "CREATE SINK s%d FROM shops WITH (bootstrap_servers = '${kafka}', topic = 's%d');"
-                .formatted(index, index));
-      }
-      Map<String, String> parameters = Map.of("kafka", other.kafka.getBootstrapServers());
-      TestClient.Reply reply =
-          client.post(
-              "/v1/jobs",
-              Map.of(
-                  "name",
-                  "other",
-                  "sql",
-                  sql.toString(),
-                  "parallelism",
-                  1,
-                  "parameters",
-                  parameters));
-      assertThat(reply.status()).as(reply.text()).isEqualTo(201);
-    }
-    TestCluster.waitUntilAsserted(
-        () ->
-            assertThat(Thread.getAllStackTraces().entrySet())
-                .filteredOn(entry -> entry.getKey().getName().contains("-result-topics"))
-                .isNotEmpty()
-                .allSatisfy(
-                    entry ->
-                        assertThat(entry.getValue())
-                            .extracting(StackTraceElement::getMethodName)
-                            .contains("checkTopic")));
+    blockTopicCheckOfAnotherJob(directory);
     deleteResults();
 
     assertThat(cancelJob()).contains("\"has_delivered_rows\":true");
@@ -212,6 +182,76 @@ class StopOutcomeIT {
 
     assertThat(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get())
         .containsEntry(new TopicPartition("events", 0), new OffsetAndMetadata(KEY_COUNT + 1));
+  }
+
+  @Test
+  void periodicTopicCheckDoesNotWaitForAnotherJobsKafka(@TempDir Path directory) throws Exception {
+    blockTopicCheckOfAnotherJob(directory);
+    deleteResults();
+
+    TestCluster.waitUntilAsserted(() -> assertThat(readResultKeys()).hasSize(KEY_COUNT));
+  }
+
+  @Test
+  void periodicCommitOfOffsetsDoesNotWaitForOtherJobsKafka(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster other = new TestCluster(directory)) {
+      other.kafka.createTopic("events", 2 * cluster.workers.size());
+      for (int index = 0; index < 16; index++) {
+        submitJobWithoutSink("other" + index, other.kafka.getBootstrapServers());
+      }
+      submitJobWithoutSink("recent", cluster.kafka.getBootstrapServers());
+    }
+    String group = client.get("/v1/jobs/recent").parseJson().get("consumer_group").asText();
+
+    TopicPartition input = new TopicPartition("events", 0);
+    OffsetAndMetadata marker = new OffsetAndMetadata(777_777);
+    admin.alterConsumerGroupOffsets(group, Map.of(input, marker)).all().get();
+
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get())
+                .containsKey(input)
+                .doesNotContainValue(marker));
+  }
+
+  private void blockTopicCheckOfAnotherJob(Path directory) throws Exception {
+    try (TestCluster other = new TestCluster(directory)) {
+      other.kafka.createTopic("events", 1);
+      StringBuilder sql = new StringBuilder(SQL);
+      for (int index = 0; index < 32; index++) {
+        sql.append(
+            "CREATE SINK s%d FROM shops WITH (bootstrap_servers = '${kafka}', topic = 's%d');"
+                .formatted(index, index));
+      }
+      Map<String, String> parameters = Map.of("kafka", other.kafka.getBootstrapServers());
+      TestClient.Reply reply =
+          client.post(
+              "/v1/jobs",
+              Map.of(
+                  "name",
+                  "other",
+                  "sql",
+                  sql.toString(),
+                  "parallelism",
+                  1,
+                  "parameters",
+                  parameters));
+      assertThat(reply.status()).as(reply.text()).isEqualTo(201);
+    }
+    // The check of a healthy topic is shorter.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .during(Duration.ofSeconds(3))
+        .untilAsserted(
+            () ->
+                assertThat(Thread.getAllStackTraces().entrySet())
+                    .filteredOn(entry -> entry.getKey().getName().contains("-result-topics"))
+                    .filteredOn(
+                        entry ->
+                            Arrays.stream(entry.getValue())
+                                .anyMatch(frame -> frame.getMethodName().equals("checkTopic")))
+                    .hasSizeGreaterThanOrEqualTo(cluster.coordinators.size()));
   }
 
   private void submitJobWithoutSink(String name, String bootstrapServers) {
