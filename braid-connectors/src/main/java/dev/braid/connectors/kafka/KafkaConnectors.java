@@ -127,7 +127,12 @@ public final class KafkaConnectors implements AutoCloseable {
     thread.execute(
         () -> {
           TopicClient client = findClient(bootstrapServers);
-          if (client != null) {
+          if (client != null
+              && client.metadata().listLiveBrokers().stream()
+                  .anyMatch(thread::hasRecentThrottledResponse)) {
+            // Probes would add requests faster than a throttled class sends them.
+            onAnswer.run();
+          } else if (client != null) {
             Futures.ignoreOutcome(
                 client
                     .metadata()

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -29,6 +30,8 @@ import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.AfterEach;
@@ -64,6 +67,39 @@ class InputQuotaIT extends ProxiedBrokerTestBase {
           worker.probeBrokers(servers, () -> isAnswered.set(true));
           return isAnswered.get();
         });
+  }
+
+  /** At three requests a second, queued probes would outlast the timeout. */
+  @Test
+  void probesDoNotQueueAtAThrottlingBroker() throws Exception {
+    JobTopology job = fixture.createInputJob(produceBacklog(fixture, 1, 1, Map.of()).topic());
+    new CheckedReader(connectors.openInputPartition(job, 0), 0).readThrough(1);
+    worker.warmUp(job);
+    ClientThread thread = (ClientThread) worker.listThreads().get(0);
+    Node broker = fixture.admin.describeCluster().nodes().get().iterator().next();
+    Supplier<CompletableFuture<ApiVersionsResponse>> request =
+        () ->
+            thread.sendRequest(
+                broker,
+                new ApiVersionsRequest.Builder(),
+                ApiVersionsResponse.class,
+                TIMEOUT_MILLIS);
+    setQuota("request_percentage", 0.0001);
+    KafkaFixture.waitUntil(() -> runOperation(thread, request).throttleTimeMs() > 0);
+
+    runOperation(
+        thread,
+        () ->
+            request
+                .get()
+                .thenRun(
+                    () -> {
+                      for (int index = 0; index < 300; index++) {
+                        worker.probeBrokers(job.plan().source().bootstrapServers(), () -> {});
+                      }
+                    }));
+
+    assertThat(runOperation(thread, request).data().errorCode()).isZero();
   }
 
   /** A sink leaves its connection like this when its next request goes to another broker. */
