@@ -20,4 +20,9 @@ store. Such a job has no claim, because it needs no permission for transactional
 
 While the original is stopped, no fix is possible. This is an argument, and no code was tried. The copy finds the same store, URI and Kafka as a
 restart or an upgrade of the original on new machines, which must commit. A running original commits every 10 s, so a copy could notice it by reading the
-group's offsets before its own first commit. That was not tried.
+group's offsets before its own first commit. That was not built, for these reasons:
+
+- It shows only that another cluster commits, and not which one is the original. An original that restarts beside a running copy would stop committing, and the group would
+  have only the copy's offsets. Today a running original overwrites them within 10 s.
+- Kafka returns no commit time, so an idle original of an earlier release looks like a stopped one.
+- The first commit after every start or move of a source would wait for over 10 s, but an exiting worker has 3 s for its last commit.
