@@ -33,8 +33,8 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 - A coordinator's stop [reuses the outcome of the last worker's stop](bugs/sink-added-without-workers-hides-incomplete-stop.md) after a sink was added.
 - Planned moves keep starting while a job is `cancelling`, which delayed one cancellation to 20 s. That has no test.
-- By the code, periodic offset commits and topic checks wait for another job's unreachable Kafka. That has not been reproduced.
-- With 30 ms to Kafka, the submission of 31 sinks took 107 s, so 64 probably exceed the command's timeout of two minutes. That has not been reproduced.
+- By the code, a job's topic checks wait for [its own sinks in another Kafka cluster](bugs/periodic-requests-wait-for-other-jobs-kafka.md) that is unreachable.
+- A submission with many sinks can [exceed its request timeout](bugs/many-sinks-exceed-submission-timeout.md).
 - Nodes that get SIGTERM [while their JVMs start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
 - A copy with a stale topic id [acquires a claim without fencing](bugs/stale-topic-id-skips-fence.md) the previous holder's sinks.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
@@ -132,8 +132,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - No account covers [free rows in pages](store-overhead.md). A table's first page, of up to 128 KiB, is freed only when it is empty.
 - Each task has its own [expression program](bugs/in-list-copies-exhaust-heap.md#what-remains), outside the budget.
 - [Large Kafka batches](bugs/large-records-exhaust-heap.md) can fill a heap. A fix that discarded responses caused three regressions, and was reverted.
-- `FetchedRecords` counts at most 256 KB for a decompressor, but an LZ4 frame can declare blocks of 4 MiB. An independent tester (a model) saw a heap at 509 of
-  512 MiB. No fix was tried. A higher estimate alone would come after the fetches were admitted, and would delay small live batches.
+- `FetchedRecords` counts at most 256 KB for a decompressor. Whether [zstd or Snappy can exceed that](bugs/lz4-blocks-exhaust-heap.md) has not been measured.
 - [Hot-key samples](bugs/hopping-samples-exhaust-heap.md) take up to 102 KB for each hopping view and partition, outside the budget.
 - [Wide rows](bugs/repeated-lookup-requests-exhaust-heap.md#what-remains) can exceed the `state` area by up to 40%.
 - An [upgrade](bugs/upgrade-exhausts-first-worker.md) loads a resident table after 30 s even without room.
