@@ -2,6 +2,7 @@ package dev.braid.sql;
 
 import static dev.braid.sql.JobFileException.quoteText;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.AnalyticExpression;
+import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
 import net.sf.jsqlparser.expression.TrimFunction;
@@ -114,6 +116,10 @@ record Call(Syntax syntax, String name, List<Syntax> arguments, @Nullable Syntax
     }
 
     private void skipExpression(Expression expression) throws JobFileException {
+      if (expression instanceof BinaryExpression && expression.getASTNode() == null) {
+        skipOperatorChain(expression);
+        return;
+      }
       Node node = getNode(expression);
       if (current.next.equals(node.jjtGetFirstToken())) {
         current = node.jjtGetLastToken();
@@ -122,6 +128,22 @@ record Call(Syntax syntax, String name, List<Syntax> arguments, @Nullable Syntax
         skipKeywords("(");
         skipExpression(expression);
         skipKeywords(")");
+      }
+    }
+
+    /** Between keywords, the parser records only the tokens of the operands of {@code a || b}. */
+    private void skipOperatorChain(Expression chain) throws JobFileException {
+      // The tree is as deep as the chain is long, so recursion could overflow the stack.
+      ArrayDeque<BinaryExpression> operations = new ArrayDeque<>();
+      Expression firstOperand = chain;
+      while (firstOperand instanceof BinaryExpression operation && operation.getASTNode() == null) {
+        operations.push(operation);
+        firstOperand = operation.getLeftExpression();
+      }
+      skipExpression(firstOperand);
+      for (BinaryExpression operation : operations) {
+        skipKeywords(operation.getStringExpression());
+        skipExpression(operation.getRightExpression());
       }
     }
 

@@ -19,6 +19,9 @@ import net.sf.jsqlparser.expression.operators.arithmetic.Multiplication;
 final class Casts {
   private static final List<Integer> MILLIS_BY_PRECISION = List.of(1000, 100, 10);
 
+  /** 2000-01-01. PostgreSQL rounds a half away from this time. */
+  private static final long POSTGRES_EPOCH_MILLIS = 946_684_800_000L;
+
   private Casts() {}
 
   static TypedExpression translateCast(
@@ -32,7 +35,8 @@ final class Casts {
     if (dialect.hasPostgresConversions() && DeclaredType.isSingleCharacter(typeText)) {
       target = new DeclaredType(VARCHAR, 0, 0, 1);
     }
-    Expression converted = applyLimit(convertValue(value, target, syntax, dialect), target);
+    Expression converted =
+        applyLimit(convertValue(value, target, syntax, dialect), target, dialect);
     return new TypedExpression(converted, target.type(), target.scale(), syntax)
         .withPostgresType(PostgresType.parseName(typeText));
   }
@@ -108,17 +112,26 @@ final class Casts {
   }
 
   /** As in PostgreSQL, text is truncated to its length, and a time is rounded to its precision. */
-  private static Expression applyLimit(Expression value, DeclaredType target) {
+  private static Expression applyLimit(Expression value, DeclaredType target, Dialect dialect) {
     int limit = target.castLimit();
     if (target.type() == VARCHAR && limit != DeclaredType.UNLIMITED) {
       return Expression.Call.of(Operation.LEFT, value, new NumberLiteral(limit));
     }
     if (target.type() == TIMESTAMP && limit < MILLIS_BY_PRECISION.size()) {
       Expression unit = new NumberLiteral(MILLIS_BY_PRECISION.get(limit));
-      return Expression.Call.of(
-          Operation.MULTIPLY, Expression.Call.of(Operation.DIVIDE_HALF_UP, value, unit), unit);
+      if (!dialect.hasPostgresTimeRounding()) {
+        return roundToMultiple(value, unit);
+      }
+      Expression epoch = new NumberLiteral(POSTGRES_EPOCH_MILLIS);
+      Expression sinceEpoch = Expression.Call.of(Operation.SUBTRACT, value, epoch);
+      return Expression.Call.of(Operation.ADD, roundToMultiple(sinceEpoch, unit), epoch);
     }
     return value;
+  }
+
+  private static Expression roundToMultiple(Expression value, Expression unit) {
+    return Expression.Call.of(
+        Operation.MULTIPLY, Expression.Call.of(Operation.DIVIDE_HALF_UP, value, unit), unit);
   }
 
   private static Expression parseText(Expression text, DeclaredType target, Dialect dialect) {

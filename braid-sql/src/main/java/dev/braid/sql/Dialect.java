@@ -18,7 +18,8 @@ record Dialect(
   static final int INITIAL_VERSION = 0;
   static final int POSTGRES_CONVERSIONS_VERSION = 1;
   static final int MONOTONIC_DISTINCT_VERSION = 2;
-  static final int CURRENT_VERSION = ViewPlan.V3_RULES_LANGUAGE_VERSION;
+  static final int POSTGRES_TIME_ROUNDING_VERSION = ViewPlan.V3_RULES_LANGUAGE_VERSION + 1;
+  static final int CURRENT_VERSION = POSTGRES_TIME_ROUNDING_VERSION;
 
   /** Returns whether quotients and conversions to and from text follow PostgreSQL. */
   boolean hasPostgresConversions() {
@@ -27,6 +28,10 @@ record Dialect(
 
   boolean hasMonotonicDistinctCounts() {
     return languageVersion >= MONOTONIC_DISTINCT_VERSION;
+  }
+
+  boolean hasPostgresTimeRounding() {
+    return languageVersion >= POSTGRES_TIME_ROUNDING_VERSION;
   }
 
   boolean refusesNotAfterConcatenation() {

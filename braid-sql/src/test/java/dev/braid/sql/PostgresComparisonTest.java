@@ -151,6 +151,58 @@ class PostgresComparisonTest {
             normalizeRow(queryPostgres("SELECT row_to_json(v) FROM (" + query + ") v").get(0)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void castRoundsTimesToTheSameValues(int precision) throws Exception {
+    for (String second :
+        List.of(
+            "0001-01-01 00:00:00",
+            "1969-12-31 23:59:59",
+            "1970-01-01 00:00:00",
+            "1999-12-31 23:59:59",
+            "2000-01-01 00:00:00",
+            "9999-12-31 23:59:58")) {
+      for (String fraction :
+          List.of("000", "004", "005", "006", "050", "499", "500", "501", "950", "995")) {
+        String cast =
+            "CAST(TIMESTAMP '%s.%s' AS TIMESTAMP(%d))".formatted(second, fraction, precision);
+        LocalView view = compileQuery("SELECT %s AS c FROM s GROUP BY 1".formatted(cast));
+        String expected =
+            queryPostgres("SELECT evaluate(?, 0)", "EXTRACT(EPOCH FROM " + cast + ") * 1000")
+                .get(0);
+
+        assertThat(view.addRecord(RECORDS.get(0))).isNull();
+        assertThat(normalizeRow(view.takeRows().get(0)).get(0))
+            .as(cast)
+            .isEqualTo(normalizeRow(expected).get(0));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "POSITION('a' IN k || k)",
+        "POSITION('a' IN 'xy' || (k) || LOWER(k) || 'a')",
+        "POSITION('1' IN (k || k) || id::TEXT)",
+        "POSITION('a' IN CASE WHEN b THEN k END || CAST(id AS TEXT) || 'a')",
+        "POSITION('a' IN k || NULL)",
+        "SUBSTRING(k || 'abcdef' FROM 2)",
+        "SUBSTRING(k || 'abcdef' FROM id % 3 + 1 FOR 1 + 2 * (id % 2))",
+        "SUBSTRING('abcdef' FROM -1 + id / 20 FOR 9 - 4 - 1)",
+        "SUBSTRING(k FROM POSITION('a' IN k || 'a') + 1 FOR LENGTH(k) - -1)"
+      })
+  void argumentsBetweenKeywordsCanHaveOperators(String call) throws Exception {
+    LocalView view = compileQuery("SELECT %s AS c FROM s GROUP BY 1".formatted(call));
+    List<String> expected = queryPostgres("SELECT evaluate(?, id) FROM s ORDER BY id", call);
+    for (int id = 0; id < RECORD_COUNT; id++) {
+      assertThat(view.addRecord(RECORDS.get(id))).isNull();
+      assertThat(normalizeRow(view.takeRows().get(0)).get(0))
+          .as(RECORDS.get(id))
+          .isEqualTo(normalizeRow(expected.get(id)).get(0));
+    }
+  }
+
   @Test
   void queriesHaveTheSameRows() throws Exception {
     int rowCount = 0;

@@ -12,8 +12,10 @@ import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.Operation;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.RecordEvaluator;
@@ -173,6 +175,18 @@ class StoredViewTest {
     assertThat(compileStoredView(text, 2).views()).hasSize(1);
     assertThatThrownBy(() -> JobCompiler.compileJob(text, Map.of()))
         .hasMessageContaining("NOT after || needs parentheses");
+  }
+
+  @Test
+  void storedViewKeepsRoundingTimesAwayFrom1970() throws Exception {
+    String text =
+        formatJob("t TIMESTAMP", "SELECT CAST(t AS TIMESTAMP(0)) AS c FROM s GROUP BY 1, t");
+
+    List<Expression> keys = compileStoredView(text, 3).views().get(0).listKeyInputs();
+
+    Expression unit = new Expression.NumberLiteral(1000);
+    Expression seconds = Expression.Call.of(Operation.DIVIDE_HALF_UP, keys.get(1), unit);
+    assertThat(keys.get(0)).isEqualTo(Expression.Call.of(Operation.MULTIPLY, seconds, unit));
   }
 
   private static String formatJob(String columns, String query) {
