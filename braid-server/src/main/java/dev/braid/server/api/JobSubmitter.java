@@ -21,6 +21,7 @@ import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.ProgramSizeCheck;
 import dev.braid.server.http.HttpException;
@@ -184,6 +185,19 @@ final class JobSubmitter {
         results);
   }
 
+  /** Without workers, views that fit on a single worker pass, and others cannot be checked yet. */
+  static void checkAddedViewSize(List<ViewPlan> views, int partitionCount, int workerCount) {
+    try {
+      ProgramSizeCheck.checkViews(views, partitionCount, workerCount);
+    } catch (IllegalArgumentException tooLarge) {
+      if (workerCount > 0) {
+        throw tooLarge;
+      }
+      throw HttpException.ofUnavailable(
+          "no worker is active, and the added views' expressions exceed the limit for a single worker");
+    }
+  }
+
   private JobUpdate prepareUpdate(JobTopology job, SubmitRequest request, ClusterSnapshot cluster)
       throws TopicException {
     checkParallelism(request, job);
@@ -201,7 +215,7 @@ final class JobSubmitter {
                 .formatted(change.source().topic(), job.name()));
       }
       startOffsets = input.startOffsets();
-      ProgramSizeCheck.checkViews(
+      checkAddedViewSize(
           change.addedViews(), startOffsets.size(), cluster.status().countActiveWorkers());
       for (JobStatus status : cluster.jobs()) {
         if (status.topology().id() == job.id()) {
