@@ -38,7 +38,8 @@ public final class PassedGaps {
     int group = context.getTopology().findGroup(receiver.stage());
     return context.getTopology().repairs().gaps().stream()
         .skip(context.getPlacement().getCheckpointRecord(receiver).passedGapCount())
-        .noneMatch(gap -> concernsTask(context, group, receiver, gap));
+        .noneMatch(
+            gap -> concernsTask(context, group, receiver, gap) || rebuildsOwner(receiver, gap));
   }
 
   /** Stops the task if its restored cursors precede a gap that an earlier epoch had passed. */
@@ -73,7 +74,7 @@ public final class PassedGaps {
     List<AcceptedGap> gaps = context.getTopology().repairs().gaps();
     for (; nextGapIndex < gaps.size(); nextGapIndex++) {
       AcceptedGap gap = gaps.get(nextGapIndex);
-      if (pendingGap != null || concernsTask(gap)) {
+      if (pendingGap != null || concernsTask(gap) || rebuildsOwner(context.getId(), gap)) {
         if (cursors.getRetained(gap.source().index()) < gap.toOffset()) {
           pendingGap = gap;
           return;
@@ -99,6 +100,16 @@ public final class PassedGaps {
   private static boolean concernsTask(
       TaskContext context, int group, TaskId task, AcceptedGap gap) {
     return gap.omitsRecordsFor(group, task) || resetsCandidate(context, task, gap);
+  }
+
+  /**
+   * One epoch of a rebuilt owner may get the gap's records from an output buffer, and the next may
+   * skip them. A backup may precede such a gap, since the loss of all its events was accepted.
+   */
+  private static boolean rebuildsOwner(TaskId task, AcceptedGap gap) {
+    return task.kind() == TaskKind.AGGREGATE
+        && gap.cause() == Diagnosis.Kind.STATE_LOST
+        && gap.tasks().contains(task);
   }
 
   private boolean resetsCandidate(AcceptedGap gap) {
