@@ -18,17 +18,25 @@ once](../input-rules-version-2.md#decisions).
 A checkpoint before version 4 has no count of shared records, so all its records are restored as shared. After an upgrade from release 0.3.0, a job
 therefore reported 30 of its 230 rejected records (`reproductions/upgrade/upgrade-omits-added-view-rejections`).
 
-**Fix.** In each partition, a group shares at most as many records as the earlier groups have counted. The total is then exact if the earlier views reject
-nothing, or only records that the added views reject too. That bound counts no record twice.
+**An undone fix.** In each partition, a group shared at most as many records as the earlier groups had counted. That made this total exact, but caused a regression:
+a new record that only an earlier view rejected was taken for a shared one. An independent tester (a model) saw the total stay at 200 through 150 new rejections.
 
-**Test.** `RejectionLedgerTest`.
+That bound is removed, so every new record raises the total by one. The old bug is the lesser one. It omits a constant number of old records, which the earlier release's
+total omitted too, whereas the regression hid records that views were losing now.
 
-**Cost.** While the bound applies, a new record that only an earlier view rejects is taken for a shared one, and does not raise the total. The total
-is still no further from the true one than before, and `view_rejections` does rise. An independent tester (a model) confirmed that: the total stayed at 200 of 350, where it had risen from 0 to 150.
+**Test.** `RejectionLedgerTest.eachNewRecordRaisesTheCountByOneAfterAnUpgrade`, and the script with `--new-rejections`.
+
+**Cost.** The total is 30 of 230 again, and falls once in a job that has run with the bound. `view_rejections` and `added_views` have those records.
 
 ## What remains
 
-The total is too low if the earlier views reject other records of the same partition. The script with `--disjoint` is expected to fail.
+The total omits the records that only added views rejected before checkpoint version 4. The script is expected to fail, also with `--disjoint`.
 
 An earlier checkpoint has only its counts and its last 20 rejections, and those can be equal for different overlaps. So no exact fix is possible once Kafka
-has deleted that input. Two improvements were not tried: reading the retained input again, and storing each source's count at the upgrade, which would remove the cost above.
+has deleted that input.
+
+No formula over the stored counts keeps both properties. A new shared record must add as much as one that only the earlier views reject. So raising an
+added source's count and shared count together must add nothing, and its old records are stored in just that way. Two designs with a new checkpoint version were not built:
+
+- Each source stores its count at the upgrade. Their checkpoints are at different offsets, so shared records between those would count twice, in jobs that are exact today.
+- The earlier source counts the records that no added view rejects. It would have to run the added views' expressions and functions, whose faults would then reach the earlier views.

@@ -4,7 +4,6 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.job.TaskStatistics.RejectedRecord;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,23 +48,15 @@ final class RejectionLedger {
   }
 
   /**
-   * Returns the sum of {@code count} without {@code sharedCount}. A group shares at most as many
-   * records as the earlier groups have counted in its partition. That bound matters after an
-   * upgrade, since a checkpoint before version 4 restores all its records as shared.
+   * Returns the sum of {@code count} without {@code sharedCount}. After an upgrade, {@code
+   * sharedCount} can exceed the earlier groups' {@code count}. It must not be limited to that
+   * count, because their new records would then not raise the sum.
    */
   static long countDistinctRecords(
       List<PartitionRejections> entries,
       ToLongFunction<PartitionRejections> count,
       ToLongFunction<PartitionRejections> sharedCount) {
-    Map<Integer, Long> countsByPartition = new HashMap<>();
-    for (PartitionRejections entry :
-        entries.stream().sorted(Comparator.comparingInt(PartitionRejections::group)).toList()) {
-      long earlierCount = countsByPartition.getOrDefault(entry.partition(), 0L);
-      long overlapCount = Math.min(earlierCount, sharedCount.applyAsLong(entry));
-      countsByPartition.put(
-          entry.partition(), earlierCount + count.applyAsLong(entry) - overlapCount);
-    }
-    return countsByPartition.values().stream().mapToLong(Long::longValue).sum();
+    return entries.stream().mapToLong(count).sum() - entries.stream().mapToLong(sharedCount).sum();
   }
 
   synchronized void mergeEntries(int jobId, List<PartitionRejections> entries) {
