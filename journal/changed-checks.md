@@ -241,3 +241,8 @@ that it kept its bound, and that it fails only because there are 50 sentinel ids
 
 `StopOutcomeIT.cancellationDoesNotWaitForAnotherJobsKafka` waited until all threads for topic checks were inside a check. A healthy Kafka now has
 [its own thread](bugs/periodic-requests-wait-for-other-jobs-kafka.md), so it waits until as many threads as coordinators have been inside a check for 3 s. Its assertions are unchanged.
+
+## Shared rejections after an upgrade
+
+Two cases of `RejectionLedgerTest` and `upgrade/upgrade-omits-added-view-rejections` keep their assertions, but are now expected to fail.
+Their fix [hid new rejections](bugs/added-view-rejections.md#after-an-upgrade) and was undone.
