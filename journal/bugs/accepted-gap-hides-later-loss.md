@@ -46,4 +46,5 @@ partition, which may have been truncated, and the sink learns of a lowered row o
 **Rejected by reasoning:** A flag in the owner's frames would be lost if the owner restarted again. A source's record in the cluster state could reach the sink after the rows.
 
 **What remains:** A loss that no task notices is hidden if it precedes the repair of another gap on the same edge. Its leader change then precedes the stored epochs, like that of
-an accepted truncation. `TruncationScheduleTest.gapPermitsNoLowerVersionAfterAnotherLossBeforeItsRepair` is expected to fail. By the code, an open gap of an earlier release has no epochs, and still hides a later loss.
+an accepted truncation. `TruncationScheduleTest.gapPermitsNoLowerVersionAfterAnotherLossBeforeItsRepair` is expected to fail.
+An open gap also hides a later loss if it has no epochs, as after an earlier release's repair, or unknown ones. `openGapWithoutLeaderEpochsPermitsNoLowerVersionAfterAnotherLoss` is expected to fail. No fix was tried.

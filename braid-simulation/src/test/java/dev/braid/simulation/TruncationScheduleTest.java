@@ -10,6 +10,7 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
@@ -337,6 +338,33 @@ class TruncationScheduleTest {
     assertThat(getLastResultVersion(job.key)).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void openGapWithoutLeaderEpochsPermitsNoLowerVersionAfterAnotherLoss(boolean isEarlierRelease) {
+    job.produceColdEvents(0, 4);
+    job.assertConverges();
+    job.holdStoreRequests(job.owner, "put", "");
+    Damage.truncatePartition(job.simulation, 0, 3);
+    job.simulation.runFor(5 * SECOND);
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(
+            coordinator ->
+                repairWithLeaderEpochs(coordinator, isEarlierRelease ? null : List.of(-1, -1)));
+    job.runUntilEpoch(SOURCE, 2);
+    job.simulation.runFor(10 * SECOND);
+
+    losePublishedEvents();
+    job.simulation.runFor(10 * SECOND);
+
+    expectFailure(
+        "An accepted gap without leader epochs hides a later loss of input",
+        "but was: 2L",
+        () -> assertThat(getLastResultVersion(job.key)).isEqualTo(5L));
+  }
+
   /** The source of partition 1 reports deleted records, and no task the loss in partition 0. */
   @Test
   void gapPermitsNoLowerVersionAfterAnotherLossBeforeItsRepair() {
@@ -517,12 +545,31 @@ class TruncationScheduleTest {
   }
 
   private void repairWithoutLeaderEpochs(Coordinator coordinator) {
+    repairWithLeaderEpochs(coordinator, List.of(-1, -1));
+  }
+
+  private void repairWithLeaderEpochs(Coordinator coordinator, List<Integer> leaderEpochs) {
     JobTopology topology = job.simulation.getTopology();
     var failures = coordinator.listFailures(topology.name());
     var topics = job.simulation.getKafka().captureTopics(topology, failures);
     Repairs repairs =
         RepairPlanner.planRepair(topology, failures, topics, 0).repairedJob().repairs();
-    var gaps = List.of(repairs.gaps().get(0).withInputLeaderEpochs(List.of(-1, -1)));
+    AcceptedGap gap = repairs.gaps().get(0);
+    var gaps =
+        List.of(
+            new AcceptedGap(
+                gap.source(),
+                gap.tasks(),
+                gap.fromOffset(),
+                gap.readOffset(),
+                gap.toOffset(),
+                gap.cause(),
+                gap.acceptedWallMillis(),
+                gap.leaderEpoch(),
+                gap.endLeaderEpoch(),
+                gap.resultLoss(),
+                gap.lastRead(),
+                leaderEpochs));
     JobTopology repaired =
         topology.withRepairs(
             topics.inputTopicId(), topology.results(), new Repairs(gaps, repairs.rebuildCounts()));
