@@ -31,10 +31,12 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Jobs and clusters
 
-- A coordinator's stop [reuses the outcome of the last worker's stop](bugs/sink-added-without-workers-hides-incomplete-stop.md) after a sink was added.
-- Planned moves keep starting while a job is `cancelling`, which delayed one cancellation to 20 s. That has no test.
 - By the code, a job's topic checks wait for [its own sinks in another Kafka cluster](bugs/periodic-requests-wait-for-other-jobs-kafka.md) that is unreachable.
 - A submission with many sinks can [exceed its request timeout](bugs/many-sinks-exceed-submission-timeout.md).
+- A coordinator's stop [reuses the outcome of the last worker's stop](bugs/sink-added-without-workers-hides-incomplete-stop.md) without a new check of topics
+  with expiring windows, and after a peer's delayed notice.
+- `braid restart` waits for its timeout behind a failed source (`BraidTest`). No fix was tried: the list of tasks does not say whether a task needs that
+  source, or whether the source still serves replays.
 - Nodes that get SIGTERM [while their JVMs start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
 - A copy with a stale topic id [acquires a claim without fencing](bugs/stale-topic-id-skips-fence.md) the previous holder's sinks.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
@@ -54,7 +56,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - A sink whose local disk has failed or is too small repeats its scan for each frame, if that scan exceeds its buffer. The scan no longer grows
   with the backlog, so that takes quadratic time only after a partition has lost records or an owner was rebuilt ([sink memory](sink-memory.md)).
 - If a sink fails together with an owner, it reads back all records since that owner's checkpoint, so the topic recovers later than HTTP reads.
-- A sink's scan does not count as activity, so a stop gives up after 15 s of it ([cause and attempt](bugs/stop-times-out-during-row-comparison.md)).
+- A [sink's scan](bugs/stop-times-out-during-row-comparison.md) can outlast the 45 s of a cancellation or the 4 minutes of a stop, which then report undelivered rows.
 - A sink task that restarts repeats its scan. That scan is long only after its partition has lost records or an owner was rebuilt.
 - A restored owner does not know which runs are recent, so its first scans for spilled rows read all of them ([soak runs](soak-runs.md)).
 

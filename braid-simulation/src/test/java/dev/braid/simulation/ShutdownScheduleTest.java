@@ -10,6 +10,8 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.StopOutcome;
 import dev.braid.core.coordinator.CancelMode;
+import dev.braid.core.coordinator.DeletionChecker;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.worker.ExitProgress;
 import dev.braid.simulation.cluster.CoordinatorProcess;
@@ -18,6 +20,8 @@ import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.fault.ResultPartitionFaults;
 import dev.braid.simulation.runtime.RemoteService.ServiceFault;
+import dev.braid.simulation.workload.WindowShape;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -190,9 +194,104 @@ class ShutdownScheduleTest {
         .isEqualTo(StopOutcome.INCOMPLETE_CHECKPOINTS);
   }
 
+  @Test
+  void delayedNoticeOfAPeerDoesNotCoverALaterResumption() {
+    cancelJob(CancelMode.FORCE);
+    var notices =
+        job.holdControlMessages(
+            ControlMessage.ShutdownNotice.class,
+            simulation.getCluster().listCoordinatorMachines().get(1));
+    runExits(workers);
+    workers.forEach(worker -> job.faults.crashNode(worker.getMachine(), false));
+    runShutdown(coordinators.get(0));
+    Callback<JobTopology> callback = Callback.of(result -> {}, failure -> {});
+    coordinators
+        .get(1)
+        .callCoordinator(coordinator -> coordinator.resumeJob(simulation.getTopology(), callback));
+    simulation.runFor(2 * SECOND);
+    job.runUntilHeld(notices);
+    notices.releaseItems();
+    simulation.runFor(SECOND);
+
+    StopOutcome outcome = runShutdown(coordinators.get(1));
+
+    expectFailure(
+        "A coordinator's stop reuses the outcome of the last worker's stop",
+        "but was: COMPLETE",
+        () -> assertThat(outcome).isEqualTo(StopOutcome.INCOMPLETE_CHECKPOINTS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, COMPLETE", "0, true, UNDELIVERED_ROWS", "1, true, UNDELIVERED_ROWS"})
+  void shutdownReportsASinkThatWasAddedAfterTheWorkersExit(
+      int coordinatorIndex, boolean addsSink, StopOutcome expectedOutcome) {
+    ScriptedJob plainJob = new ScriptedJob(options -> options.startsWithoutSink = true);
+    plainJob.runWithLoad(SECOND);
+    stopWorkers(plainJob);
+    if (addsSink) {
+      plainJob.simulation.runUntil("the sink is added", plainJob.addSink());
+    }
+    plainJob.simulation.runFor(SECOND);
+
+    assertThat(
+            runShutdown(
+                plainJob,
+                plainJob.simulation.getCluster().listCoordinators().get(coordinatorIndex)))
+        .isEqualTo(expectedOutcome);
+  }
+
+  /** Without {@code hasAllRows}, each check fails. */
+  @ParameterizedTest
+  @CsvSource({"true, COMPLETE", "false, UNDELIVERED_ROWS", ", UNDELIVERED_ROWS"})
+  void shutdownAfterTheWorkersExitChecksForDeletedRecordsAgain(
+      Boolean hasAllRows, StopOutcome expectedOutcome) {
+    stopWorkers(job);
+    DeletionChecker checker =
+        hasAllRows == null
+            ? (topology, callback) -> callback.handleFailure(new IOException("Kafka is down"))
+            : (topology, callback) -> callback.handleSuccess(hasAllRows);
+    coordinators.get(0).callCoordinator(coordinator -> coordinator.setDeletionChecker(checker));
+
+    assertThat(runShutdown(coordinators.get(0))).isEqualTo(expectedOutcome);
+  }
+
+  @Test
+  void shutdownAfterTheWorkersExitChecksATopicWithExpiringWindows() {
+    ScriptedJob windowedJob =
+        new ScriptedJob(options -> options.window = new WindowShape(60_000, 1, 60_000));
+    stopWorkers(windowedJob);
+    CoordinatorProcess process = windowedJob.simulation.getCluster().listCoordinators().get(0);
+    process.callCoordinator(
+        coordinator ->
+            coordinator.setDeletionChecker((topology, callback) -> callback.handleSuccess(false)));
+
+    StopOutcome outcome = runShutdown(windowedJob, process);
+
+    expectFailure(
+        "A coordinator's stop reuses the outcome of the last worker's stop",
+        "but was: COMPLETE",
+        () -> assertThat(outcome).isEqualTo(StopOutcome.UNDELIVERED_ROWS));
+  }
+
   @ParameterizedTest
   @CsvSource({"false", "true"})
   void shutdownWaitsForASinkThatKeepsScanning(boolean searchesRemovedKeys) {
+    assertThat(runShutdownDuringScan(searchesRemovedKeys, 1800)).isEqualTo(StopOutcome.COMPLETE);
+  }
+
+  /** Each request exceeds the simulated Kafka's timeout, so the search starts again. */
+  @Test
+  void repeatedScanDelaysAShutdownByAtMostFourMinutes() {
+    StopOutcome outcome = runShutdownDuringScan(/* searchesRemovedKeys= */ true, 5000);
+
+    expectFailure(
+        "A stop times out while a sink scans its topic",
+        "but was: UNDELIVERED_ROWS",
+        () -> assertThat(outcome).isEqualTo(StopOutcome.COMPLETE));
+  }
+
+  /** Each scan request of the sink takes {@code requestMillis}. */
+  private static StopOutcome runShutdownDuringScan(boolean searchesRemovedKeys, int requestMillis) {
     ScriptedJob slowJob =
         new ScriptedJob(
             options -> {
@@ -200,7 +299,7 @@ class ShutdownScheduleTest {
               options.resultPartitionCount = 1;
               options.maxFrameBytes = 4096;
             });
-    slowJob.produceColdEvents(0, 30_000);
+    slowJob.produceColdEvents(0, 120_000);
     slowJob.assertConverges();
     slowJob.simulation.runFor(5 * SECOND);
     var scans = slowJob.holdKafkaRequests(slowJob.sink, "scan");
@@ -217,9 +316,8 @@ class ShutdownScheduleTest {
     AtomicReference<StopOutcome> outcome = new AtomicReference<>(StopOutcome.PENDING);
     long startNanos = slowJob.getNanos();
 
-    // Each scan request of that sink takes 1.8 s.
     for (int poll = 1; poll < 3000 && outcome.get() == StopOutcome.PENDING; poll++) {
-      if (poll % 18 == 0) {
+      if (poll % (requestMillis / 100) == 0) {
         scans.releaseItems();
         scans = slowJob.holdKafkaRequests(slowJob.sink, "scan");
       }
@@ -227,11 +325,8 @@ class ShutdownScheduleTest {
       slowJob.simulation.runFor(100 * MILLISECOND);
     }
 
-    assertThat(slowJob.getNanos() - startNanos).isGreaterThanOrEqualTo(15 * SECOND);
-    expectFailure(
-        "A stop times out while a sink scans its topic",
-        "but was: UNDELIVERED_ROWS",
-        () -> assertThat(outcome.get()).isEqualTo(StopOutcome.COMPLETE));
+    assertThat(slowJob.getNanos() - startNanos).isBetween(50 * SECOND, 245 * SECOND);
+    return outcome.get();
   }
 
   @Test
@@ -314,9 +409,21 @@ class ShutdownScheduleTest {
     simulation.runFor(5 * SECOND);
   }
 
+  private void stopWorkers(ScriptedJob target) {
+    List<WorkerProcess> processes = target.simulation.getCluster().listWorkers();
+    assertThat(runExits(target, processes)).containsOnly(StopOutcome.COMPLETE);
+    processes.forEach(worker -> target.faults.crashNode(worker.getMachine(), false));
+    target.simulation.runFor(3 * SECOND);
+  }
+
   private StopOutcome runShutdown(CoordinatorProcess process) {
+    return runShutdown(job, process);
+  }
+
+  private StopOutcome runShutdown(ScriptedJob target, CoordinatorProcess process) {
     AtomicReference<StopOutcome> outcome = new AtomicReference<>(StopOutcome.PENDING);
     pollUntil(
+        target,
         () -> process.callCoordinator(coordinator -> outcome.set(coordinator.prepareShutdown())),
         () -> outcome.get() != StopOutcome.PENDING);
     return outcome.get();
@@ -324,8 +431,13 @@ class ShutdownScheduleTest {
 
   /** Returns the outcomes of those workers whose exit ends the cluster. */
   private List<StopOutcome> runExits(List<WorkerProcess> exitingWorkers) {
+    return runExits(job, exitingWorkers);
+  }
+
+  private List<StopOutcome> runExits(ScriptedJob target, List<WorkerProcess> exitingWorkers) {
     Map<String, ExitProgress> results = new TreeMap<>();
     pollUntil(
+        target,
         () -> exitingWorkers.forEach(worker -> pollExit(worker, results)),
         () -> results.size() == exitingWorkers.size());
     return results.values().stream().map(ExitProgress::outcome).filter(Objects::nonNull).toList();
@@ -341,12 +453,12 @@ class ShutdownScheduleTest {
         });
   }
 
-  private void pollUntil(Runnable poll, BooleanSupplier isFinished) {
-    long deadlineNanos = job.getNanos() + exitTimeoutNanos;
+  private void pollUntil(ScriptedJob target, Runnable poll, BooleanSupplier isFinished) {
+    long deadlineNanos = target.getNanos() + exitTimeoutNanos;
     while (!isFinished.getAsBoolean()) {
-      assertThat(job.getNanos()).as("time until the exit").isLessThan(deadlineNanos);
+      assertThat(target.getNanos()).as("time until the exit").isLessThan(deadlineNanos);
       poll.run();
-      simulation.runFor(100 * MILLISECOND);
+      target.simulation.runFor(100 * MILLISECOND);
     }
   }
 }

@@ -88,8 +88,11 @@ final class MovePlanner {
           slowJobIds);
     }
 
+    /** A cancellation would have to wait for the moved task's restore and final checkpoint. */
     boolean canRebalance(TaskPlacement task) {
-      return !task.isMoving() && dependencies.canRestart(task);
+      return !task.isMoving()
+          && Objects.requireNonNull(state.findJob(task.jobId())).isReadingInput()
+          && dependencies.canRestart(task);
     }
 
     void startMoves(List<TaskPlacement> nextEpochs, Successor.Phase phase) {

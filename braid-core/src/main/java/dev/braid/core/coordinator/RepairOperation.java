@@ -39,6 +39,13 @@ final class RepairOperation implements Operation<JobTopology> {
   public @Nullable JobTopology evaluateState(ClusterState state, StateDraft draft) {
     JobState job = state.findJob(plan.job().id());
     if (job == null || !(permitsCancellingJob ? job.isRunning() : job.isReadingInput())) {
+      // Once the repair is stored, no later cancellation may turn it into a refusal.
+      if (job != null
+          && hasEdited
+          && !plan.repairedJob().repairs().equals(plan.job().repairs())
+          && plan.repairedJob().repairs().equals(job.getTopology().repairs())) {
+        return job.getTopology();
+      }
       throw createConflict("is not running");
     }
     long stoppedCount =

@@ -6,7 +6,10 @@ import dev.braid.core.control.ControlMessage.ShutdownNotice;
 import dev.braid.core.control.StopOutcome;
 import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.TaskPlacement;
@@ -40,6 +43,9 @@ final class ShutdownTracker {
   /** Tasks repeat their uploads during a store outage, and report that as activity. */
   private static final long STORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A sink can repeat its scan without end. This is below a node's default exit timeout. */
+  private static final long SINK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(4);
+
   private final Clock clock;
   private final ReportTable reports;
   private final DeletionChecks deletionChecks;
@@ -48,22 +54,29 @@ final class ShutdownTracker {
   /** By task key, the last {@link StopProgress#activityCount} in this shutdown. */
   private final Map<Long, Integer> activityCounts = new HashMap<>();
 
-  /** By job ID, the {@code resumeCount} of each job that {@link #outcome} covers. */
-  private final Map<Integer, Integer> stoppedResumeCounts = new HashMap<>();
+  /** By job ID, the definition of each job that {@link #outcome} covers. */
+  private final Map<Integer, JobDefinition> stoppedJobs = new HashMap<>();
 
   private long highestRequestId;
   private long requestId;
   private long expiryNanos = Long.MIN_VALUE;
   private long highestProgress;
+  private long startNanos;
   private long progressNanos;
   private long majorityNanos;
   private long storeContactNanos;
+
+  /** Until then a sink counts as active, even if its owners' delivery timeouts have expired. */
+  private long sinkDeadlineNanos;
 
   /** It outlasts the shutdown until a task runs again, for the nodes that exit later. */
   private StopOutcome outcome = StopOutcome.PENDING;
 
   /** The newest session when {@link #outcome} was determined. Later ones have not learned it. */
   private int lastStoppedSessionId;
+
+  /** Whether {@link #outcome} was determined before the current shutdown began. */
+  private boolean isOutcomeReused;
 
   ShutdownTracker(Clock clock, ReportTable reports, DeletionChecks deletionChecks) {
     this.clock = clock;
@@ -76,6 +89,11 @@ final class ShutdownTracker {
     if (requestShutdown(state) == StopOutcome.PENDING) {
       return StopOutcome.PENDING;
     }
+    StopOutcome currentOutcome =
+        outcome == StopOutcome.COMPLETE ? recheckResultTopics(state) : outcome;
+    if (currentOutcome == StopOutcome.PENDING) {
+      return StopOutcome.PENDING;
+    }
     for (JobState job : state.getJobs()) {
       if (StopOutcome.ofCancellation(job) != StopOutcome.COMPLETE) {
         LOG.warn(
@@ -86,7 +104,54 @@ final class ShutdownTracker {
     }
     return hasLaterResumption(state)
         ? StopOutcome.INCOMPLETE_CHECKPOINTS
-        : outcome.includeCancelledJobs(state);
+        : currentOutcome.includeCancelledJobs(state);
+  }
+
+  /** Returns the worst outcome of the jobs whose topics were complete at {@link #outcome}. */
+  private StopOutcome recheckResultTopics(ClusterState state) {
+    return state.getJobs().stream()
+        .filter(JobState::isRunning)
+        .map(this::recheckJob)
+        .min(Comparator.naturalOrder())
+        .orElse(StopOutcome.COMPLETE);
+  }
+
+  private StopOutcome recheckJob(JobState job) {
+    JobDefinition stopped = stoppedJobs.get(job.getId());
+    if (stopped == null) {
+      // A job that was submitted after the outcome has published nothing.
+      return StopOutcome.COMPLETE;
+    }
+    JobTopology topology = job.getTopology();
+    if (topology.results().size() > stopped.topology().results().size()
+        || hasLaterRewrite(topology, stopped.topology())) {
+      return StopOutcome.UNDELIVERED_ROWS;
+    }
+    if (!isOutcomeReused || !job.isReadingInput() || hasExpiringResults(topology)) {
+      return StopOutcome.COMPLETE;
+    }
+    return switch (deletionChecks.pollResult(job, requestId)) {
+      case HAS_ALL_ROWS -> StopOutcome.COMPLETE;
+      case MAY_LACK_ROWS -> StopOutcome.UNDELIVERED_ROWS;
+      case PENDING ->
+          clock.getNanos() - progressNanos < PROGRESS_TIMEOUT_NANOS
+              ? StopOutcome.PENDING
+              : StopOutcome.UNDELIVERED_ROWS;
+    };
+  }
+
+  private static boolean hasLaterRewrite(JobTopology job, JobTopology stopped) {
+    return !job.repairs().equals(stopped.repairs())
+        && job.listTasks().stream()
+            .filter(task -> task.kind() == TaskKind.SINK)
+            .anyMatch(
+                task -> job.repairs().countRebuilds(task) > stopped.repairs().countRebuilds(task));
+  }
+
+  /** Only running owners can tell whether such a topic's deleted rows had expired. */
+  private static boolean hasExpiringResults(JobTopology job) {
+    return job.plan().sinks().stream()
+        .anyMatch(sink -> job.plan().views().get(sink.view()).findExpiringWindow().isPresent());
   }
 
   /** Begins or prolongs the shutdown, and returns its outcome so far for the running jobs. */
@@ -96,6 +161,8 @@ final class ShutdownTracker {
       requestId = ++highestRequestId;
       highestProgress = 0;
       activityCounts.clear();
+      startNanos = nowNanos;
+      sinkDeadlineNanos = nowNanos;
       progressNanos = nowNanos;
       majorityNanos = nowNanos;
       storeContactNanos = nowNanos;
@@ -104,6 +171,7 @@ final class ShutdownTracker {
           || hasLaterResumption(state)) {
         outcome = StopOutcome.PENDING;
       }
+      isOutcomeReused = outcome == StopOutcome.COMPLETE;
     }
     expiryNanos = nowNanos + REQUEST_LIFETIME_NANOS;
     return outcome;
@@ -155,6 +223,12 @@ final class ShutdownTracker {
     if (isActive()
         && activityCount != Objects.requireNonNullElse(activityCounts.put(key, activityCount), 0)) {
       progressNanos = clock.getNanos();
+      // Earlier activity must not delay a stop whose shortfall is known at once.
+      if (report.task().kind() == TaskKind.SINK
+          && progressNanos - startNanos >= PROGRESS_TIMEOUT_NANOS) {
+        sinkDeadlineNanos =
+            Math.min(progressNanos + PROGRESS_TIMEOUT_NANOS, startNanos + SINK_TIMEOUT_NANOS);
+      }
     }
   }
 
@@ -190,6 +264,11 @@ final class ShutdownTracker {
     storeContactNanos = reachesStore ? nowNanos : storeContactNanos;
     Optional<String> awaitedStep =
         stops.stream().flatMap(stop -> stop.describeAwaitedStep().stream()).findFirst();
+    if (awaitedStep.isEmpty()
+        && nowNanos < sinkDeadlineNanos
+        && stops.stream().anyMatch(stop -> stop.computeOutcome() == StopOutcome.UNDELIVERED_ROWS)) {
+      awaitedStep = Optional.of("a sink to finish the scan of its topic");
+    }
     if (awaitedStep.isPresent()) {
       if (nowNanos - progressNanos < PROGRESS_TIMEOUT_NANOS
           && nowNanos - majorityNanos < MAJORITY_TIMEOUT_NANOS
@@ -209,9 +288,10 @@ final class ShutdownTracker {
 
   private void recordStoppedState(ClusterState state) {
     lastStoppedSessionId = state.getHeader().lastSessionId();
-    stoppedResumeCounts.clear();
+    isOutcomeReused = false;
+    stoppedJobs.clear();
     for (JobState job : state.getJobs()) {
-      stoppedResumeCounts.put(job.getId(), job.getDefinition().resumeCount());
+      stoppedJobs.put(job.getId(), job.getDefinition());
     }
   }
 
@@ -222,7 +302,9 @@ final class ShutdownTracker {
         .anyMatch(
             job ->
                 job.getDefinition().resumeCount()
-                    > stoppedResumeCounts.getOrDefault(job.getId(), 0));
+                    > Optional.ofNullable(stoppedJobs.get(job.getId()))
+                        .map(JobDefinition::resumeCount)
+                        .orElse(0));
   }
 
   /** Such a task may have started, and then publishes before any of its reports says so. */

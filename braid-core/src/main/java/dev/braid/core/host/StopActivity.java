@@ -21,8 +21,8 @@ final class StopActivity {
   private long nextCheckNanos;
   private long workCount;
 
-  StopActivity(long nowNanos, TaskStatistics statistics) {
-    checkActivity(nowNanos, statistics);
+  StopActivity(long nowNanos, TaskStatistics statistics, long scanStepCount) {
+    checkActivity(nowNanos, statistics, scanStepCount);
   }
 
   long getNextCheckNanos() {
@@ -30,12 +30,13 @@ final class StopActivity {
   }
 
   /** Returns whether a counter has changed since the previous check. */
-  boolean checkActivity(long nowNanos, TaskStatistics statistics) {
+  boolean checkActivity(long nowNanos, TaskStatistics statistics, long scanStepCount) {
     long previousCount = workCount;
     workCount =
-        WORK_COUNTERS.stream()
-            .mapToLong(metric -> statistics.values().getOrDefault(metric, 0L))
-            .sum();
+        scanStepCount
+            + WORK_COUNTERS.stream()
+                .mapToLong(metric -> statistics.values().getOrDefault(metric, 0L))
+                .sum();
     nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
     return workCount != previousCount;
   }

@@ -252,7 +252,7 @@ final class TaskRunner {
     long taskDeadline = task.step(nowNanos);
     updateResultLosses(task);
     updateFinalCheckpoint(task);
-    updateStopActivity(current, nowNanos);
+    updateStopActivity(current, task, nowNanos);
     deadlineNanos = Math.min(deadlineNanos, taskDeadline);
     CheckpointRecord checkpoints = task.describeCheckpoints();
     if (!checkpoints.equals(reportedCheckpoints)) {
@@ -289,17 +289,19 @@ final class TaskRunner {
     };
   }
 
-  private void updateStopActivity(LoadedTask current, long nowNanos) {
+  private void updateStopActivity(LoadedTask current, Task task, long nowNanos) {
     if (!assignment.needsFinalCheckpoint()) {
       stopActivity = null;
       return;
     }
 
     StopActivity activity =
-        stopActivity == null ? new StopActivity(nowNanos, collectStatistics()) : stopActivity;
+        stopActivity == null
+            ? new StopActivity(nowNanos, collectStatistics(), task.countScanSteps())
+            : stopActivity;
     stopActivity = activity;
     if (nowNanos >= activity.getNextCheckNanos()
-        && (activity.checkActivity(nowNanos, collectStatistics())
+        && (activity.checkActivity(nowNanos, collectStatistics(), task.countScanSteps())
             || current.isWritingCheckpoint())) {
       setStopProgress(stopProgress.countActivity());
     }

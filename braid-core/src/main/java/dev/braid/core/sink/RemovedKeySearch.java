@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class RemovedKeySearch {
 
   private final TaskContext context;
   private final ResultWriter writer;
+  private final LongAdder scanStepCount;
   private final TaskId owner;
   private final RowFrame firstFrame;
   private final Consumer<Exception> onFailure;
@@ -76,11 +78,13 @@ final class RemovedKeySearch {
   RemovedKeySearch(
       TaskContext context,
       ResultWriter writer,
+      LongAdder scanStepCount,
       TaskId owner,
       RowFrame firstFrame,
       Consumer<Exception> onFailure) {
     this.context = context;
     this.writer = writer;
+    this.scanStepCount = scanStepCount;
     this.owner = owner;
     this.firstFrame = firstFrame;
     this.onFailure = onFailure;
@@ -186,6 +190,7 @@ final class RemovedKeySearch {
         fromOffsets,
         toOffsets,
         (key, value) -> {
+          scanStepCount.increment();
           if (buffer.sizeBytes <= maxBytes
               && router.getOwnerIndex(key, 0, key.length) == owner.index()) {
             buffer.addRecord(key, value);
@@ -227,6 +232,7 @@ final class RemovedKeySearch {
         fromOffsets,
         toOffsets,
         (key, value) -> {
+          scanStepCount.increment();
           if (keys.contains(key)) {
             buffer.addRecord(key, value);
           }

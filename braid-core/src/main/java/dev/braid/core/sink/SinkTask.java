@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,6 +82,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private final long commitIntervalNanos;
   private final List<SinkFrame> readyFrames = new ArrayList<>();
   private final Queue<CommittedFrame> committedFrames = new ArrayDeque<>();
+
+  /** Counts scanned records, on the connector's threads, and merge steps and compared frames. */
+  private final LongAdder scanStepCount = new LongAdder();
 
   /** The searches for which first frames wait, by edge. */
   private final Map<Integer, RemovedKeySearch> searches = new TreeMap<>();
@@ -137,7 +141,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
         new SnapshotFilter(
             context,
             new TopicScan.Resources(
-                writer, disk, context.openMemoryAccount(MemoryArea.SINKS), hasher),
+                writer, disk, context.openMemoryAccount(MemoryArea.SINKS), hasher, scanStepCount),
             owners,
             this::addReadyFrame,
             this::handleScanFailure);
@@ -268,6 +272,11 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   @Override
+  public long countScanSteps() {
+    return scanStepCount.sum();
+  }
+
+  @Override
   public void collectStatistics(TaskStatistics statistics) {
     statistics.values().put(TaskMetric.ROWS_WRITTEN, writtenRowCount);
     statistics.values().put(TaskMetric.TRANSACTIONS, transactionCount);
@@ -348,7 +357,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
           }
         };
     searches.put(
-        edge, new RemovedKeySearch(context, writer, owners.getSender(edge), frame, onFailure));
+        edge,
+        new RemovedKeySearch(
+            context, writer, scanStepCount, owners.getSender(edge), frame, onFailure));
   }
 
   /**
@@ -551,6 +562,9 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   private void finishEmptyTransaction() {
     for (SinkFrame open : openFrames) {
+      if (!open.scans().isEmpty()) {
+        scanStepCount.increment();
+      }
       if (open.rejectedRows().isEmpty()) {
         confirmFrame(open);
       } else {

@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -29,7 +30,12 @@ import java.util.function.Consumer;
  */
 final class TopicScan {
   /** What all scans of one sink task share. */
-  record Resources(ResultWriter writer, DiskCache disk, PoolAccount memory, VersionHasher hasher) {}
+  record Resources(
+      ResultWriter writer,
+      DiskCache disk,
+      PoolAccount memory,
+      VersionHasher hasher,
+      LongAdder scanStepCount) {}
 
   private enum State {
     RUNNING,
@@ -59,6 +65,7 @@ final class TopicScan {
   private final KeyRouter router;
   private final PoolAccount memory;
   private final ResultWriter writer;
+  private final LongAdder scanStepCount;
   private final OffsetRanges ranges;
   private final Consumer<Exception> onFailure;
   private final BitSet ownerIndexes;
@@ -89,6 +96,7 @@ final class TopicScan {
     this.router = context.getRouter();
     this.memory = resources.memory();
     this.writer = resources.writer();
+    this.scanStepCount = resources.scanStepCount();
     this.ranges = ranges;
     this.unreadRanges = ranges;
     this.requestOffsetCount = getRequestRecordCount();
@@ -289,6 +297,7 @@ final class TopicScan {
   /** Runs on the connector's thread. */
   private void visitRecord(byte[] key, byte[] value, boolean isOwnRange) {
     files.checkOpen();
+    scanStepCount.increment();
     if (ownerIndexes.get(router.getOwnerIndex(key, 0, key.length))
         && (selectedFrames.isEmpty() || versions.findEntry(key, 0, key.length) != null)) {
       versions.addRecord(
@@ -301,6 +310,7 @@ final class TopicScan {
   }
 
   private void prepareLookups(boolean isPrepared) {
+    scanStepCount.increment();
     if (isPrepared) {
       state = State.COMPLETE;
       setReservedBytes(versions.getBufferBytes());

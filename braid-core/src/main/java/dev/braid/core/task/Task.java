@@ -72,6 +72,11 @@ public interface Task {
     return 0;
   }
 
+  /** Returns a number that rises while a sink task reads its topic or compares rows with it. */
+  default long countScanSteps() {
+    return 0;
+  }
+
   /** Returns what the cluster state is to record of this task's checkpoints. */
   default CheckpointRecord describeCheckpoints() {
     return CheckpointRecord.NONE;

@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.coordinator.ClusterStatus.WorkerState;
 import dev.braid.core.health.ExternalService;
@@ -223,6 +224,26 @@ class PlannedMoveTest {
     }
 
     assertThat(cluster.workers.get(2).epochs).hasSize(8);
+  }
+
+  @Test
+  void jobThatIsBeingCancelledIsNotRebalanced() {
+    TestCluster cluster = TestCluster.startWithJob(3, 3);
+    // A check without a reply keeps the job in its cancellation for 30 s.
+    cluster.coordinators.forEach(
+        process -> process.coordinator.setDeletionChecker((job, callback) -> {}));
+    cluster.startWorker(3);
+    cluster.runFor(50_000);
+
+    cluster
+        .getCoordinator()
+        .cancelJob(
+            TestCluster.JOB_NAME, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {}));
+    cluster.runFor(25_000);
+
+    assertThat(cluster.getCoordinator().findJob(TestCluster.JOB_NAME).state())
+        .hasToString("CANCELLING");
+    assertThat(cluster.listEpochs()).containsOnly(1);
   }
 
   @Test

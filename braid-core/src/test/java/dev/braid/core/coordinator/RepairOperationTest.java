@@ -1,14 +1,53 @@
 package dev.braid.core.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Repairs;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.StateDraft;
 import dev.braid.core.repair.RepairPlan;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairOperationTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairOfAJobThatIsThenCancelledSucceedsOnlyIfItWasStored(boolean isStored) {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    JobTopology job = cluster.getCoordinator().findJob(TestCluster.JOB_NAME).topology();
+    Repairs repairs = new Repairs(List.of(), Map.of(new TaskId(TaskKind.SINK, 0, 0).pack(), 1));
+    RepairPlan plan =
+        new RepairPlan(
+            job, job.withRepairs(job.input().topicId(), job.results(), repairs), List.of());
+    RepairOperation operation = new RepairOperation(plan, /* permitsCancellingJob= */ false);
+    ClusterState running = cluster.getCoordinator().getClusterState();
+    assertThat(operation.evaluateState(running, new StateDraft(running))).isNull();
+    if (isStored) {
+      cluster.<JobTopology>runOperation(
+          (coordinator, callback) -> coordinator.repairJob(plan, callback));
+    }
+
+    cluster.cancelJob(/* deletesState= */ false);
+
+    ClusterState cancelled = cluster.getCoordinator().getClusterState();
+    StateDraft draft = new StateDraft(cancelled);
+    if (isStored) {
+      assertThat(operation.evaluateState(cancelled, draft).repairs()).isEqualTo(repairs);
+    } else {
+      assertThatThrownBy(() -> operation.evaluateState(cancelled, draft))
+          .hasMessageContaining("is not running");
+    }
+    assertThat(draft.isEmpty()).isTrue();
+  }
+
   @Test
   void repairThatWouldTakeTheResultTopicOfAnotherJobIsRefused() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
