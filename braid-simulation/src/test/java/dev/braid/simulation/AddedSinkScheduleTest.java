@@ -14,6 +14,7 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.read.ReadResult;
+import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.checker.Observation;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.RemoteService;
@@ -124,6 +125,44 @@ class AddedSinkScheduleTest {
     } else {
       assertThat(resultVersion).isOne();
     }
+  }
+
+  /** With 3 result partitions and 2 owners, each owner feeds every sink task. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heldSinkTaskDoesNotStopTheFillOfTheOtherTasks(boolean crashesOwner) {
+    int keyCount = 1500;
+    ScriptedJob plainJob =
+        new ScriptedJob(
+            options -> {
+              options.startsWithoutSink = true;
+              options.sinkTaskCount = 3;
+              options.resultPartitionCount = 3;
+              options.spillRowCount = 64;
+            });
+    plainJob.produceEvents(keyCount, 1);
+    plainJob.simulation.runFor(5 * SECOND);
+    plainJob.simulation.runUntil("the update succeeds", plainJob.addSink());
+    plainJob.runUntilEpoch(plainJob.sink, 1);
+    plainJob.faults.restartTask(plainJob.sink, 40 * SECOND);
+    if (crashesOwner) {
+      plainJob.simulation.runFor(3 * SECOND);
+      plainJob.restartTasks(plainJob.owner);
+    }
+
+    plainJob.produceEvents(keyCount, 1);
+    plainJob.simulation.runFor(20 * SECOND);
+
+    assertThat(plainJob.getState(plainJob.sink)).isEqualTo(TaskState.HELD);
+    KeyRouter router = new KeyRouter(plainJob.simulation.getTopology());
+    var exactlyOnce = plainJob.simulation.getCheckers().getExactlyOnce();
+    assertThat(
+            IntStream.range(0, keyCount)
+                .mapToObj(index -> plainJob.simulation.getProducer().getEventKey(0, "k" + index))
+                .filter(key -> !router.getSinkTask(0, key.encodeKey()).equals(plainJob.sink))
+                .map(key -> exactlyOnce.getLastResultVersion(0, key)))
+        .containsOnly(2L);
+    plainJob.assertConverges();
   }
 
   @Test

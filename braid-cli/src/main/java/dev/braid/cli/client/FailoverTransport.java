@@ -10,6 +10,7 @@ import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class FailoverTransport {
    * Precedes each request. A paused node accepts connections, so without a probe it would cost the
    * request's whole timeout, and a request that is not idempotent could not fail over at all.
    */
-  private static final ApiRequest PROBE = ApiRequest.ofGet("/healthz", Duration.ofSeconds(1));
+  private static final ApiRequest PROBE = ApiRequest.ofGet("/readyz", Duration.ofSeconds(1));
 
   private final List<URI> nodes;
   private final Credentials credentials;
@@ -51,8 +52,14 @@ final class FailoverTransport {
       ApiException transientFailure = null;
       String connectionFailure = "";
       int firstIndex = preferredIndex;
-      for (int attempt = 0; attempt < nodes.size(); attempt++) {
-        int index = (firstIndex + attempt) % nodes.size();
+      // A node that is cut off from the cluster answers too, so unready nodes are tried last.
+      List<Integer> unreadyIndexes = new ArrayList<>();
+      for (int attempt = 0; attempt < nodes.size() + unreadyIndexes.size(); attempt++) {
+        boolean isFirstPass = attempt < nodes.size();
+        int index =
+            isFirstPass
+                ? (firstIndex + attempt) % nodes.size()
+                : unreadyIndexes.get(attempt - nodes.size());
         URI node = nodes.get(index);
         Duration remainingTime =
             callerDeadline == null ? request.timeout() : callerDeadline.getRemainingTime();
@@ -60,7 +67,12 @@ final class FailoverTransport {
           throw transientFailure;
         }
         try {
-          Response response = probeAndSend(node, request.limitTimeout(remainingTime));
+          int probeStatus = PROBE.sendTo(node, credentials).statusCode();
+          if (isFirstPass && probeStatus == HttpURLConnection.HTTP_UNAVAILABLE) {
+            unreadyIndexes.add(index);
+            continue;
+          }
+          Response response = sendToNode(node, request.limitTimeout(remainingTime));
           if (response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE) {
             preferredIndex = index;
             return parseResponse(node, response);
@@ -91,8 +103,7 @@ final class FailoverTransport {
     }
   }
 
-  private Response probeAndSend(URI node, ApiRequest request) throws IOException {
-    PROBE.sendTo(node, credentials);
+  private Response sendToNode(URI node, ApiRequest request) throws IOException {
     try {
       return request.sendTo(node, credentials);
     } catch (IOException e) {

@@ -48,6 +48,31 @@ class BraidClientTest {
   }
 
   @Test
+  void requestGoesToAReadyNodeFirst() {
+    first.failReadinessProbes();
+    first.addResponse(200, "{'state':'recovering'}");
+    second.addResponse(200, "{'state':'running'}");
+
+    assertThat(client.getJob("job").path("state").asText()).isEqualTo("running");
+    assertThat(first.listRequests()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestGoesToAnUnreadyNodeIfNoReadyOneAnswers(boolean isSecondStopped) {
+    first.failReadinessProbes();
+    first.addResponse(202, "{'epoch':3}");
+    if (isSecondStopped) {
+      second.close();
+    } else {
+      second.failReadinessProbes();
+    }
+
+    assertThat(client.restartTask("job", "source-0", Duration.ZERO)).isEqualTo(3);
+    assertThat(first.listRequests()).hasSize(1);
+  }
+
+  @Test
   void readFailsOverAfterATruncatedResponse() {
     first.truncateResponses();
     first.addResponse(200, "{'state':'running'}");

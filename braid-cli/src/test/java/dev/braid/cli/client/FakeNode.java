@@ -19,11 +19,13 @@ public final class FakeNode implements AutoCloseable {
   private final Queue<ApiRequest.Response> responses = new ConcurrentLinkedQueue<>();
   private final List<String> requests = new CopyOnWriteArrayList<>();
   private volatile int omittedByteCount;
+  private volatile boolean isReady = true;
 
   public FakeNode() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
-        "/healthz", exchange -> sendResponse(exchange, new ApiRequest.Response(200, "ok"), 0));
+        "/readyz",
+        exchange -> sendResponse(exchange, new ApiRequest.Response(isReady ? 200 : 503, "{}"), 0));
     server.createContext("/v1", this::handleRequest);
     server.start();
   }
@@ -40,6 +42,10 @@ public final class FakeNode implements AutoCloseable {
   /** Closes each connection before the last byte of its response, probes excepted. */
   void truncateResponses() {
     omittedByteCount = 1;
+  }
+
+  void failReadinessProbes() {
+    isReady = false;
   }
 
   /** Returns the method, target and body of each request, probes excepted. */

@@ -114,7 +114,7 @@ final class SinkFill {
 
   /**
    * Queues one page, and returns whether it did. It queues about {@code maxRoundRows} until {@code
-   * readyNanos} rises, the time at which every edge could last take a frame.
+   * readyNanos} rises, the time at which every ready edge could last take a frame.
    */
   boolean queuePage(long readyNanos, int maxRoundRows) {
     while (!loadingRows.isEmpty() && ownedRows.isLoaded(loadingRows.topInt())) {

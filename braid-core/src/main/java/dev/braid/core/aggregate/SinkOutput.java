@@ -292,7 +292,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
         edge ->
             context.getNanos() - Math.max(stopNanos, sender.getProgressNanos(edge))
                 >= DELIVERY_TIMEOUT_NANOS;
-    // One blocked edge stops the fill, and the other edges then stay idle without timing out.
+    // With one blocked edge, the fill cannot be delivered, and idle edges would never time out.
     boolean isFillBlocked =
         fill != null
             && !fill.isFinished()
@@ -549,7 +549,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private long advanceFill(SinkFill running, long nowNanos, int maxRoundRows) {
     long readyNanos = nowNanos;
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
-      readyNanos = Math.min(readyNanos, sender.getReadyNanos(edge));
+      // A stalled edge spills its rows, so it holds back the fill only if no other edge is ready.
+      if (readyEdges.get(edge) || readyEdges.isEmpty()) {
+        readyNanos = Math.min(readyNanos, sender.getReadyNanos(edge));
+      }
     }
     boolean hasQueuedPage = running.queuePage(readyNanos, maxRoundRows);
     sender.setFilling(!running.isFinished());
