@@ -4,8 +4,10 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.read.ReadResult;
 import dev.braid.simulation.checker.IsolationChecker;
@@ -93,6 +95,35 @@ class OutageTest {
     for (int round = 0; round < 15; round++) {
       job.simulation.runFor(MILLISECOND);
       job.faults.pauseThread(job.getLoop(job.owner).getThread(), 400 * MILLISECOND);
+      job.runWithLoad(400 * MILLISECOND);
+    }
+
+    assertIsolated(isolation);
+    job.assertConverges();
+  }
+
+  @Test
+  void recoveringMajorityDoesNotPaceTheSources() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.creditBytes = 1;
+              options.aggregateCount = 3;
+              options.sinkTaskCount = 1;
+            });
+    IsolationChecker isolation = job.startCheckingIsolation();
+    List<TaskId> owners =
+        List.of(new TaskId(TaskKind.AGGREGATE, 0, 0), new TaskId(TaskKind.AGGREGATE, 0, 1));
+    owners.forEach(owner -> job.faults.restartTask(owner, 10 * SECOND));
+    job.runWithLoad(9 * SECOND);
+    var frames = job.holdPackets(MessageType.DELTA_STATUS, owners);
+    job.runWithLoad(2 * SECOND);
+    frames.releaseItems();
+
+    for (int round = 0; round < 15; round++) {
+      job.simulation.runFor(MILLISECOND);
+      owners.forEach(
+          owner -> job.faults.pauseThread(job.getLoop(owner).getThread(), 400 * MILLISECOND));
       job.runWithLoad(400 * MILLISECOND);
     }
 

@@ -72,6 +72,7 @@ final class ScriptedJob {
     long bufferBudgetBytes = 64 << 20;
     int maxFetchOffsetCount = 30;
     int backfillRecords = TaskSettings.DEFAULT.backfillRecords();
+    int aggregateCount = 2;
     int sinkTaskCount = 2;
     int resultPartitionCount = 2;
     int maxFrameBytes = TaskSettings.DEFAULT.maxFrameBytes();
@@ -459,7 +460,7 @@ final class ScriptedJob {
             options.window,
             2,
             0,
-            new Parallelism(2, 2, 2),
+            new Parallelism(options.aggregateCount, 2, 2),
             new HotKeyPolicy(BLOCK_SIZE, 1, 30, 3),
             options.resultPartitionCount,
             options.sinkTaskCount);

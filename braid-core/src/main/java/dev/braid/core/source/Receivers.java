@@ -32,6 +32,10 @@ final class Receivers {
   private final ReceiverIndex index;
   private final Subscribers subscribers;
   private final BitSet behindReceivers = new BitSet();
+
+  /** The receivers that have been behind ever since they subscribed. */
+  private final BitSet recoveringReceivers = new BitSet();
+
   private final LeaderEpochHistory leaderEpochs;
   private final long[] cursors;
 
@@ -80,6 +84,7 @@ final class Receivers {
       cursors[receiver] = status.cursor();
       cursorLeaderEpochs[receiver] = status.leaderEpoch();
       sentBytes[receiver] = 0;
+      recoveringReceivers.set(receiver);
       if (mayRewind(receiver)) {
         retainedCursors[receiver] = Math.min(retainedCursors[receiver], status.cursor());
       }
@@ -143,6 +148,9 @@ final class Receivers {
 
   void setBehind(int receiver, boolean isBehind) {
     behindReceivers.set(receiver, isBehind);
+    if (!isBehind) {
+      recoveringReceivers.clear(receiver);
+    }
   }
 
   /** Returns the first receiver from {@code receiver} on that is behind, or -1. */
@@ -231,11 +239,13 @@ final class Receivers {
 
   /**
    * Returns whether most of the responsive aggregate tasks are behind (R4). One that is behind and
-   * silent is down, and partial tasks are mostly idle, so neither counts.
+   * silent is down, and partial tasks are mostly idle, so neither counts. Recovering tasks count
+   * only if no other one does.
    */
   boolean isMajorityBehind(long nowNanos) {
     int activeCount = 0;
     int silentCount = 0;
+    int recoveringCount = 0;
     for (int receiver = findNextBehind(0); receiver >= 0; receiver = findNextBehind(receiver + 1)) {
       if (index.isAggregate(receiver)) {
         long silentMillis =
@@ -245,7 +255,12 @@ final class Receivers {
                 < context.getSettings().activityTimeoutNanos();
         activeCount += isActive ? 1 : 0;
         silentCount += isActive ? 0 : 1;
+        recoveringCount += isActive && recoveringReceivers.get(receiver) ? 1 : 0;
       }
+    }
+    if (recoveringCount < subscribedAggregateCount - silentCount) {
+      activeCount -= recoveringCount;
+      silentCount += recoveringCount;
     }
     return 2 * activeCount > subscribedAggregateCount - silentCount;
   }

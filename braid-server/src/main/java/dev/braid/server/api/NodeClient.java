@@ -116,7 +116,7 @@ public final class NodeClient {
                           .header(StorageHeader.NAME, storage.value())
                           .timeout(timeout)
                           .build(),
-                      head -> receiveReply(node, head, completion));
+                      head -> receiveReply(node, method, head, completion));
               var unused =
                   completion.runAfterEither(
                       cancellation,
@@ -178,7 +178,10 @@ public final class NodeClient {
 
   /** Discards a body for which there is no memory. Nodes state the length of every body. */
   private HttpResponse.BodySubscriber<Response> receiveReply(
-      NodeInfo node, HttpResponse.ResponseInfo head, CompletableFuture<?> completion) {
+      NodeInfo node,
+      HttpMethod method,
+      HttpResponse.ResponseInfo head,
+      CompletableFuture<?> completion) {
     int sizeBytes = Math.toIntExact(head.headers().firstValueAsLong("content-length").orElse(0));
     if (sizeBytes > SMALL_REPLY_BYTES) {
       if (!replyBytes.tryAcquire(sizeBytes)) {
@@ -186,7 +189,7 @@ public final class NodeClient {
             "this node has no memory for a reply of %d bytes; ask %s at %s"
                 .formatted(sizeBytes, node.id(), node.url());
         return HttpResponse.BodySubscribers.replacing(
-            HttpException.ofUnavailable(message).getResponse());
+            HttpException.ofDiscardedReply(method, message).getResponse());
       }
       var unused = completion.thenRun(() -> replyBytes.release(sizeBytes));
     }

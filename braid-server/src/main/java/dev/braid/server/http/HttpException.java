@@ -1,5 +1,6 @@
 package dev.braid.server.http;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
 
@@ -40,6 +41,11 @@ public final class HttpException extends RuntimeException {
         Response.ofJson(
             HttpResponseStatus.SERVICE_UNAVAILABLE,
             Map.of("error", message, "may_take_effect", true)));
+  }
+
+  /** Replaces the reply to a request of {@code method} that has already been handled. */
+  public static HttpException ofDiscardedReply(HttpMethod method, String message) {
+    return method.equals(HttpMethod.GET) ? ofUnavailable(message) : ofUnknownOutcome(message);
   }
 
   public Response getResponse() {

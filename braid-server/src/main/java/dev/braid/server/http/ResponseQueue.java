@@ -3,6 +3,7 @@ package dev.braid.server.http;
 import dev.braid.server.http.ResponseEncoder.Framing;
 import dev.braid.server.runtime.ByteBudget;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,10 +16,6 @@ import java.util.concurrent.CompletableFuture;
 final class ResponseQueue {
   /** From this size on, a reply counts against the node's budget until its socket has taken it. */
   private static final int LARGE_REPLY_BYTES = 1 << 10;
-
-  private static final Response OVERLOADED =
-      HttpException.ofUnavailable("too many large replies are waiting for their clients")
-          .getResponse();
 
   private final Channel channel;
   private final PausableRequestDecoder decoder;
@@ -43,7 +40,8 @@ final class ResponseQueue {
     isClosing |= isLast;
     decoder.pauseDecoding();
     Framing framing = Framing.of(head, isLast);
-    reply.thenAccept(response -> writeReply(reserveReply(response), framing));
+    HttpMethod method = head.method();
+    reply.thenAccept(response -> writeReply(reserveReply(method, response), framing));
   }
 
   /** Closes the connection once the pending reply is written. */
@@ -54,11 +52,13 @@ final class ResponseQueue {
     }
   }
 
-  private Response reserveReply(Response reply) {
+  private Response reserveReply(HttpMethod method, Response reply) {
     int sizeBytes = reply.body().length;
     return sizeBytes < LARGE_REPLY_BYTES || largeReplyBudget.tryReserve(sizeBytes)
         ? reply
-        : OVERLOADED;
+        : HttpException.ofDiscardedReply(
+                method, "too many large replies are waiting for their clients")
+            .getResponse();
   }
 
   private void writeReply(Response reply, Framing framing) {

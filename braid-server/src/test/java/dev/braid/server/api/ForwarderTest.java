@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.server.http.HttpServer;
+import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import dev.braid.server.http.Router;
@@ -32,6 +33,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ForwarderTest {
@@ -105,14 +108,15 @@ class ForwarderTest {
     assertThat(replies).noneMatch(CompletableFuture::isDone);
   }
 
-  @Test
-  void replyAboveTheMemoryLimitIsDiscarded() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replyAboveTheMemoryLimitIsDiscarded(boolean isCommand) throws IOException {
     try (ServerSocket listener = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
       String address = "127.0.0.1:" + listener.getLocalPort();
       CompletableFuture<Response> reply =
           client.sendRequest(
               new NodeInfo("worker", address, "", "http://" + address),
-              HttpMethod.GET,
+              isCommand ? HttpMethod.POST : HttpMethod.GET,
               Routes.GET_READINESS.createTarget(),
               NodeClient.NO_BODY,
               Duration.ofMinutes(1));
@@ -128,6 +132,8 @@ class ForwarderTest {
 
         assertThat(reply.join().status().code()).isEqualTo(503);
         assertThat(reply.join().body()).asString(StandardCharsets.UTF_8).contains("no memory");
+        assertThat(Json.parseObject(reply.join().body()).has("may_take_effect"))
+            .isEqualTo(isCommand);
       }
     }
   }

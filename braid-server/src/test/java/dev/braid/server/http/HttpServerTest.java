@@ -51,6 +51,9 @@ class HttpServerTest {
         request ->
             CompletableFuture.completedFuture(
                 Response.ofText("x".repeat(request.getIntSegment("{size}")))));
+    router.addRoute(
+        Route.ofCommand(HttpMethod.POST, "/large"),
+        request -> CompletableFuture.completedFuture(Response.ofText("x".repeat(20_000))));
     router.addRoute(Route.ofQuery(HttpMethod.GET, "/never"), request -> new CompletableFuture<>());
     AtomicInteger version = new AtomicInteger();
     router.addRoute(
@@ -133,6 +136,20 @@ class HttpServerTest {
           .isGreaterThan(70_000_000);
     }
     assertThat(listStatuses(exchangeText(formatGet("/large/20000")))).containsExactly("200");
+  }
+
+  @Test
+  void commandWhoseLargeReplyIsRefusedMayTakeEffect() throws IOException {
+    try (Socket stalled = new Socket()) {
+      stalled.connect(socket.getRemoteSocketAddress());
+      stalled.getOutputStream().write(formatGet("/large/70000000").getBytes(ISO_8859_1));
+      assertThat(stalled.getInputStream().read()).isEqualTo('H');
+
+      String reply = exchangeText("POST /large HTTP/1.1\r\nContent-Length: 0\r\n\r\n");
+
+      assertThat(listStatuses(reply)).containsExactly("503");
+      assertThat(reply).contains("\"may_take_effect\":true");
+    }
   }
 
   @Test
