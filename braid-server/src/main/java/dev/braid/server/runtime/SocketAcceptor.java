@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.AttributeKey;
@@ -36,7 +37,7 @@ public final class SocketAcceptor {
       AttributeKey.valueOf(SocketAcceptor.class.getName());
 
   /** Oldest first. Guarded by {@code this}. */
-  private final Set<Channel> unauthenticatedConnections = new LinkedHashSet<>();
+  private final Set<Channel> evictableConnections = new LinkedHashSet<>();
 
   private final ServerSocketChannel channel = new NioServerSocketChannel();
   private final AtomicInteger connectionCount = new AtomicInteger();
@@ -72,8 +73,8 @@ public final class SocketAcceptor {
 
   /**
    * Passes each new connection to {@code onAccept}, which registers it with a loop. While {@code
-   * connectionLimit} are open, a new one evicts the oldest unauthenticated one, or else is closed
-   * at once.
+   * connectionLimit} are open, a new one evicts the oldest unauthenticated or half-closed one, or
+   * else is closed at once.
    */
   public void startAccepting(int connectionLimit, Consumer<Channel> onAccept) {
     channel.pipeline().addLast(new AcceptHandler(connectionLimit, initializer.andThen(onAccept)));
@@ -83,28 +84,28 @@ public final class SocketAcceptor {
   /** Lets a new connection evict {@code connection}, until {@link #markAuthenticated}. */
   public synchronized void markUnauthenticated(Channel connection) {
     connection.attr(ACCEPTOR).set(this);
-    unauthenticatedConnections.add(connection);
+    evictableConnections.add(connection);
   }
 
   public static void markAuthenticated(Channel connection) {
     SocketAcceptor acceptor = connection.attr(ACCEPTOR).getAndSet(null);
     if (acceptor != null) {
-      acceptor.removeUnauthenticated(connection);
+      acceptor.removeEvictable(connection);
     }
   }
 
-  private synchronized void removeUnauthenticated(Channel connection) {
-    unauthenticatedConnections.remove(connection);
+  private synchronized void removeEvictable(Channel connection) {
+    evictableConnections.remove(connection);
   }
 
   private boolean tryEvictConnection() {
     Channel oldest;
     synchronized (this) {
-      if (unauthenticatedConnections.isEmpty()) {
+      if (evictableConnections.isEmpty()) {
         return false;
       }
-      oldest = unauthenticatedConnections.iterator().next();
-      unauthenticatedConnections.remove(oldest);
+      oldest = evictableConnections.iterator().next();
+      evictableConnections.remove(oldest);
     }
     // From the first handler, because the TLS handler would wait for a peer that does not read.
     ChannelHandlerContext firstHandler = oldest.pipeline().firstContext();
@@ -112,6 +113,21 @@ public final class SocketAcceptor {
       firstHandler.close();
     }
     return true;
+  }
+
+  /** A client that has ended its output may still wait for a reply, but has usually gone. */
+  private final class InputShutdownHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof ChannelInputShutdownEvent && context.channel().isOpen()) {
+        synchronized (SocketAcceptor.this) {
+          // A pipelined request with a token must not end the eviction.
+          context.channel().attr(ACCEPTOR).set(null);
+          evictableConnections.add(context.channel());
+        }
+      }
+      context.fireUserEventTriggered(event);
+    }
   }
 
   private final class AcceptHandler extends ChannelInboundHandlerAdapter {
@@ -138,13 +154,14 @@ public final class SocketAcceptor {
         return;
       }
       connectionCount.incrementAndGet();
+      connection.pipeline().addLast(new InputShutdownHandler());
       onAccept.accept(connection);
       connection
           .closeFuture()
           .addListener(
               closed -> {
                 connectionCount.decrementAndGet();
-                removeUnauthenticated(connection);
+                removeEvictable(connection);
               });
     }
 
