@@ -87,7 +87,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - A row of an expired window that Kafka lost before release 0.3.0 is [not reported](bugs/result-loss-precedes-upgrade.md).
 - An owner with over 4,096 live window times that span more than twice the retention, or one that had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
 - An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md).
-- An accepted gap [hides another loss of input](bugs/accepted-gap-hides-later-loss.md) that precedes its repair.
+- An accepted gap [hides another loss of input](bugs/accepted-gap-hides-later-loss.md) that precedes its repair. An open gap without leader epochs also hides a later one.
 - A partial task that [loses its state together with a source](bugs/source-and-partial-backups-lower-hot-key.md#what-remains) can still lower hot keys. By the code, the check against that
   can reset an intact task, if a gap ends between its checkpoint and its owner's cursor.
 - By the code, a partial task can [skip a gap without a reset](bugs/partial-task-skips-gap-during-replay.md) in a replay that an earlier release began.
