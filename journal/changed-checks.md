@@ -246,3 +246,11 @@ that it kept its bound, and that it fails only because there are 50 sentinel ids
 
 Two cases of `RejectionLedgerTest` and `upgrade/upgrade-omits-added-view-rejections` keep their assertions, but are now expected to fail.
 Their fix [hid new rejections](bugs/added-view-rejections.md#after-an-upgrade) and was undone.
+
+## Two setups that fixes made impossible
+
+`SlowSinkScheduleTest.cancellationEndsIfOneSinkTaskBlocksAFill` required that one blocked sink task [stops the whole fill](bugs/failed-sink-task-stops-fill.md).
+It now requires that this task's edge has spilled rows. Its other assertions are unchanged.
+
+`RepeatedKeySearchTest` needed a gap that closes before the rebuilt owner's first checkpoint. It now delays the first search until the owner has its checkpoints,
+and then holds the next one. Its assertions are unchanged.

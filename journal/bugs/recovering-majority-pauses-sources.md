@@ -8,6 +8,6 @@
 
 **Fix:** A task that has been behind ever since it subscribed counts only if no other responsive one exists. The models leave out R4, so only the simulation checks this rule.
 
-**Test:** `OutageTest.recoveringMajorityDoesNotPaceTheSources`, and `reproductions/faults/recovering-majority-pauses-sources`.
+**Test:** `OutageTest.recoveringMajorityDoesNotPaceTheSources`, `reproductions/faults/recovering-majority-pauses-sources` and `reproductions/faults/worker-loss-pauses-sources`.
 
 **Cost:** A recovering majority now shares the sources' CPU time with the live input, as a minority always did, so its replay can take longer. That was not measured.

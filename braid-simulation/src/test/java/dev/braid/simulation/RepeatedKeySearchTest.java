@@ -25,7 +25,12 @@ class RepeatedKeySearchTest {
     job.simulation.runFor(25 * SECOND);
     job.getInputLog().deleteRecordsBefore(1);
     Damage.loseState(job.simulation, job.owner, /* deletesObjects= */ false);
+    // The gap closes only after the owner's checkpoints, and those must precede the first search.
+    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
     new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.simulation.runFor(30 * SECOND);
+    var checkpoints = job.holdStoreRequests(job.owner, "put", "");
+    frames.releaseItems();
     job.simulation.runUntil("the key has a tombstone", () -> getLastResultVersion() == 0);
     job.simulation.runFor(3 * SECOND);
     var gaps = job.simulation.getTopology().repairs().gaps();
@@ -39,6 +44,7 @@ class RepeatedKeySearchTest {
     job.runUntilHeld(queries);
     int sinkEpoch = job.getEpoch(job.sink);
     queries.releaseItems();
+    checkpoints.releaseItems();
     job.simulation.runFor(20 * SECOND);
 
     assertThat(job.simulation.getTopology().repairs().gaps()).isEqualTo(gaps);
