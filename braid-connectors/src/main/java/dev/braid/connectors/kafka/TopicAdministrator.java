@@ -3,6 +3,8 @@ package dev.braid.connectors.kafka;
 import dev.braid.base.runtime.LogPosition;
 import dev.braid.connectors.kafka.claim.ReservationIds;
 import dev.braid.connectors.kafka.claim.TransactionalIds;
+import dev.braid.connectors.kafka.topic.BrokerSupport;
+import dev.braid.connectors.kafka.topic.TopicReference;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
@@ -22,6 +24,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -136,6 +140,7 @@ public final class TopicAdministrator {
   public InputTopic describeInputTopic(SourcePlan source) throws TopicException {
     try (AdminSession session = openSession(source.bootstrapServers(), source.topic())) {
       TopicDescription topic = findInputTopic(session, source);
+      checkBrokerSupport(source.bootstrapServers(), topic);
       return new InputTopic(
           topic.topicId().toString(),
           StartOffsets.resolveOffsets(session, topic, source.startMillis()),
@@ -417,6 +422,23 @@ public final class TopicAdministrator {
         bootstrapServers,
         topic,
         clusterIdsByBootstrapServers.get(bootstrapServers));
+  }
+
+  private void checkBrokerSupport(String bootstrapServers, TopicDescription topic)
+      throws TopicException {
+    TopicReference reference = new TopicReference(bootstrapServers, topic.name(), topic.topicId());
+    List<Node> leaders =
+        topic.partitions().stream()
+            .map(TopicPartitionInfo::leader)
+            .filter(leader -> leader != null && !leader.isEmpty())
+            .distinct()
+            .toList();
+    if (BrokerSupport.isUnsupported(
+        KafkaSettings.select(clientSettings, bootstrapServers).getProperties(),
+        reference,
+        leaders)) {
+      throw TopicException.ofRefusal(BrokerSupport.describeRequirement(reference));
+    }
   }
 
   private Replication describeReplication(SourcePlan source) throws TopicException {

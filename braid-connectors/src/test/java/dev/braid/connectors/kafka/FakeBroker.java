@@ -75,6 +75,13 @@ public final class FakeBroker implements AutoCloseable {
     responses.put(api, response);
   }
 
+  /** Omits {@code api} from the versions that new connections receive. */
+  public void removeApi(ApiKeys api) {
+    ApiVersionsResponseData versions = describeVersions();
+    versions.apiKeys().removeIf(version -> version.apiKey() == api.id);
+    setResponse(ApiKeys.API_VERSIONS, () -> versions);
+  }
+
   /** Returns a client that has this broker as its bootstrap server, and no stored cluster id. */
   public TopicClient createClient(ClientThread thread) {
     return TopicClient.createClient(
@@ -113,7 +120,7 @@ public final class FakeBroker implements AutoCloseable {
     }
   }
 
-  private static ApiMessage describeVersions() {
+  private static ApiVersionsResponseData describeVersions() {
     ApiVersionsResponseData response = new ApiVersionsResponseData();
     for (ApiKeys api : ApiKeys.brokerApis()) {
       response
@@ -177,7 +184,15 @@ public final class FakeBroker implements AutoCloseable {
 
   private static ApiMessage describeSettings() {
     DescribeConfigsResult result = new DescribeConfigsResult();
-    Map.of("cleanup.policy", "delete", "min.insync.replicas", "1", "max.message.bytes", "1000000")
+    Map.of(
+            "cleanup.policy",
+            "delete",
+            "min.insync.replicas",
+            "1",
+            "max.message.bytes",
+            "1000000",
+            "compression.type",
+            "producer")
         .forEach(
             (name, value) ->
                 result

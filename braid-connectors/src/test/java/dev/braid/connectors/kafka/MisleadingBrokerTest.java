@@ -15,6 +15,7 @@ import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.fetch.FetchBudget;
 import dev.braid.connectors.kafka.fetch.FetchScheduler;
 import dev.braid.connectors.kafka.fetch.KafkaInputPartition;
+import dev.braid.connectors.kafka.topic.BrokerSupport;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicReference;
 import dev.braid.core.connector.InputPartition;
@@ -314,6 +315,40 @@ class MisleadingBrokerTest {
 
       waitUntil(() -> requestCount.get() > 0);
       assertThat(requestCount).hasValue(1);
+    }
+  }
+
+  @Test
+  void leaderWithoutDescribeTopicPartitionsIsReportedAsUnsupported() throws Exception {
+    try (FakeBroker leader = new FakeBroker(0)) {
+      leader.removeApi(ApiKeys.DESCRIBE_TOPIC_PARTITIONS);
+      setEndOffset(leader, 7);
+      InputPartition input = openFirstPartition(leader.createClient(thread));
+
+      assertThatThrownBy(() -> waitForResult(input::requestOffsets))
+          .hasMessageContaining("in KRaft mode");
+    }
+  }
+
+  @Test
+  void brokersAreUnsupportedOnlyIfOneLacksTheRequestAndNoneAnswersIt() throws Exception {
+    try (FakeBroker unsupported = new FakeBroker(0);
+        FakeBroker supported = new FakeBroker(1);
+        FakeBroker unreachable = new FakeBroker(2)) {
+      unsupported.removeApi(ApiKeys.DESCRIBE_TOPIC_PARTITIONS);
+      makeUnreachable(unreachable);
+      TopicReference topic = supported.createClient(thread).getTopic();
+
+      assertThat(
+              BrokerSupport.isUnsupported(
+                  Map.of(), topic, List.of(unsupported.node, unreachable.node)))
+          .isTrue();
+      assertThat(
+              BrokerSupport.isUnsupported(
+                  Map.of(), topic, List.of(unsupported.node, supported.node)))
+          .isFalse();
+      assertThat(BrokerSupport.isUnsupported(Map.of(), topic, List.of(unreachable.node))).isFalse();
+      assertThat(BrokerSupport.isUnsupported(Map.of(), topic, List.of())).isFalse();
     }
   }
 

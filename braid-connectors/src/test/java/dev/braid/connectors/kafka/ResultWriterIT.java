@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.ResultBatch;
@@ -23,6 +24,7 @@ import dev.braid.localkafka.KafkaBroker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -30,8 +32,10 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ResultWriterIT extends SingleBrokerTestBase {
@@ -86,6 +90,74 @@ class ResultWriterIT extends SingleBrokerTestBase {
     assertThat(writer.getSizeLimit().findRequiredBytes(500, 501)).hasValue(1072);
     assertThatThrownBy(() -> commitValues(writer, 0, List.of("x".repeat(501))))
         .hasMessageContaining("at least 1073");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "snappy, 10000",
+    "gzip, 10000",
+    "lz4, 10000",
+    "zstd, 10000",
+    "snappy, 1000000",
+    "gzip, 1000000"
+  })
+  void sizeLimitExcludesARowThatTheBrokersCompressionHasEnlarged(String codec, int limitBytes)
+      throws Exception {
+    ResultWriter writer = openCompressedWriter(codec, limitBytes);
+    int refusedLength = findMaxValueLength(writer, limitBytes);
+
+    assertThatThrownBy(() -> commitRandomValues(writer, refusedLength))
+        .isInstanceOf(RecordTooLargeException.class);
+    waitForResult(writer::initialize);
+
+    int admittedLength = findMaxValueLength(writer, limitBytes);
+    assertThat(admittedLength).isLessThan(refusedLength);
+    assertThat(writer.getSizeLimit().findRequiredBytes(1, admittedLength + 1).orElseThrow())
+        .isGreaterThan(limitBytes);
+    commitRandomValues(writer, admittedLength);
+  }
+
+  @Test
+  void splitsABatchThatTheBrokersCompressionHasEnlarged() throws Exception {
+    ResultWriter writer = openCompressedWriter("snappy", 1_000_000);
+
+    assertThatThrownBy(() -> commitRandomValues(writer, 499_940, 499_940))
+        .isInstanceOf(RecordTooLargeException.class);
+    waitForResult(writer::initialize);
+
+    commitRandomValues(writer, 499_940, 499_940);
+  }
+
+  private ResultWriter openCompressedWriter(String codec, int limitBytes) throws Exception {
+    fixture.kafka.createTopic(
+        topic,
+        1,
+        Map.of("compression.type", codec, "max.message.bytes", Integer.toString(limitBytes)));
+    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
+    waitForResult(writer::initialize);
+    return writer;
+  }
+
+  private static int findMaxValueLength(ResultWriter writer, int limitBytes) {
+    int valueLength = limitBytes;
+    while (writer.getSizeLimit().findRequiredBytes(1, valueLength).isPresent()) {
+      valueLength--;
+    }
+    return valueLength;
+  }
+
+  private static void commitRandomValues(ResultWriter writer, int... valueLengths)
+      throws Exception {
+    Random random = new Random(1);
+    ResultBatch batch = new ResultBatch();
+    for (int valueLength : valueLengths) {
+      byte[] bytes = new byte[valueLength];
+      random.nextBytes(bytes);
+      ByteWriter value = new ByteWriter();
+      value.writeBytes(bytes, 0, valueLength);
+      batch.addRecord(0, bytes, 0, 1, value);
+    }
+    KafkaFixture.<long[]>waitForResult(callback -> writer.commitBatch(batch, callback));
   }
 
   @ParameterizedTest

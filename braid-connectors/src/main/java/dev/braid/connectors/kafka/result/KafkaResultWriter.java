@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka.result;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
@@ -33,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +76,7 @@ public final class KafkaResultWriter implements ResultWriter {
   /** Null until initialized, while a request is in progress, and after one has failed. */
   private @Nullable ProducerIdAndEpoch producer;
 
+  private @Nullable BatchSizeLimit batchSizeLimit;
   private volatile boolean isClosed;
   private volatile RecordSizeLimit sizeLimit = RecordSizeLimit.NONE;
 
@@ -338,6 +341,7 @@ public final class KafkaResultWriter implements ResultWriter {
         },
         failure -> {
           clock.recordFailure(failure);
+          maybeAddCompressionMargin(failure);
           if (hasLastCommitFailed) {
             retryDelay =
                 client
@@ -357,14 +361,14 @@ public final class KafkaResultWriter implements ResultWriter {
     long timestampMillis = clock.getMillis();
     return checkTopic()
         .thenApplyAsync(
-            settings ->
+            batchLimit ->
                 BatchEncoder.encodeTransaction(
                     records,
                     limitBytes,
                     identity,
                     timestampMillis,
                     partitions.length,
-                    settings.maxBatchBytes()),
+                    batchLimit.getMaxBatchBytes()),
             executors.encoder())
         .thenComposeAsync(this::uploadBatches, client.thread())
         .thenCompose(
@@ -431,18 +435,35 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   /** Fails if metadata that is at most a few seconds old shows another id or partition count. */
-  private CompletableFuture<TopicSettings> checkTopic() {
+  private CompletableFuture<BatchSizeLimit> checkTopic() {
     return repeatWhileOpen(client.metadata()::refreshLeadersAndSettings)
         .thenApply(
             settings -> {
               recordSettings(settings);
               checkPartitionCount();
-              return settings;
+              return requireNonNull(batchSizeLimit);
             });
   }
 
   private void recordSettings(TopicSettings settings) {
-    sizeLimit = BatchEncoder.createSizeLimit(settings.maxBatchBytes());
+    if (batchSizeLimit == null || !batchSizeLimit.settings().equals(settings)) {
+      setBatchSizeLimit(new BatchSizeLimit(settings, /* hasCompressionMargin= */ false));
+    }
+  }
+
+  /** Most batches shrink, so the margin applies only from a refusal until the settings change. */
+  private void maybeAddCompressionMargin(Exception failure) {
+    if (failure instanceof RecordTooLargeException
+        && batchSizeLimit != null
+        && batchSizeLimit.settings().isCompressedByBroker()) {
+      setBatchSizeLimit(
+          new BatchSizeLimit(batchSizeLimit.settings(), /* hasCompressionMargin= */ true));
+    }
+  }
+
+  private void setBatchSizeLimit(BatchSizeLimit newLimit) {
+    batchSizeLimit = newLimit;
+    sizeLimit = newLimit.createRecordLimit();
   }
 
   private void checkPartitionCount() {

@@ -22,6 +22,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.FencedLeaderEpochException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -182,9 +183,23 @@ final class OffsetRound {
             reports.add(
                 metadata
                     .requestPartitionsFrom(id, partitions)
-                    .exceptionally(failure -> Map.of())
+                    .exceptionally(
+                        failure -> {
+                          maybeFailUnsupportedLeader(id, Futures.unwrapFailure(failure));
+                          return Map.of();
+                        })
                     .thenAccept(states -> addReport(id, states))));
     return Futures.collectResults(reports);
+  }
+
+  /** No query can succeed without the leader's own report. */
+  private void maybeFailUnsupportedLeader(int brokerId, Exception cause) {
+    if (brokerId == leader.id() && cause instanceof UnsupportedVersionException) {
+      Exception failure =
+          new UnsupportedVersionException(
+              BrokerSupport.describeRequirement(metadata.getTopic()), cause);
+      queries.values().forEach(query -> query.result.completeExceptionally(failure));
+    }
   }
 
   private void addReport(int brokerId, Map<Integer, PartitionState> states) {
