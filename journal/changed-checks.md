@@ -226,8 +226,6 @@ At a quota of 1, `connectors/request-quota-stops-input` showed its open bug in o
 
 `AcceptedLossTest.ownerKeepsTheEventsOfAPartialTaskWhoseBackupIsRestoredWhileItsSourceHasNoState` keeps its assertion, but is now expected to fail.
 Its fix [reset intact tasks](bugs/intact-partial-task-is-reset.md) and was undone.
-A second reader (a model) found that case and both of `WhoseSecondReplayIsUnreadable` as strict as before. Their pattern matched any wrong version, but they failed for the bug's
-own reason: all three pass unchanged with [a later fix](bugs/source-and-partial-backups-lower-hot-key.md), and are plain assertions now.
 
 ## Sentinel ids for a large transaction log
 
@@ -254,3 +252,10 @@ It now requires that this task's edge has spilled rows. Its other assertions are
 
 `RepeatedKeySearchTest` needed a gap that closes before the rebuilt owner's first checkpoint. It now delays the first search until the owner has its checkpoints,
 and then holds the next one. Its assertions are unchanged.
+
+## A stop during a scan, and partial tasks
+
+`ShutdownScheduleTest.shutdownWaitsForASinkThatKeepsScanning` is stricter. It has 120,000 keys instead of 30,000, and its scan must last 50 s instead of 15 s.
+
+A second reader (a model) found the three expected failures on partial tasks in `AcceptedLossTest` as strict as before. They fail for the bug's own reason, since all three
+passed unchanged with [a fix that was later undone](bugs/source-and-partial-backups-lower-hot-key.md).

@@ -88,9 +88,9 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - An owner with over 4,096 live window times that span more than twice the retention, or one that had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
 - An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md).
 - An accepted gap [hides another loss of input](bugs/accepted-gap-hides-later-loss.md) that precedes its repair. An open gap without leader epochs also hides a later one.
-- A partial task that [loses its state together with a source](bugs/source-and-partial-backups-lower-hot-key.md#what-remains) can still lower hot keys. By the code, the check against that
-  can reset an intact task, if a gap ends between its checkpoint and its owner's cursor.
-- By the code, a partial task can [skip a gap without a reset](bugs/partial-task-skips-gap-during-replay.md) in a replay that an earlier release began.
+- A partial task whose [replay goes unrecognized](bugs/intact-partial-task-is-reset.md#what-remains) can lower hot keys. Recognizing a backup by its epoch reset intact tasks.
+  That includes a backup that is [restored after its source's](bugs/source-and-partial-backups-lower-hot-key.md).
+- By the code, a partial task can [skip a gap without a reset](bugs/partial-task-skips-gap-during-replay.md) in a replay that an earlier release began, or from a backup of the directly preceding epoch.
 - The deletion of an [owner](bugs/deleted-source-and-owner-lose-counts.md) or a [partial task](bugs/deleted-source-and-partial-task-lower-hot-key.md) together with its source goes unnoticed until its checkpoints are recorded, also after an upgrade.
 - A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
 - A source's backup can [restore an emit limit](bugs/recovery-reads-outside-storage-prefix.md) whose release no coordinator has recorded.

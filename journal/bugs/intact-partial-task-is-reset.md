@@ -14,11 +14,11 @@ that, or if it is rebuilt and was never reset. Its checkpoints carry that fact u
 **Test.** `AcceptedLossTest.intactPartialTaskCrossesAGapAfterAnEarlierRepairAndRestarts` and `partialTaskThatWasRebuiltAndThenResetCrossesAGapWithoutAnotherReset`,
 and `reproductions/operator/intact-partial-task-is-reset`, also with `--source`.
 
-**Cost.** No format changes, but the following cases of the earlier fix were open again.
+**Cost.** No format changes, but the following cases of the earlier fix are open again.
 
 ## What remains
 
-In these cases, a partial task crossed an accepted gap in its replay, and its rows later lowered hot keys. [A later fix](source-and-partial-backups-lower-hot-key.md) covers them, with the exceptions that it lists.
+In these cases, a partial task crosses an accepted gap in its replay, and its rows later lower hot keys. Each has an expected failure in `AcceptedLossTest`.
 
 | Case | Missing evidence |
 | --- | --- |
@@ -26,5 +26,7 @@ In these cases, a partial task crossed an accepted gap in its replay, and its ro
 | Its backup is restored after an earlier repair of the task. | The same, because that repair permits every later rewind. |
 | It is rebuilt exactly after a reset, which only unreadable records allow. | The job does not store the order of rebuilds and resets. |
 
-By the code, a needless reset remains, whose loss the repair names.
+A fix needs a new stored fact, such as that the task has failed with `state_lost` since its last checkpoint.
+
+By the code, two needless resets remain, whose loss the repair names. `checkReplayReplacesState` still uses epochs, for a repaired task whose own replay needs deleted records.
 A task that resumed from a backup under an earlier release counts as replaying until its first checkpoint after the upgrade is recorded.

@@ -22,6 +22,7 @@ lower rows later replaced the slots that its owners had saved. On real processes
 **Cost.** The metadata of version 6 has one more byte. As with any reset, the task loses its share of the events between its failure and the repair.
 
 **Partly undone.** A backup was first recognized as a checkpoint that is not from the preceding epoch, which [reset intact tasks](intact-partial-task-is-reset.md).
-The table's last case was therefore open again, until [owners reported their gaps](source-and-partial-backups-lower-hot-key.md).
+The table's last case is therefore open again, and its test and its script fail.
 
-**What remains, by the code.** A checkpoint that an earlier release wrote during a replay has no such byte.
+**What remains, by the code.** A checkpoint that an earlier release wrote during a replay has no such byte. A backup of the directly preceding epoch is not recognized,
+but the documented restore of a failed task always starts a later one.

@@ -17,7 +17,8 @@ activity, for up to 4 minutes from the start of the shutdown. That limit ends a 
 
 **Cost:** A stop can take 4 minutes before it exits with 1.
 
-**Not verified:** The tester's script has not passed. On an overloaded machine, one run delivered the last row but exited with 1 after 101 s. Merge steps
+**Not verified:** The tester's script has not passed, because it kills the coordinator after 100 s. A copy that waits 280 s passed once, after 204 s.
+On an overloaded machine, one run delivered the last row but exited with 1 after 101 s. Merge steps
 and compared frames were counted only after that run, as its probable cause, and have no test of their own. Two other runs ended before the stop, because
 `braid repair` did not return within 200 s.
 

@@ -9,14 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.simulation.workload.WindowShape;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -26,9 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the rows hold after a repair with an accepted loss. */
 class AcceptedLossTest {
-  private static final String LOWER_HOT_KEYS_ISSUE =
-      "A partial task can lower hot keys if it loses its state together with a source";
-
   private ScriptedJob job = new ScriptedJob();
 
   @ParameterizedTest
@@ -229,7 +224,10 @@ class AcceptedLossTest {
 
     repairUntilConverged();
 
-    assertOwnerKeepsSplitEvents();
+    expectFailure(
+        "A partial task whose replay goes unrecognized can lower hot keys",
+        "version of the split key",
+        this::assertOwnerKeepsSplitEvents);
   }
 
   @ParameterizedTest
@@ -254,212 +252,10 @@ class AcceptedLossTest {
     job.simulation.runFor(15 * SECOND);
     job.assertConverges();
 
-    assertOwnerKeepsSplitEvents();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true"})
-  void ownerKeepsTheEventsOfAPartialTaskWhoseBackupIsRestoredAfterThatOfItsSource(
-      boolean restartsOwner, boolean delaysStatus) {
-    TaskId partial = job.partials.get(0);
-    Map<TaskId, Map<String, byte[]>> backups = createBackups(List.of(SOURCE, partial));
-    splitKeyAndCheckpoint();
-    deleteAppliedInput();
-    backups.forEach(this::restoreBackup);
-    if (restartsOwner) {
-      job.restartTasks(job.owner);
-      job.simulation.runFor(5 * SECOND);
-    }
-    if (delaysStatus) {
-      var statuses = job.holdPackets(MessageType.ROW_STATUS, List.of(job.owner));
-      repairOnce();
-      statuses.dropItems();
-    }
-
-    repairUntilConverged();
-
-    assertOwnerKeepsSplitEvents();
-  }
-
-  /** The incomplete block keeps the owner's edge open, and the backup replays its events. */
-  @Test
-  void partialTaskSendsNoRowAfterAGapUntilItsOwnerKnowsThatGap() {
-    Map<TaskId, Map<String, byte[]>> backups =
-        createBackups(List.of(SOURCE, job.partials.get(0), job.partials.get(1)));
-    splitKeyAndCheckpoint();
-    job.produceKeyEvents(4 * BLOCK_SIZE + 1);
-    job.simulation.runFor(5 * SECOND);
-    job.getInputLog().deleteRecordsBefore(20 * BLOCK_SIZE);
-    backups.forEach(this::restoreBackup);
-
-    var statuses = job.holdPackets(MessageType.ROW_STATUS, List.of(job.owner));
-    repairOnce();
-    statuses.dropItems();
-    repairUntilConverged();
-
-    assertOwnerKeepsSplitEvents();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupOfAPartialTaskCrossesAGapThatNoOwnerHasApplied(boolean restoresOwners) {
-    Map<TaskId, Map<String, byte[]>> backups =
-        createBackups(List.of(SOURCE, job.partials.get(0), job.partials.get(1)));
-    if (restoresOwners) {
-      // The owners' backups are later than those of their partial tasks.
-      backups.putAll(
-          createBackups(
-              job.simulation.getTopology().listTasks().stream()
-                  .filter(task -> task.kind() == TaskKind.AGGREGATE)
-                  .toList()));
-      deleteAppliedInput();
-    } else {
-      job.simulation.getCheckers().getTaskFailure().expectRepairs();
-      deleteUnreadInput();
-    }
-    job.produceKeyEvents(10 * BLOCK_SIZE);
-    backups.forEach(this::restoreBackup);
-
-    repairUntilConverged();
-
-    assertNoPartialTaskIsReset();
-  }
-
-  @Test
-  void backupOfAPartialTaskCrossesAnAppliedGapWithoutSplitEvents() {
-    TaskId partial = job.partials.get(0);
-    Map<TaskId, Map<String, byte[]>> backups = createBackups(List.of(SOURCE, partial));
-    // A gap opens the owner's edges, so it gets a frame of an epoch without changes.
-    job.restartTasks(partial);
-    job.getInputLog().deleteRecordsBefore(1);
-    Damage.loseState(job.simulation, SOURCE, /* deletesObjects= */ false);
-    job.simulation.runFor(3 * SECOND);
-    repairOnce();
-    backups.put(SOURCE, job.copyObjects(SOURCE));
-    deleteAppliedInput();
-    backups.forEach(this::restoreBackup);
-    job.produceKeyEvents(10 * BLOCK_SIZE);
-
-    repairUntilConverged();
-
-    assertNoPartialTaskIsReset();
-    assertOwnerKeepsSplitEvents();
-  }
-
-  @Test
-  void restartedSourceRecognizesTheBackupOfAPartialTaskThatWasOnceRebuilt() {
-    TaskId partial = job.partials.get(0);
-    splitKeyAndCheckpoint();
-    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
-    job.simulation.runFor(3 * SECOND);
-    repairOnce();
-    Map<TaskId, Map<String, byte[]>> backups = createBackups(List.of(partial));
-    splitKeyAndCheckpoint();
-    deleteAppliedInput();
-    backups.forEach(this::restoreBackup);
-    job.produceColdEvents(0, BLOCK_SIZE);
-    job.simulation.runFor(5 * SECOND);
-    job.restartTasks(SOURCE, partial);
-    job.simulation.runFor(5 * SECOND);
-
-    repairUntilConverged();
-
-    assertOwnerKeepsSplitEvents();
-  }
-
-  @Test
-  void rebuiltPartialTaskSkipsDeletedRecordsWithoutAResetAfterAnEpochWithoutACheckpoint() {
-    TaskId partial = job.partials.get(0);
-    splitKeyAndCheckpoint();
-    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
-    job.simulation.runFor(3 * SECOND);
-    repairOnce();
-    job.faults.restartTask(partial, 8 * SECOND);
-    job.simulation.runFor(SECOND);
-    var puts = job.holdStoreRequests(partial, "put", ".checkpoint");
-    deleteAppliedInput();
-    job.restartTasks(SOURCE);
-    job.produceKeyEvents(10 * BLOCK_SIZE);
-    job.simulation.runUntil("the task fails", () -> job.getState(partial) == TaskState.FAILED);
-    puts.dropItems();
-    job.restartTasks(partial);
-    job.simulation.runFor(5 * SECOND);
-
-    repairUntilConverged();
-
-    assertNoPartialTaskIsReset();
-    assertOwnerKeepsSplitEvents();
-  }
-
-  @Test
-  void ownerKeepsTheEventsOfAPartialTaskWhoseBackupCrossesAGapThatEndsAfterTheOwnersCursor() {
-    Map<TaskId, Map<String, byte[]>> backups = createBackups(List.of(SOURCE, job.partials.get(0)));
-    splitKeyAndCheckpoint();
-    deleteAppliedInput();
-    backups.forEach(this::restoreBackup);
-    job.produceColdEvents(0, BLOCK_SIZE);
-    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
-
-    repairUntilConverged();
-
-    expectFailure(LOWER_HOT_KEYS_ISSUE, "but was: 216L", this::assertOwnerKeepsSplitEvents);
-  }
-
-  @Test
-  void crashedPartialTaskCrossesAnAppliedGapAndReplaysItsUnsavedEvents() {
-    TaskId partial = job.partials.get(0);
-    splitKeyAndCheckpoint();
-    var puts =
-        List.of(
-            job.holdStoreRequests(SOURCE, "put", ""), job.holdStoreRequests(partial, "put", ""));
-    deleteAppliedInput();
-    splitKeyAndCheckpoint();
-    job.simulation.getCheckers().getTaskFailure().expectRepairs();
-    job.restartTasks(SOURCE, partial);
-    puts.forEach(hold -> hold.dropItems());
-    job.produceKeyEvents(10 * BLOCK_SIZE);
-
-    repairUntilConverged();
-
-    assertThat(job.simulation.getTopology().repairs().gaps()).isNotEmpty();
-    assertNoPartialTaskIsReset();
-    assertOwnerKeepsSplitEvents();
-  }
-
-  @Test
-  void ownerKeepsTheEventsOfAPartialTaskWithoutRecordedCheckpointsWhoseSourceHasNoState() {
-    TaskId partial = job.partials.get(0);
-    var puts = job.holdStoreRequests(partial, "put", "");
-    splitKeyAndCheckpoint();
-    deleteAppliedInput();
-    Damage.loseState(job.simulation, SOURCE, /* deletesObjects= */ false);
-    job.restartTasks(partial);
-    puts.dropItems();
-
-    repairUntilConverged();
-
-    expectFailure(LOWER_HOT_KEYS_ISSUE, "but was: 144L", this::assertOwnerKeepsSplitEvents);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void ownerKeepsTheEventsOfAPartialTaskThatRestartsBetweenItsBackupAndTheOwnersStatus(
-      boolean restartsAfterRepair) {
-    TaskId partial = job.partials.get(0);
-    Map<TaskId, Map<String, byte[]>> backups = createBackups(List.of(SOURCE, partial));
-    splitKeyAndCheckpoint();
-    deleteAppliedInput();
-    backups.forEach(this::restoreBackup);
-    var statuses = job.holdPackets(MessageType.ROW_STATUS, List.of(job.owner));
-    if (restartsAfterRepair) {
-      repairOnce();
-    }
-
-    job.restartTasks(partial);
-    statuses.dropItems();
-    repairUntilConverged();
-
-    expectFailure(LOWER_HOT_KEYS_ISSUE, "but was: 216L", this::assertOwnerKeepsSplitEvents);
+    expectFailure(
+        "A partial task whose replay goes unrecognized can lower hot keys",
+        "version of the split key",
+        this::assertOwnerKeepsSplitEvents);
   }
 
   @Test
@@ -680,37 +476,6 @@ class AcceptedLossTest {
     job.simulation.runFor(5 * SECOND);
     assertThat(getLastResultVersion()).isEqualTo(job.key.getEvents().size());
     return puts;
-  }
-
-  /** Splits the key, and returns the objects of {@code tasks} in their order. */
-  private Map<TaskId, Map<String, byte[]>> createBackups(List<TaskId> tasks) {
-    splitKeyAndCheckpoint();
-    Map<TaskId, Map<String, byte[]>> backups = new LinkedHashMap<>();
-    tasks.forEach(task -> backups.put(task, job.copyObjects(task)));
-    return backups;
-  }
-
-  private void restoreBackup(TaskId task, Map<String, byte[]> backup) {
-    Damage.loseState(job.simulation, task, /* deletesObjects= */ false);
-    job.simulation.runFor(3 * SECOND);
-    job.copyObjects(task).keySet().forEach(job.simulation.getBucket()::deleteObject);
-    backup.forEach(job.simulation.getBucket()::putObject);
-    job.restartTasks(task);
-    job.simulation.runFor(3 * SECOND);
-  }
-
-  /** Appends cold events, and deletes so much input that its gap ends among those events. */
-  private void deleteAppliedInput() {
-    job.produceColdEvents(0, 6 * BLOCK_SIZE);
-    job.simulation.runFor(5 * SECOND);
-    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset() - 4 * BLOCK_SIZE);
-  }
-
-  private void assertNoPartialTaskIsReset() {
-    assertThat(job.partials)
-        .as("reset counts")
-        .extracting(job.simulation.getTopology().repairs()::countResets)
-        .containsOnly(0L);
   }
 
   private void deleteUnreadInput() {

@@ -54,7 +54,6 @@ final class ChangeLog {
   private final KeyRouter router;
   private final long stampLimit;
   private long lastStamp;
-  private long lastChangeStamp;
   private int keyBytes;
 
   ChangeLog(
@@ -76,21 +75,12 @@ final class ChangeLog {
   /** Throws if an owner has a {@code coveredStamp} that would hide this epoch's next changes. */
   void checkStamp(long coveredStamp) {
     if (coveredStamp > lastStamp) {
-      throw new ReusedEpochException(getEpoch(coveredStamp));
+      throw new ReusedEpochException((int) (coveredStamp >> CHANGE_BITS));
     }
   }
 
   long getLastStamp() {
     return lastStamp;
-  }
-
-  /** Returns the stamp of the last change, which may be a restored one, or 0. */
-  long getLastChangeStamp() {
-    return lastChangeStamp;
-  }
-
-  static int getEpoch(long stamp) {
-    return (int) (stamp >> CHANGE_BITS);
   }
 
   int countKeys() {
@@ -145,11 +135,6 @@ final class ChangeLog {
     for (int remaining = ownerCount; remaining > 0; remaining--) {
       forgottenStamps.put(metadata.readVarInt(), metadata.readVarLong());
     }
-    lastChangeStamp =
-        forgottenStamps
-            .values()
-            .longStream()
-            .reduce(forgottenStamps.defaultReturnValue(), Math::max);
     for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
       addChange(new Change(metadata.readSizedBytes(), metadata.readVarLong()));
     }
@@ -159,7 +144,6 @@ final class ChangeLog {
     ByteBuffer key = ByteBuffer.wrap(change.key());
     keyBytes += changes.remove(key) == null ? change.key().length : 0;
     changes.put(key, change);
-    lastChangeStamp = Math.max(lastChangeStamp, change.stamp());
     while (changes.size() > maxKeyCount || keyBytes > MAX_KEY_BYTES) {
       Change oldest = changes.values().iterator().next();
       changes.remove(ByteBuffer.wrap(oldest.key()));

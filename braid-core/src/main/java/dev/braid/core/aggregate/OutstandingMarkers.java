@@ -82,10 +82,6 @@ final class OutstandingMarkers {
     }
   }
 
-  int getGapCount() {
-    return gapCount;
-  }
-
   int findCandidate(int partition, Marker marker) {
     return router.chooseCandidate(partition, marker.block());
   }

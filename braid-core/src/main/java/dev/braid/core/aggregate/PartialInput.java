@@ -5,7 +5,6 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.ExpiryBackup;
-import dev.braid.core.channel.GapCoverage;
 import dev.braid.core.channel.Marker;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.edge.DeltaReceiver;
@@ -56,7 +55,6 @@ final class PartialInput implements RowReceiver.Listener {
   private final DeltaReceiver deltas;
   private final Slots slots;
   private final OutstandingMarkers markers;
-  private final AppliedGaps appliedGaps;
   private final SnapshotBarrier snapshots;
   private final CompleteThroughTimes completeThrough;
   private final @Nullable WindowExpiry expiry;
@@ -123,8 +121,6 @@ final class PartialInput implements RowReceiver.Listener {
     } else {
       markers.markEarlierInput(deltas.copyCursors(), context.getTopology());
     }
-    this.appliedGaps = new AppliedGaps(context, markers.getGapCount());
-    appliedGaps.addNewGaps(deltas.copyCursors(), slots.countKeys() > 0);
     markers.handleTopology(context.getTopology());
   }
 
@@ -183,14 +179,9 @@ final class PartialInput implements RowReceiver.Listener {
   }
 
   void handlePlacement() {
-    boolean hasNewGap = context.getTopology().repairs().gaps().size() > markers.getGapCount();
     markers.handleTopology(context.getTopology());
     receiver.handlePlacement();
     claimBarriers.forEach(ClaimBarrier::handlePlacement);
-    if (hasNewGap) {
-      appliedGaps.addNewGaps(deltas.copyCursors(), slots.countKeys() > 0);
-      receiver.sendAllStatuses();
-    }
   }
 
   /**
@@ -252,11 +243,6 @@ final class PartialInput implements RowReceiver.Listener {
   @Override
   public long getCoveredStamp(int edge) {
     return coveredStamps[edge];
-  }
-
-  @Override
-  public GapCoverage getGapCoverage(int edge) {
-    return appliedGaps.describeCoverage(edge);
   }
 
   /** Returns the time of the next call. */
@@ -415,7 +401,6 @@ final class PartialInput implements RowReceiver.Listener {
       claimBarriers.forEach(
           barrier -> barrier.recordCoveredCursors(candidate, frame.coveredCursors()));
       coveredCursors[edge] = frame.coveredCursors();
-      appliedGaps.removePassedGaps(edge, frame.coveredCursors());
     }
     completeThrough.recordReport(candidate, frame.completeThroughMillis());
     progress.recordProgress(edge, closeNanos.length);

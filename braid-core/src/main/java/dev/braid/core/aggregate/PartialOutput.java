@@ -5,7 +5,6 @@ import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
-import dev.braid.core.channel.GapCoverage;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
 import dev.braid.core.job.TaskId;
@@ -48,7 +47,6 @@ final class PartialOutput implements UnconfirmedRows.Table {
   private final LazyTable table;
   private final PartialRowLayout layout;
   private final ChangeLog log;
-  private final SkippedGapCheck gapCheck;
   private final Supplier<long[]> cursors;
 
   /**
@@ -79,7 +77,6 @@ final class PartialOutput implements UnconfirmedRows.Table {
     this.table = store.getLazyTable();
     this.layout = layout;
     this.log = log;
-    this.gapCheck = new SkippedGapCheck(context, store, owners.size(), log.getLastChangeStamp());
     this.cursors = cursors;
     this.nextCursorsNanos = new long[owners.size()];
     this.expiry = expiry;
@@ -91,11 +88,6 @@ final class PartialOutput implements UnconfirmedRows.Table {
 
   RowSender getSender() {
     return sender;
-  }
-
-  /** Must be called before the first frame, and for each placement before the barrier. */
-  void recordSkippedGaps() {
-    gapCheck.addNewGaps(cursors.get());
   }
 
   int findEdge(byte[] key, int offset, int length) {
@@ -179,17 +171,7 @@ final class PartialOutput implements UnconfirmedRows.Table {
 
   @Override
   public long getLastStamp() {
-    return log.getLastChangeStamp();
-  }
-
-  @Override
-  public void handleGapCoverage(int edge, long coveredStamp, GapCoverage coverage) {
-    gapCheck.checkStatus(edge, coveredStamp, coverage);
-  }
-
-  @Override
-  public boolean isEdgeReady(int edge) {
-    return gapCheck.isEdgeChecked(edge);
+    return log.getLastStamp();
   }
 
   @Override

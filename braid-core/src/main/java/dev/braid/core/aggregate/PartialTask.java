@@ -97,7 +97,6 @@ public final class PartialTask implements Task, Checkpointer.Subject {
     this.checkpointer = new Checkpointer(context, store, this);
     ResidentRowMigration.drainRows(store, layout.view(), 1, this::applyDelta);
     checkRowsFollowReset(store);
-    output.recordSkippedGaps();
   }
 
   @Override
@@ -125,9 +124,6 @@ public final class PartialTask implements Task, Checkpointer.Subject {
   @Override
   public void handlePlacement() {
     deltas.handlePlacement();
-    if (!deltas.hasPassedBarrier()) {
-      output.recordSkippedGaps();
-    }
   }
 
   @Override

@@ -4,20 +4,11 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Diagnosis;
 
-/**
- * The source can never serve the subscription, because the records at its cursor are gone.
- *
- * @param precedesTrimOffset the receiver's checkpoints had once covered the first refused offset
- */
-public record ReplayRefusal(
-    long subscription, String cause, Diagnosis diagnosis, boolean precedesTrimOffset)
+/** The source can never serve the subscription, because the records at its cursor are gone. */
+public record ReplayRefusal(long subscription, String cause, Diagnosis diagnosis)
     implements Payload {
   public static ReplayRefusal readFrom(ByteReader reader) {
-    return new ReplayRefusal(
-        reader.readVarLong(),
-        reader.readString(),
-        Diagnosis.readFrom(reader),
-        reader.readBoolean());
+    return new ReplayRefusal(reader.readVarLong(), reader.readString(), Diagnosis.readFrom(reader));
   }
 
   @Override
@@ -25,6 +16,5 @@ public record ReplayRefusal(
     writer.writeVarLong(subscription);
     writer.writeString(cause);
     diagnosis.writeTo(writer);
-    writer.writeBoolean(precedesTrimOffset);
   }
 }

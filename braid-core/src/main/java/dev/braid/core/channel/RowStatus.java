@@ -24,10 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param rejectedRows from a sink: the rows of the confirmed frame that it has not written
  * @param horizonMillis from an owner: its horizon (R13), or {@link Horizon#NO_TIME}
  * @param expiryBackup from an owner: what its partial task is to store. Without it, {@code
- *     horizonMillis} is ignored.
+ *     horizonMillis} is not sent.
  * @param isBackupUrgent from an owner: it refuses reads of some windows until {@code expiryBackup}
  *     is durable
- * @param gapCoverage from an owner: the accepted gaps whose events its slots may count
  */
 public record RowStatus(
     Subscription subscription,
@@ -40,8 +39,7 @@ public record RowStatus(
     List<RejectedRow> rejectedRows,
     long horizonMillis,
     @Nullable ExpiryBackup expiryBackup,
-    boolean isBackupUrgent,
-    GapCoverage gapCoverage)
+    boolean isBackupUrgent)
     implements Payload {
   public static RowStatus readFrom(ByteReader reader) {
     return new RowStatus(
@@ -55,8 +53,7 @@ public record RowStatus(
         Stream.generate(() -> RejectedRow.readFrom(reader)).limit(reader.readCount()).toList(),
         reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME,
         reader.hasRemaining() ? ExpiryBackup.readNullable(reader) : null,
-        reader.hasRemaining() && reader.readBoolean(),
-        reader.hasRemaining() ? GapCoverage.readFrom(reader) : GapCoverage.NONE);
+        reader.hasRemaining() && reader.readBoolean());
   }
 
   @Override
@@ -70,13 +67,10 @@ public record RowStatus(
     retainedPosition.writeTo(writer);
     writer.writeVarLong(rejectedRows.size());
     rejectedRows.forEach(row -> row.writeTo(writer));
-    if (expiryBackup != null || gapCoverage.gapCount() > 0) {
+    if (expiryBackup != null) {
       writer.writeSignedVarLong(horizonMillis);
       ExpiryBackup.writeNullable(expiryBackup, writer);
       writer.writeBoolean(isBackupUrgent);
-    }
-    if (gapCoverage.gapCount() > 0) {
-      gapCoverage.writeTo(writer);
     }
   }
 }

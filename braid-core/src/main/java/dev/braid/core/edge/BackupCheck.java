@@ -27,6 +27,7 @@ final class BackupCheck {
   private final Cursors cursors;
   private final int group;
   private final boolean hasCheckpoint;
+  private final boolean isRestoredFromPredecessor;
   private boolean mayBeOutdated;
 
   /** Whether this partial task begins or continues the replay of a rebuild or a backup. */
@@ -42,6 +43,7 @@ final class BackupCheck {
     this.cursors = cursors;
     this.group = group;
     this.hasCheckpoint = store.getRestoredCheckpoint().isPresent();
+    this.isRestoredFromPredecessor = store.isRestoredFromPredecessor();
     Repairs repairs = context.getTopology().repairs();
     this.isReplayingLostState = beginsReplayOfLostState(context, hasCheckpoint);
     boolean hasRebuiltSource =
@@ -160,10 +162,7 @@ final class BackupCheck {
    */
   void checkSkipKeepsSlots(ReplayRefusal refusal) {
     Diagnosis loss = refusal.diagnosis();
-    boolean lacksSavedEvents =
-        isReplayingLostState
-            || (refusal.precedesTrimOffset() && !mayReplayAcrossGap(context.getId()));
-    if ((loss.kind() == Kind.DELETED || loss.kind() == Kind.UNREADABLE) && lacksSavedEvents) {
+    if ((loss.kind() == Kind.DELETED || loss.kind() == Kind.UNREADABLE) && isReplayingLostState) {
       throw new PermanentFailureException(
           "the task lacks its last checkpoint, and its source " + refusal.cause(),
           new Diagnosis(
@@ -176,15 +175,17 @@ final class BackupCheck {
   }
 
   /**
-   * Stops a recovering task whose replay needs deleted records, if it has no checkpoint. After a
-   * repair has permitted its rewind, no source reports that its state is lost. A partial task that
-   * skipped those records would replace its owners' slots with lower rows.
+   * Stops a recovering task whose replay needs deleted records, if it has no checkpoint or is a
+   * partial task with a backup. After a repair has permitted its rewind, no source reports that its
+   * state is lost. A partial task that skipped those records would replace its owners' slots with
+   * lower rows.
    */
   void checkReplayReplacesState(ReplayRefusal refusal) {
     TaskId task = context.getId();
     Repairs repairs = context.getTopology().repairs();
     Diagnosis loss = refusal.diagnosis();
-    if (hasCheckpoint || loss.kind() != Kind.DELETED || !repairs.permitsRewind(task)) {
+    boolean keepsState = hasCheckpoint && (isRestoredFromPredecessor || mayReplayAcrossGap(task));
+    if (keepsState || loss.kind() != Kind.DELETED || !repairs.permitsRewind(task)) {
       return;
     }
     long[] startOffsets =

@@ -2,7 +2,6 @@ package dev.braid.core.edge;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.ExpiryBackup;
-import dev.braid.core.channel.GapCoverage;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Payload;
@@ -53,11 +52,6 @@ public final class RowReceiver implements Subscriptions.Receiver {
     /** Returns whether the task waits for {@link RowReceiver#hasConfirmedSnapshot}. */
     default boolean isAwaitingSnapshot(int edge) {
       return false;
-    }
-
-    /** Returns {@link RowStatus#gapCoverage}. */
-    default GapCoverage getGapCoverage(int edge) {
-      return GapCoverage.NONE;
     }
 
     /** Returns {@link RowStatus#coveredStamp}. */
@@ -253,8 +247,7 @@ public final class RowReceiver implements Subscriptions.Receiver {
         rejectedRowsByEdge.getOrDefault(edge, List.of()),
         listener.getHorizonMillis(),
         listener.getExpiryBackup(),
-        listener.isBackupUrgent(),
-        listener.getGapCoverage(edge));
+        listener.isBackupUrgent());
   }
 
   /** A snapshot can end with a notice, if the sender's scan finds no further row. */

@@ -198,7 +198,6 @@ public final class RowSender {
     }
     if (match != Subscribers.Match.STALE) {
       edgesWithLaggingReceiver.set(edge, status.isLagging());
-      table.handleGapCoverage(edge, status.coveredStamp(), status.gapCoverage());
       if (status.expiryBackup() != null) {
         table.handleHorizon(
             edge, status.horizonMillis(), status.expiryBackup(), status.isBackupUrgent());
@@ -297,7 +296,7 @@ public final class RowSender {
     boolean hasPolled = false;
     boolean isWaitingForLoad = false;
     for (int edge = 0; edge < receivers.size(); edge++) {
-      if (!subscribers.isSubscribed(edge) || !table.isEdgeReady(edge)) {
+      if (!subscribers.isSubscribed(edge)) {
         continue;
       }
       boolean isAwaiting = edgesAwaitingConfirmation.get(edge);

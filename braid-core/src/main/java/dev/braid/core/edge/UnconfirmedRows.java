@@ -3,7 +3,6 @@ package dev.braid.core.edge;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
-import dev.braid.core.channel.GapCoverage;
 import dev.braid.core.channel.RejectedRow;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.channel.RowStatus;
@@ -64,14 +63,6 @@ public final class UnconfirmedRows {
     /** Returns the stamp of a partial task's last change. */
     default long getLastStamp() {
       return 0;
-    }
-
-    /** Takes these fields of each status of the edge's current subscription. */
-    default void handleGapCoverage(int edge, long coveredStamp, GapCoverage coverage) {}
-
-    /** Returns whether the edge may send frames and notices. */
-    default boolean isEdgeReady(int edge) {
-      return true;
     }
 
     /** Learns a receiver's {@link RowStatus#horizonMillis} and {@link RowStatus#expiryBackup}. */

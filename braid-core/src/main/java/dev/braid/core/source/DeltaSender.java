@@ -9,7 +9,6 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.task.TaskContext;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -38,11 +37,6 @@ final class DeltaSender {
   private boolean isStarted;
   private long endOffset;
   private long trimOffset;
-
-  /** The highest {@link #trimOffset} of this epoch. A permitted rewind does not lower it. */
-  private long maxTrimOffset;
-
-  private long checkpointTrimOffset;
   private long nextNoticeNanos;
   private long replayedByteCount;
 
@@ -59,8 +53,6 @@ final class DeltaSender {
     this.buffer = buffer;
     this.progress = progress;
     this.trimOffset = trimOffset;
-    this.maxTrimOffset = trimOffset;
-    this.checkpointTrimOffset = trimOffset;
     this.endOffset = endOffset;
   }
 
@@ -88,14 +80,6 @@ final class DeltaSender {
   /** Returns the offset before which every receiver's checkpoints cover the partition. */
   long getTrimOffset() {
     return trimOffset;
-  }
-
-  /**
-   * Returns the trim offset for a successor. The rewind of a partial task does not lower it, so
-   * that the successor too can report {@code ReplayRefusal.precedesTrimOffset()} to that task.
-   */
-  long getCheckpointTrimOffset() {
-    return checkpointTrimOffset;
   }
 
   long getReplayedByteCount() {
@@ -131,9 +115,6 @@ final class DeltaSender {
     long cursor = receivers.getCursor(receiver);
     if (receivers.mayRewind(receiver)) {
       trimOffset = Math.min(trimOffset, cursor);
-      if (message.header().sender().kind() != TaskKind.PARTIAL) {
-        checkpointTrimOffset = Math.min(checkpointTrimOffset, cursor);
-      }
     }
     if (cursor < trimOffset) {
       refuseReplay(
@@ -165,7 +146,6 @@ final class DeltaSender {
               receivers.getCursor(receiver),
               resumeOffset,
               Long.MAX_VALUE),
-          receivers.getCursor(receiver) < maxTrimOffset,
           "cannot replay partition "
               + context.getId().index()
               + " of topic '"
@@ -213,8 +193,6 @@ final class DeltaSender {
       sendNotices();
       trimOffset = Math.max(trimOffset, Math.min(endOffset, receivers.findLowestNeededOffset()));
       buffer.discardBefore(trimOffset);
-      maxTrimOffset = Math.max(maxTrimOffset, trimOffset);
-      checkpointTrimOffset = Math.max(checkpointTrimOffset, trimOffset);
     }
     return hasMoreToReplay ? nowNanos : nextNoticeNanos;
   }

@@ -211,10 +211,9 @@ final class Receivers {
     }
   }
 
-  void sendRefusal(int receiver, Diagnosis diagnosis, boolean precedesTrimOffset, String cause) {
+  void sendRefusal(int receiver, Diagnosis diagnosis, String cause) {
     ReplayRefusal refusal =
-        new ReplayRefusal(
-            subscribers.getSubscriptionId(receiver), cause, diagnosis, precedesTrimOffset);
+        new ReplayRefusal(subscribers.getSubscriptionId(receiver), cause, diagnosis);
     subscribers.sendMessage(
         receiver,
         context.createHeader(MessageType.REPLAY_REFUSAL),

@@ -392,7 +392,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     long position = reader.getPosition();
     captured = new Coverage(position, getTrimBlock());
     metadata.writeVarLong(position);
-    metadata.writeVarLong(sender.getCheckpointTrimOffset());
+    metadata.writeVarLong(sender.getTrimOffset());
     metadata.writeVarLong(confirmed.position());
     metadata.writeVarLong(
         emitLimit.captureLimit(
