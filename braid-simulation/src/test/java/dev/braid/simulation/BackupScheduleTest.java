@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,6 +66,66 @@ class BackupScheduleTest {
 
     job.assertConverges();
     assertThat(listGapEnds(job.owner)).contains(resetOffset);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void backupRestoresTheResultRowThatARebuildHasLowered(
+      int deletedEventCount, boolean restartsBeforeDelivery) {
+    job.produceKeyEvents(2);
+    job.simulation.runFor(5 * SECOND);
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    rebuildOwnerWithLoss(deletedEventCount);
+    assertReadAndResultVersion(2 - deletedEventCount);
+    var rows = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+
+    restoreBackup(job.owner, backup);
+    job.simulation.runFor(5 * SECOND);
+    restartOwner(restartsBeforeDelivery ? 1 : 0);
+    rows.releaseItems();
+
+    assertReadAndResultVersion(2);
+  }
+
+  @Test
+  void resultTopicFollowsBackupsFromBeforeAndAfterARebuildWithLoss() {
+    job.produceKeyEvents(2);
+    job.simulation.runFor(5 * SECOND);
+    Map<String, byte[]> exactBackup = job.copyObjects(job.owner);
+    rebuildOwnerWithLoss(1);
+    Map<String, byte[]> lossyBackup = job.copyObjects(job.owner);
+    // The sink fails on the lower row until a repair, so it must be in the fault scope.
+    job.restartTasks(job.sink);
+
+    for (int round = 0; round < 2; round++) {
+      restoreBackup(job.owner, exactBackup);
+      assertReadAndResultVersion(2);
+      exactBackup = job.copyObjects(job.owner);
+      restoreBackup(job.owner, lossyBackup);
+      assertReadAndResultVersion(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newerBackupRestoresTheResultRowThatAnOlderOneHasLowered(boolean hasSourceGap) {
+    List<Map<String, byte[]>> backups = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      job.produceKeyEvents(1);
+      job.simulation.runFor(5 * SECOND);
+      backups.add(job.copyObjects(job.owner));
+    }
+    startRepairing(true);
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
+    if (hasSourceGap) {
+      rebuildTask(SOURCE);
+    }
+    restoreBackup(job.owner, backups.get(0));
+    assertReadAndResultVersion(1);
+
+    restoreBackup(job.owner, backups.get(1));
+
+    assertReadAndResultVersion(2);
   }
 
   @Test
@@ -778,6 +839,21 @@ class BackupScheduleTest {
     assertThat(job.readKey(job.getLoop(job.owner)).row().version())
         .as("version of the split key")
         .isEqualTo(job.key.getEvents().size());
+  }
+
+  private void rebuildOwnerWithLoss(int deletedEventCount) {
+    startRepairing(true);
+    job.getInputLog().deleteRecordsBefore(deletedEventCount);
+    rebuildTask(job.owner);
+    job.simulation.runFor(10 * SECOND);
+  }
+
+  private void assertReadAndResultVersion(long expectedVersion) {
+    job.simulation.runFor(20 * SECOND);
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(expectedVersion);
+    assertThat(job.simulation.getCheckers().getExactlyOnce().getLastResultVersion(0, job.key))
+        .as("last version in the topic")
+        .isEqualTo(expectedVersion);
   }
 
   private void splitKeyAndCheckpoint() {

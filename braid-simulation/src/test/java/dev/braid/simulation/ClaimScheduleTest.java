@@ -7,19 +7,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.CancelMode;
+import dev.braid.core.coordinator.JobSubmission;
+import dev.braid.core.coordinator.JobUpdate;
+import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.simulation.fault.ResultPartitionFaults;
+import dev.braid.simulation.runtime.SimulationContext;
+import dev.braid.simulation.workload.EventProducer;
+import dev.braid.simulation.workload.KeyHistory;
+import dev.braid.simulation.workload.WindowShape;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a claim's acquisition, no row is written that covers less than the previous holder's. */
 class ClaimScheduleTest {
-  private final ScriptedJob job = EmitLimitScheduleTest.createLaggingJob();
+  private static final long MINUTE_MILLIS = 60_000;
+  private static final long WINDOW_MILLIS =
+      SimulationContext.START_WALL_MILLIS - 24 * 60 * MINUTE_MILLIS;
+
+  private ScriptedJob job = EmitLimitScheduleTest.createLaggingJob();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -139,6 +153,87 @@ class ClaimScheduleTest {
     assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
   }
 
+  /** The previous holder may have published the late event. */
+  @ParameterizedTest
+  @EnumSource(TopicClaim.State.class)
+  void windowIsSealedOnlyAfterTheRequiredOffsetsOfAHeldClaim(TopicClaim.State state) {
+    assertThat(deliverLateEvent(state, topic -> topic.withOwnerStorage("file:///store")))
+        .isEqualTo(3);
+  }
+
+  @Test
+  void windowIsNotSealedWhileTheClaimOfAnEarlierReleasesTopicIsUnverified() {
+    long version = deliverLateEvent(TopicClaim.State.UNVERIFIED, UnaryOperator.identity());
+
+    expectFailure(
+        "A copy of an earlier release's store seals windows before its take-over",
+        "last version in the topic",
+        () -> assertThat(version).as("last version in the topic").isEqualTo(3));
+  }
+
+  /**
+   * Appends a window's third event after its retention, while the claim is in {@code state}.
+   * Returns the window's last version in the topic once it has expired.
+   */
+  private long deliverLateEvent(TopicClaim.State state, UnaryOperator<ResultTopic> topicMapper) {
+    job =
+        new ScriptedJob(
+            options -> {
+              options.window = new WindowShape(MINUTE_MILLIS, 1, MINUTE_MILLIS);
+              options.windowStartMillis = WINDOW_MILLIS;
+              options.startsWithoutSink = true;
+            });
+    addSink(topicMapper);
+    EventProducer producer = job.simulation.getProducer();
+    KeyHistory windowKey = producer.getWindowKey(job.key, WINDOW_MILLIS);
+    producer.produceEvent(0, List.of(job.key), false, WINDOW_MILLIS);
+    producer.produceEvent(1, List.of(job.key), false, WINDOW_MILLIS);
+    job.simulation.runFor(5 * SECOND);
+    TopicClaim heldClaim = new TopicClaim(1, TopicClaim.State.HELD, List.of(100L, 0L));
+    TopicClaim pendingClaim = state == TopicClaim.State.HELD ? heldClaim : new TopicClaim(0, state);
+    replaceClaim(TopicClaim.INITIAL, pendingClaim);
+    advanceEventTime();
+
+    producer.produceEvent(0, List.of(job.key), false, WINDOW_MILLIS);
+    job.simulation.runFor(SECOND);
+    if (!pendingClaim.isHeld()) {
+      replaceClaim(pendingClaim, heldClaim);
+    }
+    advanceEventTime();
+
+    assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isTrue();
+    job.assertConverges();
+    return job.simulation.getCheckers().getExactlyOnce().getLastResultVersion(0, windowKey);
+  }
+
+  private void addSink(UnaryOperator<ResultTopic> topicMapper) {
+    JobSubmission submission = job.simulation.createSubmission(job.simulation.getPlan());
+    JobUpdate update =
+        new JobUpdate(
+            job.simulation.getTopology(),
+            submission.plan(),
+            submission.input().startOffsets(),
+            Map.of(
+                submission.plan().sinks().get(0).name(),
+                topicMapper.apply(submission.results().get(0))));
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(
+            coordinator -> coordinator.updateJob(update, Callback.of(result -> {}, failure -> {})));
+    job.runUntilEpoch(job.owner, 2);
+  }
+
+  /** Appends 90 current events to each partition in 30 s. */
+  private void advanceEventTime() {
+    for (int second = 0; second < 30; second++) {
+      job.produceColdEvents(0, 3);
+      job.produceColdEvents(1, 3);
+      job.simulation.runFor(SECOND);
+    }
+  }
+
   private void requestCancellation() {
     String name = job.simulation.getTopology().name();
     job.simulation
@@ -164,8 +259,12 @@ class ClaimScheduleTest {
   }
 
   private void acquireClaim() {
-    TopicClaim claim =
-        new TopicClaim(1, TopicClaim.State.HELD, List.of(job.getInputLog().getEndOffset(), 0L));
+    replaceClaim(
+        TopicClaim.INITIAL,
+        new TopicClaim(1, TopicClaim.State.HELD, List.of(job.getInputLog().getEndOffset(), 0L)));
+  }
+
+  private void replaceClaim(TopicClaim expectedClaim, TopicClaim claim) {
     List<Object> replies = new ArrayList<>();
     job.simulation
         .getCluster()
@@ -176,7 +275,7 @@ class ClaimScheduleTest {
                 coordinator.replaceClaim(
                     job.simulation.getTopology().id(),
                     0,
-                    TopicClaim.INITIAL,
+                    expectedClaim,
                     claim,
                     Callback.of(replies::add, replies::add)));
     job.simulation.runUntil("the claim is stored", () -> !replies.isEmpty());

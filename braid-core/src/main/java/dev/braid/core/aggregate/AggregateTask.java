@@ -53,7 +53,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   private final CompleteThroughTimes completeThrough;
 
-  /** The restored cursors, until {@link #maybeResendRowsAfterGap} has found a gap after them. */
+  /** The restored cursors, until {@link #resendAllRows} is called. */
   private long[] restoredCursors;
 
   /** When this epoch learned of a sink that only its successor can feed. */
@@ -108,6 +108,12 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             context.createHeader(MessageType.PAGE_REPLY),
             ownedRows);
     this.restoredCursors = metadata.isPresent() ? deltas.copyCursors() : new long[0];
+    // The epochs after a backup may have published rows that lack other events than it does.
+    if (metadata.isPresent()
+        && !store.isRestoredFromPredecessor()
+        && context.getTopology().repairs().mayCheckpointsDiverge(context.getId())) {
+      resendAllRows();
+    }
     maybeResendRowsAfterGap();
   }
 
@@ -201,6 +207,16 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public boolean isPublishingAllKeys() {
     return isPublishing() && !snapshots.hasWithheldKeys();
+  }
+
+  @Override
+  public boolean checkClaimBarriers() {
+    for (ClaimBarrier barrier : claimBarriers) {
+      if (!barrier.checkProgress()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override
@@ -368,9 +384,13 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     int group = context.getTopology().findGroup(context.getId().stage());
     if (!isPublishing()
         && context.getTopology().repairs().hasGapAfter(group, context.getId(), restoredCursors)) {
-      restoredCursors = new long[0];
-      Arrays.stream(outputs).forEach(SinkOutput::resendAllRows);
+      resendAllRows();
     }
+  }
+
+  private void resendAllRows() {
+    restoredCursors = new long[0];
+    Arrays.stream(outputs).forEach(SinkOutput::resendAllRows);
   }
 
   private int applyEntries(int partition, ByteReader entries) {

@@ -60,6 +60,9 @@ final class WindowExpiry {
     /** Returns whether the task has passed its barrier for every key, split keys included. */
     boolean isPublishingAllKeys();
 
+    /** Returns whether the task has passed the {@link ClaimBarrier} of each of its sinks. */
+    boolean checkClaimBarriers();
+
     /** Returns whether the slots may lack events that {@code candidate} has got. */
     boolean hasMarkers(int candidate);
 
@@ -318,7 +321,10 @@ final class WindowExpiry {
   long step(long nowNanos) {
     // Before the barrier, a row may lack events that a predecessor has published.
     if (owner.isPublishingAllKeys()) {
-      sealedMillis = Math.max(sealedMillis, durable.announcedMillis());
+      // The previous holder of a result topic may have published late events (R10).
+      if (owner.checkClaimBarriers()) {
+        sealedMillis = Math.max(sealedMillis, durable.announcedMillis());
+      }
       expiredCount.finishReplay();
     }
     if (!isAdvancing(computeBoundMillis())) {
@@ -451,7 +457,9 @@ final class WindowExpiry {
   }
 
   private boolean isAdvancing(long boundMillis) {
-    return owner.isPublishingAllKeys() && chooseAnnouncement(boundMillis) > durable.sealedMillis();
+    return owner.isPublishingAllKeys()
+        && owner.checkClaimBarriers()
+        && chooseAnnouncement(boundMillis) > durable.sealedMillis();
   }
 
   /** Returns the time that the horizon must not pass. */

@@ -96,6 +96,18 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
   }
 
   /**
+   * Returns whether two checkpoints of {@code receiver} may include different events before the
+   * same cursors, because one of them follows a replay across a gap.
+   */
+  public boolean mayCheckpointsDiverge(TaskId receiver) {
+    return gaps.stream()
+        .anyMatch(
+            gap ->
+                gap.resultLoss() == null
+                    && (permitsRewind(receiver) || gap.tasks().contains(receiver)));
+  }
+
+  /**
    * Returns how often a partial task was reset. It then continues empty at the end of the input,
    * and its owners take over the values in their slots.
    */
