@@ -75,6 +75,16 @@ final class RepairOperation implements Operation<JobTopology> {
     plan.claimsBySink().forEach((sinkIndex, claim) -> draft.putClaim(job, sinkIndex, claim));
     boolean isInputReplaced =
         !plan.repairedJob().input().topicId().equals(plan.job().input().topicId());
+    if (isInputReplaced) {
+      // No source will ever read the partitions that only the deleted topic had.
+      int sourceCount = plan.job().countSources();
+      for (int sinkIndex = 0; sinkIndex < plan.job().results().size(); sinkIndex++) {
+        var claim = job.getDefinition().getClaim(sinkIndex);
+        if (claim.requiredOffsets().size() > sourceCount && !plan.claimsBySink().containsKey(sinkIndex)) {
+          draft.putClaim(job, sinkIndex, claim.withRequiredOffsets(claim.requiredOffsets().subList(0, sourceCount)));
+        }
+      }
+    }
     for (TaskReport failure : plan.failures()) {
       if (isInputReplaced || InputLoss.isInputLoss(failure.task(), failure.diagnosis())) {
         draft.putInputLoss(job, failure.task(), null);
