@@ -80,8 +80,12 @@ final class RepairOperation implements Operation<JobTopology> {
       int sourceCount = plan.job().countSources();
       for (int sinkIndex = 0; sinkIndex < plan.job().results().size(); sinkIndex++) {
         var claim = job.getDefinition().getClaim(sinkIndex);
-        if (claim.requiredOffsets().size() > sourceCount && !plan.claimsBySink().containsKey(sinkIndex)) {
-          draft.putClaim(job, sinkIndex, claim.withRequiredOffsets(claim.requiredOffsets().subList(0, sourceCount)));
+        if (claim.requiredOffsets().size() > sourceCount
+            && !plan.claimsBySink().containsKey(sinkIndex)) {
+          draft.putClaim(
+              job,
+              sinkIndex,
+              claim.withRequiredOffsets(claim.requiredOffsets().subList(0, sourceCount)));
         }
       }
     }

@@ -10,7 +10,9 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.repair.RepairPlan;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,29 @@ class RepairOperationTest {
           .hasMessageContaining("is not running");
     }
     assertThat(draft.isEmpty()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairDropsRequiredOffsetsWithoutASourceOnlyIfItReplacesTheInput(boolean replacesInput) {
+    TestCluster cluster = TestCluster.startWithJob(3, 4);
+    JobTopology job = cluster.getCoordinator().findJob(TestCluster.JOB_NAME).topology();
+    TopicClaim claim =
+        TopicClaim.INITIAL.withRequiredOffsets(Collections.nCopies(job.countSources() + 1, 1L));
+    cluster.<TopicClaim>runOperation(
+        (coordinator, callback) ->
+            coordinator.replaceClaim(job.id(), 0, TopicClaim.INITIAL, claim, callback));
+    Repairs repairs = new Repairs(List.of(), Map.of(new TaskId(TaskKind.SINK, 0, 0).pack(), 1));
+    String topicId = replacesInput ? "recreated" : job.input().topicId();
+    RepairPlan plan =
+        new RepairPlan(job, job.withRepairs(topicId, job.results(), repairs), List.of());
+
+    cluster.<JobTopology>runOperation(
+        (coordinator, callback) -> coordinator.repairJob(plan, callback));
+
+    ClusterState state = cluster.getCoordinator().getClusterState();
+    assertThat(state.findJob(job.id()).getDefinition().getClaim(0).requiredOffsets())
+        .hasSize(job.countSources() + (replacesInput ? 0 : 1));
   }
 
   @Test
