@@ -7,6 +7,8 @@
 **Cause.** `BackupCheck.beginsReplayOfLostState` recognizes a backup by the repair that permitted it. The restored source has the backup's old trim offset and
 refuses nothing, so there is no such repair.
 
+In one run of another tester, a crash of the source sufficed instead of its backup, probably because its stored trim offset lagged.
+
 **A fix that was undone.** In 134600ce, the tasks that know what a partial task had counted told it so, and it stopped with `state_lost`. Owners reported the gaps that they had
 already applied, and a source's refusal said whether the cursor preceded its highest trim offset. That fixed this case and the [three related ones](intact-partial-task-is-reset.md#what-remains).
 An independent tester (a model) then found two regressions: [intact tasks were reset](source-rebuild-resets-intact-partial-task.md), and
