@@ -38,7 +38,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - `braid restart` waits for its timeout behind a failed source (`BraidTest`). No fix was tried: the list of tasks does not say whether a task needs that
   source, or whether the source still serves replays.
 - Nodes that get SIGTERM [while their JVMs start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
-- A take-over [keeps the rows](bugs/take-over-keeps-lowered-rows.md) that the previous holder has lowered.
+- A take-over [keeps the rows](bugs/take-over-keeps-lowered-rows.md) that the previous holder has lowered, if the view has a retention or the claim is acquired without `--take-over`.
 - A copy of an earlier release's store [seals windows before its take-over](bugs/take-over-lowers-sealed-windows.md#what-remains).
 - By the code, an owner that no repair has named can [leave lowered rows in a topic](bugs/backup-after-lossy-rebuild-skips-topic.md#what-remains) after a fallback and a restore.
 - A copy with a stale topic id [acquires a claim without fencing](bugs/stale-topic-id-skips-fence.md) the previous holder's sinks.

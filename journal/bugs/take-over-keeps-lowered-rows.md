@@ -8,11 +8,21 @@ exact, but 29 of 120 keys kept the copy's lowered rows or tombstones (`reproduct
 **Cause:** A claim's acquisition only delays rows. The owners' confirmed rows stay confirmed, although another cluster has written the topic since.
 This cluster has no gap, so the [fix for backups](backup-after-lossy-rebuild-skips-topic.md) does not apply.
 
-**Fix:** None. The bug is open, and no fix was implemented, because there was no time to verify one.
+**Fix:** `--take-over` raises the rebuild count of the tasks of each sink whose claim it takes, as a rewrite after deleted records does. The owners
+then send all rows once they have passed the `ClaimBarrier`, and the sink writes those that differ from the topic. The topic's checked offsets are stored
+as `rewrittenOffsets`, because it would otherwise count as recreated. No format or message changes.
 
-| Candidate | Risk |
-| --- | --- |
-| Owners send all rows when a claim gets required offsets | Each replacement of most coordinators would scan all result topics. The offsets are also removed before the owners' marks are durable. |
-| `--take-over` raises the sink tasks' rebuild count | This is the more promising one. It changes every take-over, and misses a claim that is acquired without an operator. |
+**Test:** `ResultTopicTakeoverTest` and the script. `reproductions/operator/take-over-repeats-no-rows` checks that ordinary take-overs repeat and lower no row.
 
-**Test:** The script is expected to fail.
+**Cost:** Each take-over reads those topics once, and the repair reports their sink tasks as `rebuild`. A sink cannot tell why its generation has
+risen, so it also logs that Kafka has lost rows and raises `braid_task_result_losses_total`, which can fire `BraidResultRecordsLost`.
+
+## What remains
+
+Both cases follow from the code, and neither was reproduced on a cluster.
+
+- **Views with expiring windows are skipped.** `WindowOffsets.truncateAt` discards the entries of earlier generations. After a take-over, an owner would
+  therefore miss a real truncation that has removed expired rows, which trades this bug for a silent loss. Keeping the entries needs a stored reason for
+  each generation, which is a change of format. `ResultTopicTakeoverTest.takeoverComparesTheRowsOfExpiringWindows` is expected to fail.
+- **A claim that is acquired without `--take-over` compares nothing.** Owners could send all rows whenever a claim gets required offsets. But each
+  replacement of most coordinators would then scan all result topics, and the offsets are removed before the owners' marks are durable.

@@ -326,7 +326,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
         == job.results().get(sinkIndex).taskCount();
   }
 
-  private static Optional<WindowPlan> findExpiringWindow(JobTopology job, int sinkIndex) {
+  static Optional<WindowPlan> findExpiringWindow(JobTopology job, int sinkIndex) {
     return job.plan().views().get(job.plan().sinks().get(sinkIndex).view()).findExpiringWindow();
   }
 
@@ -458,7 +458,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
   }
 
   /** Returns the offsets before which the sink's topic has no row that the job still needs. */
-  private static List<Long> listCheckedOffsets(JobTopology job, int sinkIndex) {
+  static List<Long> listCheckedOffsets(JobTopology job, int sinkIndex) {
     ResultTopic topic = job.results().get(sinkIndex);
     if (!topic.rewrittenOffsets().isEmpty()) {
       return topic.rewrittenOffsets();
