@@ -248,10 +248,11 @@ Their fix [hid new rejections](bugs/added-view-rejections.md#after-an-upgrade) a
 ## Two setups that fixes made impossible
 
 `SlowSinkScheduleTest.cancellationEndsIfOneSinkTaskBlocksAFill` required that one blocked sink task [stops the whole fill](bugs/failed-sink-task-stops-fill.md).
-It now requires that this task's edge has spilled rows. Its other assertions are unchanged.
+It now requires that this task's edge has unconfirmed rows. Its other assertions are unchanged. A second reader (a model) found that it no longer needed
+the special case for a blocked fill in `SinkOutput.isDelivering`. That case is removed, since one edge can no longer block a fill.
 
 `RepeatedKeySearchTest` needed a gap that closes before the rebuilt owner's first checkpoint. It now delays the first search until the owner has its checkpoints,
-and then holds the next one. Its assertions are unchanged.
+and then holds the next one. Its assertions are unchanged, and a second reader (a model) saw it fail without its fix.
 
 ## A stop during a scan, and partial tasks
 

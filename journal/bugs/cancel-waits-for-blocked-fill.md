@@ -12,3 +12,5 @@ and an idle edge counts as making progress.
 **Test.** `SlowSinkScheduleTest.cancellationEndsIfOneSinkTaskBlocksAFill` and `reproductions/kafka/cancel-waits-for-blocked-fill`.
 
 **Cost.** None.
+
+**Later.** One edge [no longer blocks a fill](failed-sink-task-stops-fill.md), so that special case is removed. The same test covers the cancellation.

@@ -6,8 +6,9 @@
 
 **Cause:** An owner queued the next round of its fill only once every edge to that sink could take a frame.
 
-**Fix:** The fill waits only for the edges that are ready, or for all if none is. A stalled edge spills its rows, as it does outside a fill.
+**Fix:** The fill waits at most 1 s for an edge that trails the others. That edge queues or spills its rows, as it does outside a fill.
+The first version [waited much longer](long-commit-interval-stops-fill.md) with a long commit interval.
 
 **Test:** `AddedSinkScheduleTest.heldSinkTaskDoesNotStopTheFillOfTheOtherTasks`, and `reproductions/faults/failed-sink-task-stops-fill`.
 
-**Cost:** The stalled task's rows are marked in the store and scanned again later. The fill still pauses until the edge counts as stalled, which takes twice the sum of the status and commit intervals.
+**Cost:** The stalled task's rows are marked in the store and scanned again later.

@@ -13,6 +13,7 @@ import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.checker.Observation;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink that an update adds gets every window that had not expired at the reply (R10, R13). */
@@ -129,8 +131,9 @@ class AddedSinkScheduleTest {
 
   /** With 3 result partitions and 2 owners, each owner feeds every sink task. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void heldSinkTaskDoesNotStopTheFillOfTheOtherTasks(boolean crashesOwner) {
+  @CsvSource({"false, 100", "true, 100", "false, 15000"})
+  void heldSinkTaskDoesNotStopTheFillOfTheOtherTasks(
+      boolean crashesOwner, int commitIntervalMillis) {
     int keyCount = 1500;
     ScriptedJob plainJob =
         new ScriptedJob(
@@ -139,6 +142,14 @@ class AddedSinkScheduleTest {
               options.sinkTaskCount = 3;
               options.resultPartitionCount = 3;
               options.spillRowCount = 64;
+              options.sinkEditor =
+                  sink ->
+                      new SinkPlan(
+                          sink.name(),
+                          sink.view(),
+                          sink.bootstrapServers(),
+                          sink.topic(),
+                          commitIntervalMillis);
             });
     plainJob.produceEvents(keyCount, 1);
     plainJob.simulation.runFor(5 * SECOND);

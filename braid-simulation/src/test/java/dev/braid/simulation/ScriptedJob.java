@@ -102,6 +102,7 @@ final class ScriptedJob {
   final TaskId owner;
   final TaskId sink;
   final List<TaskId> partials;
+  private final List<SinkPlan> sinkPlans;
   private int coldEventCount;
 
   ScriptedJob() {
@@ -118,13 +119,12 @@ final class ScriptedJob {
     faults = simulation.getFaults();
     options.beforeSubmission.accept(simulation);
     JobPlan plan = simulation.getPlan();
+    sinkPlans = plan.sinks().stream().map(options.sinkEditor).toList();
     simulation.submitJob(
         new JobPlan(
             plan.source(),
             plan.views().subList(0, 1),
-            options.startsWithoutSink
-                ? List.of()
-                : plan.sinks().stream().map(options.sinkEditor).toList()));
+            options.startsWithoutSink ? List.of() : sinkPlans));
     simulation.runUntilAllTasksRun();
     // A coordinator ignores the closed connection of a worker that it has not heard from yet.
     simulation.runFor(SECOND);
@@ -216,7 +216,9 @@ final class ScriptedJob {
 
   /** The views that the update adds start at {@code startOffsets}. */
   BooleanSupplier addSink(List<Long> startOffsets) {
-    JobSubmission whole = simulation.createSubmission(simulation.getPlan());
+    JobSubmission whole =
+        simulation.createSubmission(
+            new JobPlan(simulation.getPlan().source(), simulation.getPlan().views(), sinkPlans));
     JobUpdate update =
         new JobUpdate(
             simulation.getTopology(),

@@ -132,7 +132,7 @@ class SlowSinkScheduleTest {
         "the sink is added", () -> !job.simulation.getTopology().results().isEmpty());
     job.holdKafkaRequests(job.sink, "initialize");
     job.simulation.runFor(5 * SECOND);
-    assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).isOne();
+    assertThat(job.getMetric(job.owner, TaskMetric.UNCONFIRMED_ROWS)).isPositive();
     CoordinatorProcess observer = job.simulation.getCluster().listCoordinators().get(0);
     String name = job.simulation.getTopology().name();
 

@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +60,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
    * timeout.
    */
   private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(45);
+
+  /** A fill waits this long for an edge that trails the others. Its rows then queue up or spill. */
+  private static final long MAX_FILL_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A recovering sink waits for a commit interval up to this one before it counts as running. */
   private static final int MAX_SHORT_COMMIT_INTERVAL_MILLIS = 1000;
@@ -288,18 +290,11 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   /** Returns whether a stop that began at {@code stopNanos} should still wait for a sink task. */
   boolean isDelivering(long stopNanos) {
-    IntPredicate isBlocked =
-        edge ->
-            context.getNanos() - Math.max(stopNanos, sender.getProgressNanos(edge))
-                >= DELIVERY_TIMEOUT_NANOS;
-    // With one blocked edge, the fill cannot be delivered, and idle edges would never time out.
-    boolean isFillBlocked =
-        fill != null
-            && !fill.isFinished()
-            && IntStream.range(0, sender.getEdgeCount()).anyMatch(isBlocked);
     return streamPendingEdges()
-        .filter(edge -> !isFillBlocked || rows.countRows(edge) > 0 || hasSpilledRows(edge))
-        .anyMatch(isBlocked.negate());
+        .anyMatch(
+            edge ->
+                context.getNanos() - Math.max(stopNanos, sender.getProgressNanos(edge))
+                    < DELIVERY_TIMEOUT_NANOS);
   }
 
   boolean areSnapshotsConfirmed() {
@@ -547,10 +542,14 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   /** Returns the time of the next call. */
   private long advanceFill(SinkFill running, long nowNanos, int maxRoundRows) {
-    long readyNanos = nowNanos;
+    long latestNanos =
+        IntStream.range(0, sender.getEdgeCount())
+            .mapToLong(sender::getReadyNanos)
+            .max()
+            .orElse(nowNanos);
+    long readyNanos = latestNanos;
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
-      // A stalled edge spills its rows, so it holds back the fill only if no other edge is ready.
-      if (readyEdges.get(edge) || readyEdges.isEmpty()) {
+      if (latestNanos - sender.getReadyNanos(edge) <= MAX_FILL_WAIT_NANOS) {
         readyNanos = Math.min(readyNanos, sender.getReadyNanos(edge));
       }
     }
