@@ -249,7 +249,8 @@ Their fix [hid new rejections](bugs/added-view-rejections.md#after-an-upgrade) a
 
 `SlowSinkScheduleTest.cancellationEndsIfOneSinkTaskBlocksAFill` required that one blocked sink task [stops the whole fill](bugs/failed-sink-task-stops-fill.md).
 It now requires that this task's edge has unconfirmed rows. Its other assertions are unchanged. A second reader (a model) found that it no longer needed
-the special case for a blocked fill in `SinkOutput.isDelivering`. That case is removed, since one edge can no longer block a fill.
+the special case for a blocked fill in `SinkOutput.isDelivering`. That case is removed, since one edge can no longer block a fill. If the fill waits for that edge again,
+the test fails at its final assertion.
 
 `RepeatedKeySearchTest` needed a gap that closes before the rebuilt owner's first checkpoint. It now delays the first search until the owner has its checkpoints,
 and then holds the next one. Its assertions are unchanged, and a second reader (a model) saw it fail without its fix.

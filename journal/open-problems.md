@@ -39,6 +39,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
   source, or whether the source still serves replays.
 - Commands [stay on a coordinator that is cut off](bugs/commands-stay-on-isolated-coordinator.md).
 - Closed connections with [pipelined long polls](bugs/pipelined-long-polls-fill-port.md) fill a port.
+- A take-over is [logged as a loss of result records](bugs/take-over-logs-a-loss.md).
 - Nodes that get SIGTERM [while their JVMs start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
 - A take-over [keeps the rows](bugs/take-over-keeps-lowered-rows.md) that the previous holder has lowered, if the view has a retention or the claim is acquired without `--take-over`.
 - A copy of an earlier release's store [seals windows before its take-over](bugs/take-over-lowers-sealed-windows.md#what-remains).
