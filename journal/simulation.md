@@ -205,6 +205,18 @@ Two temporary builds changed one thing each, from the end of the faults on.
 
 So this is the README's known issue that a result topic waits for a restore's download. No code was changed.
 
+## The 100,000 seeds from 1000000
+
+On e15ac41c, 19 of them failed, and none by a wrong row.
+
+| Seeds | Issue | Evidence |
+| --- | --- | --- |
+| 1008747, 1023183, 1036832 | [The smallest frames and segments](bugs/smallest-limits-exceed-simulation-checks.md) | All converge exactly with a longer timeout, as a diagnosis. The last has segments of 256 bytes, and reports a missing event only because the key's reads time out. |
+| Nine others | The same, for memory | Only the checker's message. |
+| 1032202 | [Coordinators' clocks are behind](bugs/one-coordinator-clock-behind.md#what-remains) | A coordinator's clock is set back by 43.5 s, and `complete_through` lags by as much. |
+| 1011324, 1015722, 1051878, 1087512 | [An added sink's rows wait for the store](bugs/added-sink-fill-delays-reads-and-rows.md) | Each has a store fault around an update. |
+| 1008867, 1011507 | [A fill withholds expiring windows](bugs/added-sink-fill-delays-reads-and-rows.md) | Each reads an old window within 0.5 s after an update. |
+
 ## Cost
 
 A seed simulates about 9 s. In a profile the event queue is the largest single cost, so there was
