@@ -43,6 +43,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - Nodes that get SIGTERM [while their JVMs start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
 - A take-over [keeps the rows](bugs/take-over-keeps-lowered-rows.md) that the previous holder has lowered, if the view has a retention or the claim is acquired without `--take-over`.
 - A copy of an earlier release's store [seals windows before its take-over](bugs/take-over-lowers-sealed-windows.md#what-remains).
+- A backup that follows the job's last gap [does not correct the result topic](bugs/restart-rescans-result-topic.md#what-remains). The fix for it made repeated crashes scan the topic, and was narrowed.
 - By the code, an owner that no repair has named can [leave lowered rows in a topic](bugs/backup-after-lossy-rebuild-skips-topic.md#what-remains) after a fallback and a restore.
 - A copy with a stale topic id [acquires a claim without fencing](bugs/stale-topic-id-skips-fence.md) the previous holder's sinks.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other

@@ -20,6 +20,9 @@ exact one, and the reverse, since both know every gap. If such a backup has lowe
 **Cost:** The epoch is no proof of a backup. Such an owner's sinks also read their whole partitions after an epoch that wrote no checkpoint, or
 after a fallback to the older checkpoint. Other owners, and restarts from the preceding epoch's last checkpoint, are not affected.
 
+**Narrowed later:** That cost [stopped result topics](restart-rescans-result-topic.md) and [exports](resend-blocks-exports.md) after ordinary crashes. The owner now
+also compares the gap counts, so one of the seven cases is an expected failure.
+
 ## What remains
 
 By the code, the fix misses an owner that no repair has named. It would have to fall back across a source's gap, and then get its newer checkpoint

@@ -97,13 +97,56 @@ class BackupScheduleTest {
     // The sink fails on the lower row until a repair, so it must be in the fault scope.
     job.restartTasks(job.sink);
 
-    for (int round = 0; round < 2; round++) {
-      restoreBackup(job.owner, exactBackup);
-      assertReadAndResultVersion(2);
-      exactBackup = job.copyObjects(job.owner);
-      restoreBackup(job.owner, lossyBackup);
-      assertReadAndResultVersion(1);
+    restoreBackup(job.owner, exactBackup);
+    assertReadAndResultVersion(2);
+    restoreBackup(job.owner, lossyBackup);
+
+    expectFailure(
+        "A backup that follows a job's last gap does not correct the result topic",
+        "last version in the topic",
+        () -> assertReadAndResultVersion(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupFromAfterAGapRestoresTheResultRowThatALaterRebuildHasLowered(boolean hasSourceGap) {
+    job.produceKeyEvents(2);
+    job.simulation.runFor(5 * SECOND);
+    if (hasSourceGap) {
+      startRepairing(true);
+      job.getInputLog().deleteRecordsBefore(2);
+      rebuildTask(SOURCE);
+    } else {
+      Map<String, byte[]> firstBackup = job.copyObjects(job.owner);
+      rebuildOwnerWithLoss(2);
+      restoreBackup(job.owner, firstBackup);
     }
+    job.produceKeyEvents(1);
+    assertReadAndResultVersion(3);
+    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    rebuildTask(job.owner);
+    assertReadAndResultVersion(1);
+
+    restoreBackup(job.owner, backup);
+
+    assertReadAndResultVersion(3);
+  }
+
+  @Test
+  void epochWithoutACheckpointResendsNoRowsAfterAnEarlierGap() {
+    job.produceKeyEvents(2);
+    job.simulation.runFor(5 * SECOND);
+    rebuildOwnerWithLoss(1);
+    job.produceKeyEvents(1);
+    assertReadAndResultVersion(2);
+    job.holdStoreRequests(job.owner, "put", "");
+    job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+
+    restartOwner(2);
+
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.RUNNING);
+    assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).as("spilled edges").isZero();
+    assertThat(job.getMetric(job.owner, TaskMetric.UNCONFIRMED_ROWS)).as("resent rows").isZero();
   }
 
   @ParameterizedTest

@@ -109,8 +109,10 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             ownedRows);
     this.restoredCursors = metadata.isPresent() ? deltas.copyCursors() : new long[0];
     // The epochs after a backup may have published rows that lack other events than it does.
+    // A crash skips an epoch too, so only a checkpoint that precedes a gap counts as a backup.
     if (metadata.isPresent()
         && !store.isRestoredFromPredecessor()
+        && partialInput.getRestoredGapCount() < context.getTopology().repairs().gaps().size()
         && context.getTopology().repairs().mayCheckpointsDiverge(context.getId())) {
       resendAllRows();
     }

@@ -34,6 +34,7 @@ final class OutstandingMarkers {
   private final List<MarkerSet> setsByCandidate;
   private int maxEntryCount;
   private int gapCount;
+  private int restoredGapCount;
 
   /** Creates an empty record, which is ready once {@link #handleTopology} has been called. */
   OutstandingMarkers(JobTopology topology, TaskId owner) {
@@ -47,6 +48,7 @@ final class OutstandingMarkers {
 
   void restoreFrom(StoredMarkers stored) {
     gapCount = stored.gapCount();
+    restoredGapCount = gapCount;
     for (int candidate = 0; candidate < setsByCandidate.size(); candidate++) {
       stored.entriesByCandidate().get(candidate).forEach(setsByCandidate.get(candidate)::addEntry);
     }
@@ -61,6 +63,10 @@ final class OutstandingMarkers {
         markAllKeysBefore(partition, cursors[partition]);
       }
     }
+  }
+
+  int getRestoredGapCount() {
+    return restoredGapCount;
   }
 
   StoredMarkers captureMarkers() {
