@@ -240,6 +240,30 @@ class ShutdownScheduleTest {
         .isEqualTo(expectedOutcome);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0, false, COMPLETE",
+    "1, false, COMPLETE",
+    "0, true, INCOMPLETE_CHECKPOINTS",
+    "1, true, INCOMPLETE_CHECKPOINTS"
+  })
+  void shutdownReportsAViewThatWasAddedAfterTheWorkersExit(
+      int coordinatorIndex, boolean isAddedAfterExit, StopOutcome expectedOutcome) {
+    ScriptedJob target = new ScriptedJob(options -> options.viewCount = 2);
+    if (isAddedAfterExit) {
+      stopWorkers(target);
+    }
+    target.simulation.runUntil("the view is added", target.addSink());
+    target.simulation.runFor(SECOND);
+    if (!isAddedAfterExit) {
+      stopWorkers(target);
+    }
+    CoordinatorProcess process =
+        target.simulation.getCluster().listCoordinators().get(coordinatorIndex);
+
+    assertThat(runShutdown(target, process)).isEqualTo(expectedOutcome);
+  }
+
   /** Without {@code hasAllRows}, each check fails. */
   @ParameterizedTest
   @CsvSource({"true, COMPLETE", "false, UNDELIVERED_ROWS", ", UNDELIVERED_ROWS"})

@@ -123,6 +123,10 @@ final class ShutdownTracker {
       return StopOutcome.COMPLETE;
     }
     JobTopology topology = job.getTopology();
+    if (topology.countGroups() > stopped.topology().countGroups()) {
+      // An added view has no checkpoint, and may need input that the job has read.
+      return StopOutcome.INCOMPLETE_CHECKPOINTS;
+    }
     if (topology.results().size() > stopped.topology().results().size()
         || hasLaterRewrite(topology, stopped.topology())) {
       return StopOutcome.UNDELIVERED_ROWS;

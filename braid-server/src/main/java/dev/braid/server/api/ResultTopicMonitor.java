@@ -113,7 +113,9 @@ public final class ResultTopicMonitor implements AutoCloseable {
   /** Implements {@link DeletionChecker}, and has deleted rows written again if that is possible. */
   public void checkStoppingJob(JobTopology job, Callback<Boolean> callback) {
     Futures.handleOutcome(
-        runCheck(() -> !hasDeletedRecords(job) || checkDeletedRecords(job), stopExecutor),
+        runCheck(
+            () -> (!hasDeletedRecords(job) || checkDeletedRecords(job)) && !hasDeletedTopic(job),
+            stopExecutor),
         hasAllRows -> access.loop().execute(() -> callback.handleSuccess(hasAllRows)),
         failure -> {
           LOG.info(
@@ -153,6 +155,20 @@ public final class ResultTopicMonitor implements AutoCloseable {
   private boolean hasDeletedRecords(JobTopology job) throws TopicException {
     for (int sink = 0; sink < job.results().size(); sink++) {
       if (findDeletedRows(job, sink, millis -> true).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a result topic is missing or has another ID. It needs no running sink task. */
+  private boolean hasDeletedTopic(JobTopology job) throws TopicException {
+    for (int sinkIndex = 0; sinkIndex < job.results().size(); sinkIndex++) {
+      SinkPlan sink = job.plan().sinks().get(sinkIndex);
+      Optional<String> topicId =
+          topics.bindToJob(job).findTopicId(sink.bootstrapServers(), sink.topic());
+      if (!topicId.equals(Optional.of(job.results().get(sinkIndex).topicId()))) {
+        LOG.warn("Job {} stops without the rows of the deleted topic {}", job.name(), sink.topic());
         return true;
       }
     }

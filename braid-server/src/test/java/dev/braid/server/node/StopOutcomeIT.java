@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a stop leaves in a job's result topic and consumer group. */
@@ -157,6 +158,30 @@ class StopOutcomeIT {
         .containsEntry(input, new OffsetAndMetadata(KEY_COUNT + 1));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false, false, COMPLETE",
+    "true, false, UNDELIVERED_ROWS",
+    "true, true, UNDELIVERED_ROWS"
+  })
+  void shutdownReportsATopicThatWasDeletedAfterTheWorkersExit(
+      boolean deletesTopic, boolean recreatesTopic, StopOutcome expectedOutcome) throws Exception {
+    assertThat(runExits(cluster.workers)).containsOnly(StopOutcome.COMPLETE);
+    while (!cluster.workers.isEmpty()) {
+      cluster.workers.remove(0).close();
+    }
+    if (deletesTopic) {
+      admin.deleteTopics(List.of("results")).all().get();
+    }
+    // The workers' shutdown request expires after 1 s.
+    Thread.sleep(3000);
+    if (recreatesTopic) {
+      cluster.kafka.createTopic("results", 1, Map.of("cleanup.policy", "compact"));
+    }
+
+    assertThat(runExits(cluster.coordinators)).containsOnly(expectedOutcome);
+  }
+
   @Test
   void lastCommitOfOffsetsDoesNotWaitForOtherJobsKafka(@TempDir Path directory) throws Exception {
     try (TestCluster other = new TestCluster(directory)) {
@@ -275,6 +300,12 @@ class StopOutcomeIT {
   private static CompletableFuture<Optional<StopOutcome>> startExit(Node node) {
     return CompletableFuture.supplyAsync(
         () -> node.prepareExit(Duration.ofMinutes(1)), action -> new Thread(action).start());
+  }
+
+  private static List<StopOutcome> runExits(List<Node> nodes) {
+    List<CompletableFuture<Optional<StopOutcome>>> exits =
+        nodes.stream().map(StopOutcomeIT::startExit).toList();
+    return exits.stream().flatMap(exit -> exit.join().stream()).toList();
   }
 
   private void deleteResults() throws Exception {
