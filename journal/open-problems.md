@@ -64,6 +64,8 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
   with the backlog, so that takes quadratic time only after a partition has lost records or an owner was rebuilt ([sink memory](sink-memory.md)).
 - If a sink fails together with an owner, it reads back all records since that owner's checkpoint, so the topic recovers later than HTTP reads.
 - A [sink's scan](bugs/stop-times-out-during-row-comparison.md) can outlast the 45 s of a cancellation or the 4 minutes of a stop, which then report undelivered rows.
+  A stop gives up earlier [during one long comparison](bugs/stop-times-out-during-one-encoding.md), or
+  [at another coordinator's later SIGTERM](bugs/late-sigterm-aborts-stop-during-scan.md). No fix was tried for either.
 - A sink task that restarts repeats its scan. That scan is long only after its partition has lost records or an owner was rebuilt.
 - A restored owner does not know which runs are recent, so its first scans for spilled rows read all of them ([soak runs](soak-runs.md)).
 
