@@ -44,3 +44,23 @@ topic 13 ms later. The runs do not say which fix costs what. Recoveries are fast
 | The same in the topic | 2,323, 2,248, 2,271 | 1,407, 1,404, 1,228 |
 
 The undisturbed runs have about equal throughput, so they do not confirm the fall above. Rows reach the topic 7 ms later, and up to 90 ms later off a killed worker's path.
+
+## Release 0.4.1
+
+`da05373` and `438b3d7` ran in the same way. Every run was exact. The VM waited for its host during the first and third runs of `da05373`.
+
+| Figure | `da05373` | `438b3d7` |
+| --- | --- | --- |
+| Thousands of events per CPU-second, second job | 412, 714, 594 | 663, 645, 550 |
+| The same, third job | 487, 819, 629 | 640, 673, 691 |
+| Cores at 500,000 events/s | 3.24, 2.83, 3.44 | 3.08, 3.03, 3.30 |
+| Steady p99 over HTTP, in ms | 35, 37, 39 | 34, 37, 34 |
+| Steady p99 in the topic | 131, 130, 136 | 139, 140, 139 |
+| A killed worker, worst event on its path over HTTP | 1,041, 907, 974 | 290, 256, 335 |
+| The same in the topic | 1,316, 1,167, 1,239 | 426, 357, 446 |
+| A killed worker, worst event off its path over HTTP | 128, 89, 109 | 123, 134, 152 |
+| The same in the topic | 159, 159, 155 | 242, 216, 255 |
+| A paused worker, worst event on its path over HTTP | 2,179, 1,948, 2,196 | 1,159, 1,113, 1,113 |
+| The same in the topic | 2,325, 2,118, 2,379 | 1,385, 1,326, 1,410 |
+
+Against the one undisturbed run of `da05373`, the median throughput is 10% lower in the second job and 18% lower in the third. Rows reach the topic 8 ms later.
