@@ -39,9 +39,9 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
   source, or whether the source still serves replays.
 - Commands [stay on a coordinator that is cut off](bugs/commands-stay-on-isolated-coordinator.md).
 - Closed connections with [pipelined long polls](bugs/pipelined-long-polls-fill-port.md) fill a port.
-- A take-over is [logged as a loss of result records](bugs/take-over-logs-a-loss.md).
 - Nodes that get SIGTERM [while their JVMs start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
-- A take-over [keeps the rows](bugs/take-over-keeps-lowered-rows.md) that the previous holder has lowered, if the view has a retention or the claim is acquired without `--take-over`.
+- A take-over [keeps the rows](bugs/take-over-keeps-lowered-rows.md) that the previous holder has lowered.
+- By the code, a rebuilt sink's full scan [can miss a lower version](bugs/take-over-hides-input-loss.md) near the start of its topic. That has not been reproduced without the undone fix.
 - A copy of an earlier release's store [seals windows before its take-over](bugs/take-over-lowers-sealed-windows.md#what-remains).
 - A backup that follows the job's last gap [does not correct the result topic](bugs/restart-rescans-result-topic.md#what-remains). The fix for it made repeated crashes scan the topic, and was narrowed.
 - By the code, an owner that no repair has named can [leave lowered rows in a topic](bugs/backup-after-lossy-rebuild-skips-topic.md#what-remains) after a fallback and a restore.

@@ -6,6 +6,8 @@
 
 **Cause:** The [comparison after a take-over](take-over-keeps-lowered-rows.md) reuses the rewrite that follows a loss, and the cluster state does not say which one it is.
 
-**Fix:** None, because that would need a new format. The comparison stays, since the wrong rows that it corrects are worse than a false alert.
+**Fix:** That comparison is reverted. No release contained it.
 
-**Test:** `reproductions/operator/take-over-repeats-no-rows --log` is expected to fail.
+**Test:** `reproductions/operator/take-over-repeats-no-rows --log`.
+
+**Cost:** [The bug that it fixed](take-over-keeps-lowered-rows.md) is open again.

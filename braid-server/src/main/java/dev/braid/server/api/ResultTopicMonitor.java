@@ -342,7 +342,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
         == job.results().get(sinkIndex).taskCount();
   }
 
-  static Optional<WindowPlan> findExpiringWindow(JobTopology job, int sinkIndex) {
+  private static Optional<WindowPlan> findExpiringWindow(JobTopology job, int sinkIndex) {
     return job.plan().views().get(job.plan().sinks().get(sinkIndex).view()).findExpiringWindow();
   }
 
@@ -474,7 +474,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
   }
 
   /** Returns the offsets before which the sink's topic has no row that the job still needs. */
-  static List<Long> listCheckedOffsets(JobTopology job, int sinkIndex) {
+  private static List<Long> listCheckedOffsets(JobTopology job, int sinkIndex) {
     ResultTopic topic = job.results().get(sinkIndex);
     if (!topic.rewrittenOffsets().isEmpty()) {
       return topic.rewrittenOffsets();

@@ -9,22 +9,18 @@ import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobTopology;
-import dev.braid.core.job.Repairs;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.server.http.HttpException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** The part of a repair that makes this cluster's store the owner of a job's result topics. */
@@ -96,37 +92,9 @@ record ResultTopicTakeover(
             .toList();
     return new RepairPlan(
         job,
-        planRewrites(
-            repaired.withRepairs(repaired.input().topicId(), results, repaired.repairs()),
-            claimsBySink.keySet()),
+        repaired.withRepairs(repaired.input().topicId(), results, repaired.repairs()),
         plan.failures(),
         claimsBySink);
-  }
-
-  /**
-   * Raises the rebuild counts of the sinks at {@code sinkIndexes}, so that they compare all rows
-   * with their topics, in which the previous holder may have lowered confirmed rows. It skips views
-   * with expiring windows: in a new generation, their owners would not detect a truncation that has
-   * removed expired rows.
-   */
-  private static JobTopology planRewrites(JobTopology job, Set<Integer> sinkIndexes) {
-    List<ResultTopic> results = new ArrayList<>(job.results());
-    Map<Integer, Integer> rebuildCounts = new TreeMap<>(job.repairs().rebuildCounts());
-    for (int sinkIndex : sinkIndexes) {
-      if (ResultTopicMonitor.findExpiringWindow(job, sinkIndex).isPresent()) {
-        continue;
-      }
-      ResultTopic topic = results.get(sinkIndex);
-      // Without rewrittenOffsets, a positive rebuild count denotes a recreated topic.
-      results.set(
-          sinkIndex,
-          topic.withRewrittenOffsets(ResultTopicMonitor.listCheckedOffsets(job, sinkIndex)));
-      for (int index = 0; index < topic.taskCount(); index++) {
-        rebuildCounts.merge(new TaskId(TaskKind.SINK, sinkIndex, index).pack(), 1, Integer::sum);
-      }
-    }
-    return job.withRepairs(
-        job.input().topicId(), results, new Repairs(job.repairs().gaps(), rebuildCounts));
   }
 
   private List<TaskId> listStoppedTasks() {
