@@ -46,7 +46,7 @@ import java.util.function.Function;
 
 /** The wire format: format version, cluster id, sender address, message type, and the fields. */
 public final class MessageCodec {
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 7;
 
   /** A message's type on the wire is the index of its format here. */
   private static final List<Format<?>> FORMATS =

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateCodec {
   /** The version that this release writes. */
-  public static final int FORMAT_VERSION = 6;
+  public static final int FORMAT_VERSION = 7;
 
   private StateCodec() {}
 
